@@ -119,8 +119,20 @@ class Finished(_Event, frozen=True, tag="finished"):
     hash: str
 
 
+class Claim(msgspec.Struct, frozen=True):
+    """What a worker got for one layer state in a step about which machines disagree: see coordinator/ties.py."""
+
+    worker: str
+    generation: int
+    step: int
+    of: Literal["update", "sum"]
+    name: str
+    value: str
+
+
 class Warned(_Event, frozen=True, tag="warning"):
     message: str
+    claims: tuple[Claim, ...] = ()  # All sides of the ties between machines that are open.
 
 
 class Failed(_Event, frozen=True, tag="failed"):

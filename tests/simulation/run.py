@@ -76,8 +76,9 @@ class Run:
         for workers in self.scenario.hosts:
             self.add_host(workers)
 
-    def add_host(self, workers: int) -> None:
-        self.hosts.append(self._host(self, f"h{len(self.hosts)}", workers))
+    def add_host(self, workers: int, machine: str = "") -> None:
+        """Without a `machine`, it has one of its own."""
+        self.hosts.append(self._host(self, f"{machine}-h{len(self.hosts)}".lstrip("-"), workers))
 
     def play(self) -> None:
         world, faults = self.world, self.faults

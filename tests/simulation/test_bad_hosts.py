@@ -289,11 +289,11 @@ def test_the_workers_of_a_host_with_wrong_updates_are_no_witnesses_for_each_othe
     script.until_event(events.Stepped)
 
 
-def make_the_same_mistake(host: str, monkeypatch: pytest.MonkeyPatch) -> None:
+def make_the_same_mistake(machine: str, monkeypatch: pytest.MonkeyPatch) -> None:
     """Unlike `miscomputes`, this goes wrong alike on each of the host's workers, and also where no replica can tell."""
 
     def after_update(trainer: InstrumentedTrainer) -> None:
-        trainer._miscomputed = trainer._worker.host == host
+        trainer._miscomputed = m.machine_of(trainer._worker.name) == machine
         for layer in trainer.model.layer_states.values() if trainer._miscomputed else ():
             layer.weights ^= 1
 

@@ -36,6 +36,12 @@ def long_after_a_checkpoint(hosts: tuple[int, ...], layout: LayoutConfig) -> Scr
     return script
 
 
+def go_wrong_in_step_9(machine: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    make_the_same_mistake(machine, monkeypatch)
+    wrong = InstrumentedTrainer.after_update
+    monkeypatch.setattr(InstrumentedTrainer, "after_update", lambda t: t.replica.state_hashes.step != 8 or wrong(t))
+
+
 def test_runs_with_wrong_hosts_end_and_report_no_wrong_bit() -> None:
     """The last two have a tied weight that outvotes one side, and a side that wins against another wrong host."""
     paths = Counter[str]()
@@ -142,6 +148,47 @@ def test_a_wrong_update_that_one_replica_has_disputed_is_not_kept(
     allow_failure(script)
     script.until(script.run.is_over)
     assert "h1-0-0, h1-1-0, h2-0-0" in script.events(events.Failed)[0].message
+
+
+def test_a_restarted_host_does_not_confirm_its_own_claim(monkeypatch: pytest.MonkeyPatch) -> None:
+    script = long_after_a_checkpoint((0, 1, 1), LayoutConfig(1, 1))
+    go_wrong_in_step_9("h1", monkeypatch)
+    until_a_tie(script)
+    script.run.hosts[1].kill()
+    script.run.add_host(1, machine="h1")
+    until_a_tie(script)
+    script.until(lambda: sum(event.for_corruption for event in script.events(events.Evicted)) >= 4)
+    script.run.add_host(1)
+    script.finish()
+
+
+@pytest.mark.parametrize("ending", ["stop", "kill"])
+def test_a_tie_outlasts_all_hosts(ending: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    script = long_after_a_checkpoint((1, 1), LayoutConfig(1, 1))
+    script.declare("stop_host", "kill_coordinator")
+    script.run.spot_checks.enabled = True  # So that coordinators read the history.
+    go_wrong_in_step_9("h1", monkeypatch)
+    until_a_tie(script)
+    script.until_event(events.Stepped, step=6)
+    for host in script.run.hosts:
+        getattr(host, ending)()
+    script.until(lambda: not any(host.alive for host in script.run.hosts))
+    script.run.add_host(1, machine="h1")
+    script.until_event(events.Restored)
+    script.until_event(events.Paused)
+    script.run.add_host(1, machine="h0")
+    script.run.add_host(1)
+    script.finish()
+
+
+@pytest.mark.parametrize("hosts", [(0, 4, 1, 1), (0, 1, 1, 4)])
+def test_an_outvoted_host_keeps_no_update_of_that_step_in_another_stage(
+    hosts: tuple[int, ...], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = long_after_a_checkpoint(hosts, LayoutConfig(2, 2))
+    assert sorted(len({worker.host for worker in group}) for group in script.dp_groups()) == [1, 3]
+    go_wrong_in_step_9(f"h{hosts.index(4)}", monkeypatch)
+    script.finish()
 
 
 @pytest.mark.parametrize("faulty", ["h1-0-0", "h2-0-0"])

@@ -390,6 +390,7 @@ class Coordinator:
         if saved == profile.steps:
             self.commit.owes_evaluation = bool(profile.held_out) and saved not in recorded.evaluations
         self.recovery.condemn(recorded.condemned)
+        self.recovery.recall_ties(recorded.claims, saved)
 
     def store_reached(self) -> None:
         restore = self.recovery.restore
@@ -425,6 +426,8 @@ class Coordinator:
     def checkpoint_committed(self, manifest: Manifest, newest: int) -> None:
         """`newest` is the step of the store's newest checkpoint, which a rival may have written."""
         self.checkpointing.committed()
+        if not self.ended:
+            self.recovery.record_ties()
         self.recovery.blame.readmit_writers(but=self.checkpointing.unable)
         if newest == manifest.step >= self.log.saved:
             self.out.emit(events.Saved(self.out.wall, newest, manifest_path(newest)))

@@ -43,7 +43,7 @@ class Emit(Struct, frozen=True):
 
 
 class Record(Struct, frozen=True):
-    """Append an event to the history, which the hosts have seen already. Answered by `recorded`."""
+    """Append an event to the history, which the hosts have seen already or need not see. Answered by `recorded`."""
 
     event: Event
 

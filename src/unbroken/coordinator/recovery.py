@@ -10,7 +10,7 @@ from functools import cache, cached_property, partial
 from itertools import islice, product
 from typing import NamedTuple, TypeVar
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from unbroken import events
 from unbroken.comm import messages as m
@@ -18,7 +18,7 @@ from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.blame import Blame, attempts, by_scope, within
 from unbroken.coordinator.catch_up import up_to_date
 from unbroken.coordinator.config import CoordinatorConfig
-from unbroken.coordinator.effects import EffectQueue
+from unbroken.coordinator.effects import EffectQueue, Record
 from unbroken.coordinator.failure_counter import FailureCounter
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.loops import LoopDetector
@@ -27,7 +27,7 @@ from unbroken.coordinator.repair import RepairPlan, plan_repair
 from unbroken.coordinator.restore import Restore
 from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog
-from unbroken.coordinator.ties import Results, Risk, Ties
+from unbroken.coordinator.ties import Culprits, Results, Risk, Ties
 from unbroken.errors import JobFailed
 from unbroken.numerics.digests import Digests
 from unbroken.plan.costs import Costs
@@ -228,13 +228,28 @@ class Recovery:
             self.blame.note(fault)
         for about in sorted({(claim.step, claim.of) for claim in culprits.values() if claim}):
             self.ties.settle(*about, cache(partial(results, *about)), agreed=False)
+        if any(culprits.values()):
+            self.record_ties()
         return self.failures.corruption(fault, self._log.progress)
+
+    def record_ties(self) -> None:
+        """A stop ends all workers, so the history must have the open ties. A resume reads it from a checkpoint on."""
+        sides = self.ties.between_machines()
+        if claims := tuple(events.Claim(f.worker, f.generation, *astuple(f.claim)) for f in sides if f.claim):
+            machines = ", ".join(sorted({m.machine_of(claim.worker) for claim in claims})[:4])
+            warning = f"The results of step {claims[0].step} on {machines} differ. It counts once two hosts agree."
+            self._out.request(Record(events.Warned(self._out.wall, warning, claims)))
+
+    def recall_ties(self, claims: Iterable[events.Claim], saved: int) -> None:
+        for c in (claim for claim in claims if claim.step > max(saved, self._log.progress)):
+            side, what = m.DisputedResult(c.step, c.of, c.name, c.value), f"replicas got different {c.of}s"
+            self.blame.note(m.Fault(c.worker, "wrong", c.step + 1, c.generation, summary=what, claim=side))
 
     @property
     def ties(self) -> Ties:
-        return Ties(self.blame)
+        return Ties(self.blame, self._membership.live)
 
-    def unsettled(self, step: int, of: m.ResultKind, results: Callable[[], Results]) -> dict[str, m.DisputedResult]:
+    def unsettled(self, step: int, of: m.ResultKind, results: Callable[[], Results]) -> Culprits:
         """Takes results on which the replicas agree. Returns the workers whose results still do not count."""
         self.ties.settle(step, of, results, agreed=True)
         return self.ties.unsettled(step, of, results)
@@ -384,7 +399,8 @@ class Recovery:
         if message := self.failures.stalemate(self.ties.undecided(), self._log.progress):
             raise JobFailed(message)
         why = "has had results in dispute, and no replica is left to check it"
-        self._out.warn("left out", f"Worker {worker} {why}. Add hosts, or mend its host and restart that.")
+        how = " If you trust its machine, resume with --from-save." if self.ties.between_machines() else ""
+        self._out.warn("left out", f"Worker {worker} {why}. Add hosts, or mend its host and restart that.{how}")
 
     def _least_risky(
         self, planned: Layout, reports: Mapping[str, m.Report], state: m.StateHashes, risk: Callable[[Layout], Risk]

@@ -1,10 +1,12 @@
 """Judges the results about which replicas have disagreed, by the claims in the record of blame.
 
 One rule: a disputed result counts only once two *parties* have computed it. The parties are hosts, since the workers of
-one host may share a mistake. Only in a dispute within one host are they its workers.
+one host may share a mistake. Only in a dispute within one host are they its workers. In one between machines, a host
+remains the same party when it is restarted.
 
 A *side* is a worker whose claim has not been confirmed. Until the disputed step it needs a replica of another party. In
 that step it may be alone, but its results then count only if it proves to have been right, or is right now.
+That also holds for what only the other workers of its machine have computed in that step.
 """
 
 from collections import Counter, defaultdict
@@ -16,6 +18,8 @@ from unbroken.coordinator.blame import Blame
 
 Results = Mapping[str, Mapping[str, str]]
 """By worker and layer state, the hash after an update or the norm of a summed gradient."""
+Culprits = dict[str, m.DisputedResult | None]
+"""By worker, its claim, if it is a side."""
 
 
 class Risk(NamedTuple):
@@ -51,6 +55,11 @@ class _Dispute:
     def parties(self, workers: Iterable[str]) -> set[str]:
         return set(map(self.party, workers))
 
+    def unproven(self, holders: Iterable[str]) -> set[str]:
+        """The sides' machines on which none of the `holders` can show that it gets this result right now."""
+        tested = set(map(m.machine_of, holders))
+        return tested and {m.machine_of(fault.worker) for fault in self.claims if fault.status == m.OPEN} - tested
+
     def best(self, values: Mapping[str, str]) -> str | None:
         """The value that the most parties have had, now or earlier, if those are at least two."""
         had = [*values.items(), *((fault.worker, claim.value) for fault, claim in self.claims.items())]
@@ -76,16 +85,25 @@ def _lone(results: Results, party: Callable[[str], str]) -> set[str]:
     return {worker for worker, own in results.items() if any(holders[name] == 1 for name in own)}
 
 
+def _party(claimants: Set[str], live: Iterable[str]) -> Callable[[str], str]:
+    """A restarted host has a new name. So it goes by its machine's, unless that runs several hosts at once."""
+    if len(set(map(m.machine_of, claimants))) <= 1:
+        return m.slot_of if len(set(map(m.host_of, claimants))) == 1 else m.host_of
+    hosts = Counter({m.host_of(worker): m.machine_of(worker) for worker in live}.values())
+    return lambda worker: m.host_of(worker) if hosts[m.machine_of(worker)] > 1 else m.machine_of(worker)
+
+
 class Ties:
     """A view of the open disputes. It is out of date once the record of blame has changed."""
 
-    def __init__(self, blame: Blame) -> None:
-        hosts: dict[int, set[str]] = defaultdict(set)
+    def __init__(self, blame: Blame, live: Collection[str]) -> None:
+        claimants: dict[int, set[str]] = defaultdict(set)
         found: dict[tuple[int, str, str], dict[m.Fault, m.DisputedResult]] = defaultdict(dict)
         for fault, claim in blame.claims().items():
             found[claim.step, claim.of, claim.name][fault] = claim
-            hosts[claim.step].update([m.host_of(fault.worker)] if fault.worker else [])
-        self._all = [_Dispute(own, m.slot_of if len(hosts[key[0]]) == 1 else m.host_of) for key, own in found.items()]
+            claimants[claim.step].update([fault.worker] if fault.worker else [])
+        parties = {step: _party(workers, live) for step, workers in claimants.items()}
+        self._all = [_Dispute(own, parties[step]) for (step, _, _), own in found.items()]
         self._blame, self._disputes = blame, [dispute for dispute in self._all if dispute.sides]
 
     def are_about(self, step: int) -> bool:
@@ -97,6 +115,11 @@ class Ties:
     def undecided(self) -> list[m.Fault]:
         """The faults in those disputes in which no result has been confirmed."""
         return [fault for dispute in self._disputes if dispute.right is None for fault in dispute.claims]
+
+    def between_machines(self) -> list[m.Fault]:
+        """The sides of those undecided disputes that span machines. Only a machine can be recognised after a stop."""
+        ties = ([f for f in one.claims if f.status == m.OPEN] for one in self._disputes if one.right is None)
+        return [fault for sides in ties if len({m.machine_of(f.worker) for f in sides}) > 1 for fault in sides]
 
     def refuted(self, workers: Iterable[str]) -> set[str]:
         """The sides that are known to have been wrong."""
@@ -128,9 +151,9 @@ class Ties:
             if (right := dispute.right or dispute.best(values)) is not None:
                 self._blame.confirm(m.DisputedResult(step, of, name, right))
 
-    def unsettled(self, step: int, of: m.ResultKind, results: Callable[[], Results]) -> dict[str, m.DisputedResult]:
-        """The workers whose results do not count, although the replicas agree, each with its claim."""
-        found: dict[str, m.DisputedResult] = {}
+    def unsettled(self, step: int, of: m.ResultKind, results: Callable[[], Results]) -> Culprits:
+        """The workers whose results do not count, although the replicas agree."""
+        found: Culprits = {}
         held = results() if self._at(step, of) else {}
         lone = {party: _lone(held, party) for party in {dispute.party for dispute in self._at(step, of)}}
         for dispute in self._at(step, of):
@@ -138,6 +161,8 @@ class Ties:
             for worker in lone[dispute.party] - values.keys():
                 if claim := dispute.sides.get(m.slot_of(worker)):
                     found.setdefault(worker, claim)
+            if unproven := dispute.unproven(values):
+                found = {w: None for w in _lone(held, m.machine_of) if m.machine_of(w) in unproven} | found
             if not dispute.accepts(values):
                 found |= {worker: m.DisputedResult(step, of, name, value) for worker, value in values.items()}
         return dict(sorted(found.items()))
@@ -169,9 +194,11 @@ class Ties:
         doubted = self._blame.doubted({worker for dispute in disputes for worker in dispute.claimants})
         for dispute in disputes:
             on_trial |= (alone := lone(dispute.party, dispute.sides))
+            holders = [w for stage, group in enumerate(groups) if dispute.about.name in names(stage) for w in group]
+            for machine in dispute.unproven(holders):
+                on_trial.update(*(group for group in groups if all(m.machine_of(w) == machine for w in group)))
             if dispute.right is not None:
                 continue
-            holders = [w for stage, group in enumerate(groups) if dispute.about.name in names(stage) for w in group]
             if not (parties := dispute.parties(holders)) <= dispute.parties(dispute.claimants):
                 promising |= alone
                 continue

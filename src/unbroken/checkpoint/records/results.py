@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from unbroken.errors import JobFailed, Refused
-from unbroken.events import Evaluated, Event, Evicted, Failed, LaidOut, Started, Stepped
+from unbroken.events import Claim, Evaluated, Event, Evicted, Failed, LaidOut, Started, Stepped, Warned
 from unbroken.numerics.digests import Digests, model_hash
 from unbroken.numerics.step_result import StepResult
 
@@ -29,6 +29,8 @@ class RecordedResults:
     evaluations: dict[int, Evaluated] = field(default_factory=dict)
     condemned: dict[str, int] = field(default_factory=dict)
     """The workers whose state the replicas' hashes have rejected, each with the generation of the layout then."""
+    claims: list[Claim] = field(default_factory=list)
+    """The sides of the open ties between machines."""
     held_out: int = 0
     """The hash of the held-out set. 0 if none is known, or if the job has failed since, so the user may mend it."""
 
@@ -50,6 +52,7 @@ def binding_results(history: Iterable[Event]) -> RecordedResults:
     """The results that the run must reproduce: all but those in doubt. `history` is in the order it was written."""
     found = RecordedResults()
     for event in history:
+        found.claims = _open_claims(found.claims, event)
         match event:
             case Stepped():
                 found.steps[event.step], found.held_out = event, event.held_out
@@ -63,6 +66,19 @@ def binding_results(history: Iterable[Event]) -> RecordedResults:
             case Failed(status=JobFailed.status):
                 found.held_out = 0
     return found
+
+
+def _open_claims(claims: list[Claim], event: Event) -> list[Claim]:
+    match event:
+        case Warned() if event.claims:
+            return list(dict.fromkeys([*claims, *event.claims]))
+        case Stepped():
+            return [claim for claim in claims if claim.step > event.step]
+        case Failed(status=JobFailed.status):  # The user may mend the job, or remove a machine that the error names.
+            return []
+        case Started() if event.timeline:
+            return []
+    return claims
 
 
 def condemned_in(log: Iterable[Event], generation: int) -> dict[str, int]:
