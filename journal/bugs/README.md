@@ -65,9 +65,11 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A frozen host can undo a backup that needed no --forget-run](backup-that-nobody-recognises.md) | **open** |
 | [A resume loses an optimizer's tensors in a global](optimizer-state-in-a-global.md) | **open** |
 | [A scheduler may first go wrong beyond the steps that are tried](scheduler-beyond-its-trials.md) | **open** |
+| [A wrong update that all workers of a stage share is not noticed](group-on-one-host-shares-a-mistake.md) | **open** |
 | [An earlier version's checkpoint resumes without what its optimizer had frozen, or kept in a small helper](earlier-checkpoint-lacks-state.md) | **open** |
 | [An edit of a large data set goes unnoticed on a host that trains alone](large-data-set-on-a-host-alone.md) | **open** |
 | [In a large model, an `optimizer` that rewrites weights by their size and by other layers only gets a warning](large-model-s-optimizer-is-not-compared.md) | **open** |
+| [In a tie between two hosts on one machine, a restarted host confirms its own wrong update](restart-in-a-tie-on-one-machine.md) | **open** |
 | [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | **cannot be fixed** |
 | [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | **cannot be fixed** |
 | [A layer that acts on the clock or on a changing file, rarely or only later, is not exact and may go unnoticed](layer-reads-the-clock.md) | **cannot be fixed** |
@@ -84,6 +86,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A disputed update can be kept if no third host can check it](disputed-update-without-a-third-host.md) | fixed |
 | [A failed spot check that was marked after --from-save was ignored, even if the run still built on its steps](finding-after-going-back-is-ignored.md) | fixed |
 | [A failed spot check was thrown away if its worker had died](finding-dies-with-the-worker.md) | fixed |
+| [A faulty host that is restarted during a tie confirms its own wrong update](restarted-host-confirms-itself.md) | fixed |
+| [A host that is caught with a wrong update keeps the same step's update of another stage](outvoted-host-keeps-its-other-stage.md) | fixed |
 | [A host that slept while `steps` was raised reported the longer run as finished](old-host-reports-a-false-finish.md) | fixed |
 | [A host that was frozen or cut off brought its steps in doubt back after --from-save](old-host-undoes-from-save.md) | fixed |
 | [A host that was frozen undid a backup that had been put back](frozen-host-undoes-a-backup.md) | fixed |
@@ -110,6 +114,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A smaller host that slept through a restart with other flags led the run for a while](sleeper-takes-a-restarted-run.md) | fixed |
 | [A sparse gradient that came from no `nn.Embedding` reached the optimizer dense, or as whole rows](sparse-gradient-made-dense.md) | fixed |
 | [A state that the replicas' hashes had rejected was adopted by the next coordinator](rejected-state-adopted-after-failover.md) | fixed |
+| [A stop forgets an open tie, and one side then computes the disputed update alone](stop-forgets-an-open-tie.md) | fixed |
 | [A stop saved and exited without waiting for the spot checks](stop-skips-spot-checks.md) | fixed |
 | [A tied weight reached `optimizer` under another name than in the plain loop](tied-weight-has-another-name.md) | fixed |
 | [After a restore under the same coordinator, recomputed steps were not compared with what it had reported](own-steps-do-not-bind.md) | fixed |
@@ -167,6 +172,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A NaN from one faulty host ends the run as if the job were at fault](nan-of-one-host-ends-the-run.md) | **open** |
 | [A bad host still ends the run if nothing shows which host it is](bad-host-that-cannot-be-singled-out.md) | **open** |
 | [A host from before the salted keys is not told why it cannot join](older-host-is-not-told.md) | **open** |
+| [After one tie, the loss of the faulty host pauses two sound hosts](sound-hosts-pause-after-a-tie.md) | **open** |
 | [If a tie loses one side, and the other has two workers, the run ends](last-side-with-two-workers-ends-the-run.md) | **open** |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
 | [A MemoryError, or an exception with a huge or non-UTF-8 message, was blamed on Unbroken or paused the run](odd-exceptions-are-misreported.md) | fixed |
@@ -217,6 +223,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Some bad input gave a traceback and status 1, or a run that only paused](bad-input-gives-a-traceback.md) | fixed |
 | [The preflight never ended if a layer's inputs took a sixteenth of `--memory`](preflight-loops-on-large-inputs.md) | fixed |
 | [The wait after five kills lasted six times an earlier pause](wait-after-kills-counts-a-pause.md) | fixed |
+| [Two passing ties pause a run in which every host is alive and sound](two-ties-pause-a-whole-cluster.md) | fixed |
 | [Two transient wrong sums in one step can fail a sound job](two-wrong-sums-fail-the-job.md) | fixed |
 | [ZeroMQ could abort a worker that had closed a connection in mid-message](zeromq-aborts-after-a-hang-up.md) | fixed |
 | [`export` of a live run began again for ever if checkpoints were cleaned up faster than it read them](export-outpaced-by-the-run.md) | fixed |

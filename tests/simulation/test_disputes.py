@@ -191,6 +191,20 @@ def test_an_outvoted_host_keeps_no_update_of_that_step_in_another_stage(
     script.finish()
 
 
+@pytest.mark.parametrize("passes", [True, False])
+def test_the_only_two_hosts_are_paired_again_after_two_ties(passes: bool, monkeypatch: pytest.MonkeyPatch) -> None:
+    script = long_after_a_checkpoint((0, 3, 1), LayoutConfig(2, 2))
+    go_wrong_in_step_9("h2", monkeypatch)
+    script.until(lambda: len(script.events(events.Restored)) == 2)
+    if passes:
+        monkeypatch.undo()
+        script.finish()
+        return
+    allow_failure(script)
+    script.until(script.run.is_over)
+    assert "h2-0-0" in script.events(events.Failed)[0].message
+
+
 @pytest.mark.parametrize("faulty", ["h1-0-0", "h2-0-0"])
 @pytest.mark.parametrize("fault", ["miscomputes", "missums"])
 def test_one_wrong_result_on_either_of_two_hosts_needs_no_third(faulty: str, fault: str) -> None:

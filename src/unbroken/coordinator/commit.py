@@ -423,7 +423,7 @@ class CommitProtocol:
             return self.quiesce()  # They missed an earlier coordinator's command to drop their state.
         agreement = agree(self.config.profile.layer_states(), self.round.state_hashes(), known=self.state)
         state = agreement.state if agreement.state and agreement.state.step >= self.log.saved else None
-        if not self.round.accepts_newcomers and self._call_in_outsiders(state_is_held=state is not None):
+        if not self.round.accepts_newcomers and self._call_in_outsiders(state):
             return None
         if rendezvous.should_wait(self.round.members, self.balancer.layout, state_is_held=state is not None):
             return None
@@ -457,14 +457,15 @@ class CommitProtocol:
             return self.quiesce()
         return self._assign(state) if membership.now >= self.recovery.not_before else None
 
-    def _call_in_outsiders(self, state_is_held: bool) -> bool:
+    def _call_in_outsiders(self, state: m.StateHashes | None) -> bool:
         """Adds outsiders to the quiesce if the members cannot continue alone, or are fewer. True if any is added."""
         members, outsiders = self.round.members, self.membership.outsiders(self.round.members)
         staying = members - self.membership.leaving - self.recovery.avoided(members | outsiders)
         staying -= self.recovery.blame.doubted(staying) | self.recovery.blame.in_dispute(staying)
-        if state_is_held and len(outsiders) <= len(members) and self.balancer.usable(staying):
+        is_enough = len(outsiders) <= len(members) and self.balancer.usable(staying)
+        if state and is_enough and not self.recovery.wants_other_pairs(state.step + 1):
             return False
-        outsiders = outsiders if state_is_held else self.membership.live.keys() - members
+        outsiders = outsiders if state else self.membership.live.keys() - members
         self.round.accepts_newcomers = True
         self.round.add(outsiders)
         self.out.send(outsiders, self.round.command)
