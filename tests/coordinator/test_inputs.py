@@ -271,3 +271,22 @@ def test_the_hash_of_the_rates_is_carried_on_from_the_history_if_the_votes_had_i
         harness.say(worker, None, _state(4, stage))
     last = harness.machine.log.last
     assert last and (last.step, last.rates, last.rates_from) == (4, (before + 7 * 5) * (source == "votes"), source)
+
+
+@pytest.mark.parametrize("recorded_rates", [2**32 + 100, 2**32 + 101])
+def test_a_run_does_not_go_on_from_a_step_that_was_trained_with_other_rates(recorded_rates: int) -> None:
+    """Hosts with another schedule have trained it since these hosts started, and so since they compared their rates."""
+    harness, own = CoordinatorHarness(), 2**32 + 100
+    recorded = events.Stepped(0, 3, 1.0, 1.0, 1, model_hash(_state(3, *"01").digests), 1.0, rates=recorded_rates)
+    harness.machine.must_reproduce(RecordedResults({3: replace_fields(recorded, rates_from="table")}), 3)
+    for worker in "ab":
+        harness.arrive(worker, _state(3, *"01"), last_workers="ab")
+    assign = harness.machine.command
+    assert isinstance(assign, m.Assign)
+    stages = {worker: str(assign.layout.stage_of(worker)) for worker in "ab"}
+    for worker, stage in stages.items():
+        harness.say(worker, m.Done(), _state(3, stage))
+    for worker, stage in stages.items():
+        stats = StepStats({}, {}, {stage: 1.0}, True, True, None, earlier_rates=own)
+        harness.say(worker, Vote(stats, 1.0), _state(3, stage))
+    assert isinstance(harness.machine.ended, events.Failed) == (recorded_rates != own)

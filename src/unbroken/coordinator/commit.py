@@ -220,6 +220,7 @@ class CommitProtocol:
         if origin := _origin_of_non_finite(votes):
             warning = f"The first number that is not finite came from worker {origin}. {_IF_FAULTY}"
             self.out.emit(events.Warned(self.out.wall, warning))
+        self.log.check_rates(step - 1, (stats.earlier_rates for stats in all_stats))
         rates_before = self._rates.before(RateHashes(), step) or self.log.carried_rates(step - 1)
         if (result := combine_step_stats(step, all_stats, self.config.profile.clip_norm, rates_before)) is None:
             return self._rescale(command, step)

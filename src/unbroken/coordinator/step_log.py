@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from unbroken.checkpoint.records.results import RecordedResults
 from unbroken.comm.messages import Decision, Inventory, RecentHistory, SequenceNumber, StateHashes
+from unbroken.errors import Refused
 from unbroken.events import Stepped
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.digests import model_hash
@@ -54,6 +55,18 @@ class StepLog:
         """The `carried_rates` of a step that an earlier coordinator reported. 0 if they are not known."""
         event = self._unrecorded.get(step) or self.earlier.steps.get(step)
         return event.rates if event and event.rates_from == "votes" else 0
+
+    def check_rates(self, step: int, hashes: Iterable[int]) -> None:
+        """Refuses to go on from `step` with other running `hashes` of the rates than it was reported with.
+
+        A host compares them as it starts. But hosts with other rates may have trained since, as while it was frozen.
+        """
+        event = self.reported.steps.get(step) or self.earlier.steps.get(step)
+        if event and event.rates and event.rates_from and {*hashes} - {0, event.rates}:
+            raise Refused(
+                f"The learning rates up to step {step} are not those that the run trained with, so hosts with "
+                "different schedules have taken turns. Stop all hosts, and resume with the schedule of those steps."
+            )
 
     def decide(self, decision: Decision) -> Decision:
         """Logs a decision, and returns it without its examples, for the workers."""

@@ -189,7 +189,8 @@ class Step:
         norms = {name: math.hypot(*(view.norm for view in self.views_of(name))) for name in self._model.layer_states}
         cause = self._first_non_finite(losses, finite)
         inputs = tuple(self._batch_hashes), self._rate, self._model.rates.after(self.number), self._rate_share()
-        return StepStats(losses, self.examples, norms, fits, finite, cause, self.beyond_range(), *inputs)
+        earlier_rates = self._model.rates.after(self.number - 1)
+        return StepStats(losses, self.examples, norms, fits, finite, cause, self.beyond_range(), *inputs, earlier_rates)
 
     def beyond_range(self) -> str:
         """A warning if the sums have lost many elements of a gradient. Call it after the all-reduce."""

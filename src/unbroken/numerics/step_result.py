@@ -43,6 +43,8 @@ class StepStats(msgspec.Struct, frozen=True):
     rates: int = 0
     """The running hash of the rates up to this step. 0 if it is not known."""
     rate_share: RateShare | None = None
+    earlier_rates: int = 0
+    """As `rates`, up to the previous step."""
 
 
 class StepResult(msgspec.Struct, frozen=True):
