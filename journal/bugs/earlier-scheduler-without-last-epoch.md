@@ -1,8 +1,8 @@
 # An earlier run could not be resumed if its scheduler had no `last_epoch`
 
-Severity: lost work. Status: fixed.
+Severity: wrong answer. Status: fixed.
 
-**How it showed.** A `ChainedScheduler` whose closure held a generator was refused at the first resume. A class that counts for itself and logs was refused at the second.
+**How it showed.** A `ChainedScheduler` whose closure held a generator was refused at the first resume. A class that counts for itself and logs was refused at the second. One that held a scheduler with a deque of milestones resumed with wrong rates, in silence.
 
 **Found by.** An independent tester of this fix.
 

@@ -20,7 +20,7 @@ from unbroken.preflight.checks.layers import state_hashes
 
 SAVED = [
     *("DiLoCo", "Phases", "Averaged", "Views", "LateViews", "Rebinding", "OnParameters", "Freezing"),
-    *("callable", "method", "partial", "default", "meter", "late method", "history"),
+    *("callable", "method", "partial", "default", "meter", "late method", "history", "late log"),
 ]
 
 
@@ -119,3 +119,8 @@ def test_a_writer_of_the_store_cannot_give_a_hook_a_path(forged: dict[str, Any],
 
 def test_an_alias_cannot_make_a_key_into_a_path(tmp_path: Path) -> None:
     assert resumed_with({"carrier": {"/home/.bashrc": 0}, "path": 0}, tmp_path, alias=True)["path"] == 0
+
+
+def test_a_record_that_would_come_back_as_two_stops_the_run() -> None:
+    with pytest.raises(Refused, match="which cannot be saved"):
+        hashes(empty_model(load("held", optimizer="one record twice")), 0, 111)

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from torch import optim
+from torch import nn, optim
 
 from tests.numerics.test_meaning import assert_plain
 from tests.support import plain_loop
@@ -20,7 +20,7 @@ from unbroken.errors import Refused
 from unbroken.numerics import planned_optimizer, reference
 from unbroken.numerics.model import empty_model
 from unbroken.numerics.planned_optimizer import plan_of
-from unbroken.preflight.checks import real_parameters
+from unbroken.preflight.checks import real_parameters, whole_optimizer
 
 NEED_THE_WHOLE_MODEL = [
     {"optimizer": "two optimizers"},
@@ -87,6 +87,14 @@ def test_other_jobs_keep_their_optimizers_and_their_earlier_runs(optimizer: str,
 @pytest.mark.parametrize("optimizer", ["hooks", "hooks by layer", "a random mask", "draws the weights"])
 def test_a_job_that_treats_each_layer_s_parameters_by_themselves_keeps_its_optimizers(optimizer: str) -> None:
     assert plan_of(planned(load("recipes", optimizer=optimizer, width=64))).whole_model == ()
+
+
+@pytest.mark.parametrize("optimizer", ["sparse weights", "sparse rows"])
+def test_a_random_mask_is_not_taken_for_a_difference(optimizer: str) -> None:
+    job = dataclasses.replace(load("recipes", optimizer=optimizer), layers=[partial(nn.Linear, 48, 48)] * 60)
+    reference.build_whole(model := empty_model(job))
+    specs = [whole_optimizer.parameter_specs(model, index) for index in model.layers]
+    assert whole_optimizer.check_whole_optimizer(empty_model(model.job), specs) == ()
 
 
 @pytest.mark.parametrize("kind", [optim.SGD, optim.Adagrad, partial(optim.AdamW, fused=True)], ids=str)

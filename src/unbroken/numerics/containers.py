@@ -72,6 +72,38 @@ def to_plain(value: Any, stand_ins: Mapping[int, object], depth: int = 0) -> Any
     return value
 
 
+def with_records(plain: Any, may_copy: Callable[[object], bool]) -> Any:
+    """Goes on from `to_plain`. It replaces each record for which, and for whose tensors, `may_copy` holds."""
+    match plain:
+        case list() | tuple():
+            return type(plain)(with_records(item, may_copy) for item in plain)
+        case dict():
+            return {key: with_records(item, may_copy) for key, item in plain.items()}
+        case _ if is_record(plain):
+            tensors = [one for one in vars(plain).values() if isinstance(one, Tensor)]
+            if all(map(may_copy, [plain, *tensors])):
+                names = {"name": _full_name(type(plain)), "base": type(plain).__mro__[-2].__name__}
+                return {_KIND: "record", "of": to_plain(vars(plain), {}), **names}
+    return plain
+
+
+def is_record(value: object) -> bool:
+    """Whether it is a plain object of the user's that holds only numbers and strings."""
+    is_plain = type(value) not in SCALARS and not isinstance(value, Tensor) and _is_record_class(type(value))
+    return is_plain and all(map(_fits_a_record, vars(value).values()))
+
+
+def _fits_a_record(value: object) -> bool:
+    return type(value) in SCALARS or isinstance(value, numpy.number) or (type(value) is Tensor and value.numel() == 1)
+
+
+def _is_record_class(kind: type) -> bool:
+    """Whether its `__dict__` is all that an instance has, and no library's code reads that."""
+    own = kind.__mro__[:-1]
+    is_plain = all(is_users_class(one) and not {"__slots__", "__new__", "__del__"} & vars(one).keys() for one in own)
+    return bool(own) and is_plain and kind is not Unsavable and _is_findable(kind)
+
+
 def references_to(parameters: Sequence[Tensor]) -> dict[int, object]:
     """Stand-ins with which a parameter, as a key or a value, comes back as itself and not as a copy."""
     return {id(parameter): {_KIND: "parameter", "of": place} for place, parameter in enumerate(parameters)}
@@ -105,6 +137,10 @@ def _rebuild(fields: dict[str, Any], parameters: Sequence[Tensor]) -> Any:
             return _class_named(fields["name"], _is_findable, Enum)(content[0])  # More arguments would make a class.
         case "subclass":
             return _instance(_class_named(fields["name"], _is_own_class, tuple, list, dict), content[:-1], content[-1])
+        case "record" if type(content) is dict and all(map(_fits_a_record, content.values())):
+            bases = [kind for kind in object.__subclasses__() if kind.__name__ == fields["base"]]
+            vars(made := object.__new__(_class_named(fields["name"], _is_record_class, *bases))).update(content)
+            return made
         case "deque":
             return deque(content, fields["limit"])
         case "defaultdict":

@@ -9,17 +9,18 @@ update changed by 1. The rest are the layer state's notes, which any replica may
 weights show any difference.
 
 An attribute is far if an earlier version of Unbroken did not save it. Those stay out of the job's fingerprint,
-and their small tensors are notes too. So are all of a long log's, which is only looked at when notes are written.
+and their tensors are notes too, unless they are very large or have a weight's size. A long log is only looked at when
+notes are written.
 """
 
 import math
 import os
 import random
 import re
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping, MutableMapping, Sequence
 from contextlib import contextmanager
-from functools import partial
+from functools import cache, partial
 from types import CellType, FunctionType
 from typing import Any
 
@@ -31,7 +32,15 @@ from torch.optim import Optimizer
 from unbroken.device.host import memory_of, tensor_digest
 from unbroken.errors import Refused
 from unbroken.numerics.aliases import Alias, Aliases, contents, memory_address
-from unbroken.numerics.containers import Unsavable, from_plain, is_users_class, references_to, to_plain
+from unbroken.numerics.containers import (
+    Unsavable,
+    from_plain,
+    is_record,
+    is_users_class,
+    references_to,
+    to_plain,
+    with_records,
+)
 from unbroken.numerics.optimizer_owners import far_owners, near_owners, own_items, within
 from unbroken.numerics.state import SCALARS, State, can_flatten, flatten, unflatten
 from unbroken.torch_private import version_of
@@ -182,18 +191,32 @@ class OptimizerAttributes:
         found = self._aliases.find(self._roots(self._others) | logs, self._fixed()) if logs else []
         return [one for one, _ in found if one.path[0] in logs or (one.kind == "view" and one.source[0] in logs)]
 
+    def _references(self) -> Counter[int]:
+        """How often the state holds each object, or a tensor's memory. A record is saved only if that is once."""
+        counts, seen = Counter[int](), set(self._stand_ins()) - set(map(id, self._state_roots().values()))
+        values = [value for key, value in self._values(self._watched).items() if not self._data_sets(key, value)]
+        values += [*self._logs.values(), *self._state_roots().values(), *self._parameters]
+        for one in values:
+            counts[memory_address(one) or id(one)] += 1
+            if type(one) not in SCALARS and id(one) not in seen:
+                seen.add(id(one))
+                values += vars(one).values() if is_record(one) else contents(one)
+        return counts
+
     def record(self, name: str, tensors: State, owner: str, logs: bool) -> tuple[list[Any] | None, dict[str, Any]]:
         """The counts, if it has updated, and the notes, as JSON. Tensors go into `tensors`. `owner` is for messages.
 
         Without `logs` the notes are incomplete, which does for a hash.
         """
         keys, record, small = [k for k in self.saved() if logs or k not in self._logs], list[Any](), dict[str, Any]()
-        stand_ins = self._stand_ins() if keys else {}
+        stand_ins, references = self._stand_ins() if keys else {}, cache(self._references)
         for key in keys:
             held = [self.namespace(key)[key[1]]] if key[1] in self.namespace(key) else []  # It may have been deleted.
             plain, own = self._far[key] if key in self._far else to_plain(held, stand_ins), State()
             if self._replaces_path(key, held):
                 continue
+            if key[0] >= self._near and not can_flatten(plain):
+                plain = with_records(plain, lambda one: references()[memory_address(one) or id(one)] == 1)
             try:
                 flat = flatten(_without_path(plain), f"{name}{FAR * (key in self._far)}.{key[0]}.{key[1]}", own)
             except Refused:
@@ -211,9 +234,9 @@ class OptimizerAttributes:
                     raise self._lost(key)
             record.append([*key, flat])
             for part, tensor in own.items():
-                is_small = 0 < tensor.numel() <= _SMALL and tensor.numel() not in self._sizes
-                if key in self._logs or (key in self._far and is_small):
-                    small[part] = _as_text(tensor)
+                is_note = 0 < tensor.numel() <= _LONG and tensor.numel() not in self._sizes
+                if key in self._logs or (key in self._far and is_note):
+                    small[part] = _as_text(tensor) if logs else None
                 else:
                     tensors[part] = tensor
         counts = self._counts or ()

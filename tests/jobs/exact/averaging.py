@@ -1,5 +1,11 @@
 """A helper of held.py's, in a file of its own."""
 
+import time
+from collections import defaultdict
+from dataclasses import dataclass
+from typing import Any
+
+import numpy
 import torch
 
 
@@ -80,3 +86,25 @@ class History:
 
 def report(*_: object, tokens: torch.Tensor) -> None:
     pass
+
+
+@dataclass
+class Stats:
+    total: Any = 0.0
+
+
+class LateLog:
+    """From update 110 on it keeps times, and records of its own, which act."""
+
+    def __init__(self, parameters: list[torch.Tensor], twice: bool = False) -> None:
+        self.parameters, self.updates, self.twice = parameters, 0, twice
+        self.meters, self.times = defaultdict(Stats), numpy.zeros(100)
+
+    @torch.no_grad()
+    def __call__(self, *_: object) -> None:
+        self.updates += 1
+        if self.updates >= 110:
+            self.times[self.updates % 100] = time.time()
+            self.meters["norm"].total += self.parameters[0].grad.norm().clamp(max=1)
+            self.latest = self.meters["norm"] if self.twice else Stats(self.updates)
+            self.parameters[0].mul_(1 - 1e-4 * self.meters["norm"].total)

@@ -100,6 +100,15 @@ def effects(model: Model, parameter: nn.Parameter) -> dict[str, str]:
     }
 
 
+def norm_spread(parameter: Tensor) -> float:
+    """The standard deviation of a random parameter's norm, as a share of it. A mask may hit whole rows."""
+    squares = parameter.detach().abs().double().square()
+    if not (total := squares.sum().item()):
+        return 0.0
+    lines = [squares.movedim(dim, 0).reshape(size, -1).sum(1) for dim, size in enumerate(squares.shape)]
+    return float(max((parts - parts.mean()).norm().item() for parts in (squares, *lines))) / (2 * total)
+
+
 def _sum(tensor: Tensor) -> float:
     """Each element has a weight of its own."""
     weights = torch.rand(tensor.shape, generator=torch.Generator().manual_seed(0), dtype=torch.float64) + 0.5

@@ -29,7 +29,15 @@ from unbroken.numerics.optimizer_plan import OptimizerPlan, ParameterSpec
 from unbroken.numerics.optimizer_state import optimizers_within
 from unbroken.numerics.planned_optimizer import stand_in, with_plan
 from unbroken.preflight.checks import optimizers as trials
-from unbroken.preflight.checks.real_parameters import EFFECTS, NORM, TRAINED, RealParameters, WriteWatcher, effects
+from unbroken.preflight.checks.real_parameters import (
+    EFFECTS,
+    NORM,
+    TRAINED,
+    RealParameters,
+    WriteWatcher,
+    effects,
+    norm_spread,
+)
 from unbroken.preflight.checks.whole_scheduler import scheduled_difference
 
 Specs = Sequence[ParameterSpec]
@@ -207,10 +215,18 @@ def _whole_settings(model: Model, specs: Specs, make: _Make, with_effects: bool 
     first, second = (_settings(model, [state], with_effects) for state in states)
     varying = {key for name, own in first.items() for key in own if own[key] != second[name].get(key)}
     found = {name: {key: value for key, value in own.items() if key not in varying} for name, own in first.items()}
-    for trainable in states[0].trainables if NORM in varying else ():  # Random values have a size all the same.
-        one, other = (float(settings[trainable.name][NORM]) for settings in (first, second))
-        if (count := trainable.parameter.numel()) >= 64:
-            found[trainable.name][NORM] = f"{_ABOUT} {one} +- {5 * one / math.sqrt(count) + 3 * abs(one - other):.2g}"
+    sized = [t for t in states[0].trainables if NORM in varying and t.parameter.numel() >= 64]
+    norms = {t.name: (float(first[t.name][NORM]), float(second[t.name][NORM])) for t in sized}
+    gaps: dict[torch.Size, list[float]] = {}
+    for trainable in sized:  # Random values have a size all the same.
+        one, other = norms[trainable.name]
+        gaps.setdefault(trainable.parameter.shape, []).append(abs(one - other) / (max(one, other) or 1))
+    for trainable in sized:
+        (one, other), alike = norms[trainable.name], gaps[trainable.parameter.shape]
+        spread = max(norm_spread(state.parameters[trainable.name]) for state in states)
+        share = max(5 / math.sqrt(trainable.parameter.numel()), 8 * spread)
+        gap = max(abs(one - other), one * math.hypot(*alike) / math.sqrt(len(alike)))
+        found[trainable.name][NORM] = f"{_ABOUT} {one} +- {share * one + 3 * gap:.2g}"
     return found
 
 

@@ -1,0 +1,16 @@
+# A hook that first logged after the preflight's trials ended the run
+
+Severity: broken promise. Status: fixed.
+
+**How it showed.** At update 200, a hook put the time into an array of 100, and the replicas' hashes differed. Another made a dataclass, which "cannot be saved".
+
+**Found by.** An independent tester of this fix.
+
+**Cause.** Since [held state is saved](held-state-lost-at-resume.md), such an attribute is left out only if it changes in the preflight.
+
+**Fix.** A hook's tensors and arrays of up to 10,000 elements are saved but not hashed, unless they have a weight's size. A plain object of the user's that holds only numbers and strings is saved by its class's name.
+Any other new object still stops the run, and so does one that two places refer to, since a resume would be wrong if it acted.
+
+**Test.** The case "late log" of `tests/checkpoint/test_held_state.py::test_held_state_resumes_with_the_same_bits`, and `test_a_record_that_would_come_back_as_two_stops_the_run`.
+
+**Cost.** A flipped bit in such a tensor shows only once it reaches the weights. A checkpoint can make plain objects of the job's own classes.
