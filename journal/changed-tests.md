@@ -1151,3 +1151,8 @@ By a reader who wrote none of them, and who then wrote the changes under "What w
 | The simulated storage thread | No check changed. It simulates only whether a lender can be reached, so the messages to it are left to the new test on real processes. |
 | The bug planted for `only_the_coordinator_s_host_wrote_and_it_loses_the_store` | As strict: the same mistake and script, and it must fail in the same way. |
 | `test_large_tensors_between_stages_are_planned_near_their_peak` | Stricter: the same limit, now also for the measured peak. |
+
+## A large model's layers at their real sizes
+
+Not yet checked by a second reader. `test_a_comparison_that_cannot_be_made_is_announced` and the expected failure `test_a_large_model_whose_optimizer_scales_by_size_trains_rightly_or_is_refused` also lower the new limit on one parameter, and keep their assertions.
+Without that their job now trains as in the plain loop, which `test_a_large_model_s_layers_are_compared_at_their_real_sizes` requires.

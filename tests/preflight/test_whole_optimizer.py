@@ -108,6 +108,7 @@ def test_a_comparison_that_cannot_be_made_is_announced(
     optimizer: str, warns: bool, monkeypatch: Any, capsys: Any
 ) -> None:
     monkeypatch.setattr(real_parameters, "_MAX_ELEMENTS", 100)
+    monkeypatch.setattr(whole_optimizer, "_MAX_UNCUT", 100)
     planned(load("recipes", optimizer=optimizer, width=64))
     assert ("could not be compared" in capsys.readouterr().err) == warns
 
@@ -115,8 +116,16 @@ def test_a_comparison_that_cannot_be_made_is_announced(
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/large-model-s-optimizer-is-not-compared.md")
 def test_a_large_model_whose_optimizer_scales_by_size_trains_rightly_or_is_refused(monkeypatch: Any) -> None:
     monkeypatch.setattr(real_parameters, "_MAX_ELEMENTS", 100)
+    monkeypatch.setattr(whole_optimizer, "_MAX_UNCUT", 100)
     with suppress(Refused):
         assert_plain(load("recipes", optimizer="scales wide ones", width=64))
+
+
+def test_a_large_model_s_layers_are_compared_at_their_real_sizes(monkeypatch: Any) -> None:
+    monkeypatch.setattr(real_parameters, "_MAX_ELEMENTS", 100)
+    assert_plain(load("recipes", optimizer="scales wide ones", width=64))
+    for optimizer in ("scales wide ones at random", "scales wide ones by layer"):
+        assert plan_of(planned(load("recipes", optimizer=optimizer, width=64))).whole_model == ()
 
 
 def test_a_large_model_is_compared_on_corners_of_its_parameters(monkeypatch: Any) -> None:

@@ -441,6 +441,12 @@ OPTIMIZERS: dict[str, Callable[[Named], optim.Optimizer]] = {
         named, lambda p, _: p.data.div_(max(max(other.shape) for _, other in named))
     ),
     "scales wide ones": partial(by_height, act=lambda p, decay: p.data.mul_(decay) if len(p) == 64 else None),
+    "scales wide ones at random": partial(
+        by_height, act=lambda p, _: p.data.mul_(1 + torch.rand(()).item() / 99) if len(p) == 64 else None
+    ),
+    "scales wide ones by layer": lambda named: by_height(
+        named, lambda p, _: p.data.mul_(0.5) if len(p) == 64 and depth(named[0][0]) == 2 else None
+    ),
     "hooks": partial(by_height, act=lambda p, _: hook(p, 0.1)),
     "hooks, and constants": partial(by_height, act=lambda p, _: hook(p, 0.1), kind=lambda groups, lr: Anchored(groups)),
     "hooks by layer": hooks_if_first,

@@ -51,6 +51,8 @@ _TRIALS = ((1.0, trials.LONG_TRIAL_STEPS), (trials.HUGE / 10, 5), (1e-6, 5))
 _NOISE, _NOISE_FACTOR, _LEAST_DIFFERENCE = 1e-4, 10, 0.02
 """Updating tensors together may round differently. So a difference counts only if it is `_NOISE_FACTOR` times that
 which changing the gradients by the share `_NOISE` makes, and more than `_LEAST_DIFFERENCE` of the distance moved."""
+_MAX_UNCUT = 1 << 24
+"""The elements of the largest parameter that is compared at its real size. That takes some 400 MB."""
 _ABOUT = "about"
 _NOT_COMPARED = (
     "Warning: `optimizer` could not be compared with one for the whole model, which is too large for one process. "
@@ -157,10 +159,29 @@ def _on_real_parameters(model: Model, specs: Specs, on_stand_ins: _Comparison) -
         return _Comparison(whole, is_by_layer=True)
     difference = on_stand_ins.difference or _first_difference(own, whole)
     if real.are_cut and on_stand_ins.writes_differ and not difference:  # It may write only to large parameters.
+        if difference := _at_real_sizes(model, specs):
+            return _Comparison(whole, difference)
         print(_NOT_COMPARED, file=sys.stderr, flush=True)
     if difference and model.device.revision >= 2 and not _plan_gives(whole, model, real):
         raise _cannot_be_planned(difference)
     return _Comparison(whole, difference)
+
+
+def _at_real_sizes(model: Model, specs: Specs) -> str | None:
+    """Compares up to three layer states, one at a time, with themselves among stand-ins for the others."""
+    too_large = {spec.layer_state for spec in specs if math.prod(spec.shape) > _MAX_UNCUT}
+    names = [name for name in dict.fromkeys(spec.layer_state for spec in specs) if name not in too_large]
+    for name in dict.fromkeys(names[place] for place in (len(names) // 2, 0, -1) if names):
+        own = [spec for spec in specs if spec.layer_state == name]
+        real = RealParameters(model, own, cut_to=_MAX_UNCUT)
+        with suppress(JobFailed):
+            alone = _settings(model, [_state(model, "0", own, real)], with_effects=True)  # With the same seed.
+            # If it differs only when others come first, `optimizer` may choose by layer.
+            orders = specs, [*own, *(spec for spec in specs if spec.layer_state != name)]
+            among = [_whole_settings(_planned(model, order), own, real, with_effects=True) or {} for order in orders]
+            if all(differences := [_first_difference(alone, settings) for settings in among]):
+                return differences[0]
+    return None
 
 
 def _plan_gives(whole: _Settings, model: Model, real: RealParameters) -> bool:
