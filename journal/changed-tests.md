@@ -1005,20 +1005,21 @@ By a reader who wrote none of them.
 
 ## The storm of kills, and other crashes and hangs
 
-By the author of the fixes. They were [checked last](#the-last-unchecked-changes).
+The changes are by the author of the fixes. The verdicts are by a tester who wrote none of them, judged the tests by reading, and tried the fixes on real processes.
+Another reader [checked them too](#the-last-unchecked-changes). What was done since is by a third developer, and nobody has checked it yet.
 
-| Test | Change |
-|---|---|
-| `test_kills_from_outside_do_not_fail_the_job_even_if_all_strike_one_call` | It killed a worker only once that had entered the call, so the call caused each kill, as in the test before it, which demands exit 1. Now it also kills a worker that stays out of the call for 2 s. It makes 14 kills of one worker, not 40 of two, and also demands the reference's bits. |
-| The verdicts in `test_loops.py` | They get one kill at a time, and play the wait. The counts and messages are the same. |
-| `test_a_layer_in_which_every_worker_is_killed_fails_the_job` | Workers restart without their back-off, which saves a minute. The test of an example that ends every worker keeps it. |
-| `test_a_spilled_shard_that_cannot_be_read_kills_no_process` | Replaced by a test with the same fault under the real writer and both stores, which also demands that the next attempt is saved. |
-| Two tests in `test_connections.py`, and the transport's fuzzer | They expect a header and its frame as two messages. The fuzzer ends its nonsense with an empty message, for a header that has announced a frame. |
-| `test_a_coordinator_that_cannot_commit_steps_down_if_any_other_host_may_write` | The workers without trouble now answer `TryStore`. It had demanded a failover without any sign that another host can write, which was the bug. |
-| `test_nobody_steps_down_if_the_whole_store_vanishes_during_a_commit` | Renamed. It has all jitters, and also the opposite case, with a time limit. |
-| The simulated storage thread | It uses a lender's access to the store when the real one would. |
-| The bug that is planted for `only_the_coordinator_s_host_wrote_and_it_loses_the_store` | The same mistake, in the function that now decides: only hosts that wrote for this checkpoint count. The script is unchanged. |
-| `test_large_tensors_between_stages_are_planned_near_their_peak` | Stricter: it trains with the same `--memory`, on two and three workers, and measures the peak. |
+| Test | Change | Verdict | Since |
+|---|---|---|---|
+| `test_kills_from_outside_do_not_fail_the_job_even_if_all_strike_one_call` | It killed a worker only once that had entered the call, so the call caused each kill, as in the test before it, which demands exit 1. Now it also kills a worker that stays out of the call for 2 s. It makes 14 kills of one worker, not 40 of two, and also demands the reference's bits. | **Looser in its faults, and stricter in its result.** The old one could not pass together with the test before it, so it had to be replaced. But 14 kills of one worker are fewer than 40 of two, the back-off is patched out, and no test with real processes now has a storm on several workers, where one is killed in the call while another waits. A killer that strikes only in the call still fails a sound job, which the old test forbade. That is a recorded cost, with no expected failure. The reference's bits are new. | `test_forty_kills_of_two_workers_in_one_call_do_not_fail_the_job` has the 40 kills of two workers again. The back-off stays patched out, since it grows to 30 s a kill. A killer that strikes only in the call can have no expected failure: the test of a layer in which every worker is killed has that fault, and requires the opposite. |
+| The verdicts in `test_loops.py` | They get one kill at a time, and play the wait. The counts and messages are the same. | As strict in counts and messages, with one loss. The old helper gave a new coordinator all setbacks at once, and required its verdict. The new one gives them singly, and the test of a new coordinator ends at the wait. So nothing shows that a successor ever fails the job. Attempts are now numbered 1, 3, 5, which only leaves room for the wait. No test bounds the wait from above: it can be six times an earlier pause. | One new test has a successor get all setbacks at once and fail the job, and another bounds the wait from above. An earlier pause no longer counts. |
+| `test_a_layer_in_which_every_worker_is_killed_fails_the_job` | Workers restart without their back-off, which saves a minute. The test of an example that ends every worker keeps it. | As strict. The assertions are the same, and the test of an example that ends every worker keeps the back-off. | |
+| `test_a_spilled_shard_that_cannot_be_read_kills_no_process` | Replaced by a test with the same fault under the real writer and both stores, which also demands that the next attempt is saved. | Stricter. The same truncation now meets the real writer and both stores, small shards are covered too, and the next attempt must be read back. A SIGBUS would end pytest, and so still fail. That a coordinator begins the next attempt is not tested. | |
+| Two tests in `test_connections.py`, and the transport's fuzzer | They expect a header and its frame as two messages. The fuzzer ends its nonsense with an empty message, for a header that has announced a frame. | As strict. The two tests require the same bytes in the new framing, and the expected failure beside them became a plain test unchanged. The fuzzer is slightly looser, as the protocol requires: a member's header without its frame may now swallow that connection's next message, and the empty message excuses just that. A new test covers the pairing, and a broken connection. | |
+| `test_a_coordinator_that_cannot_commit_steps_down_if_any_other_host_may_write` | The workers without trouble now answer `TryStore`. It had demanded a failover without any sign that another host can write, which was the bug. | **Looser on purpose.** The coordinator gets 7 s, not 6, and evidence of writes, where it had to step down without any. That demand was the bug. The case "bcd" now passes merely because nobody answers, and the test makes up the answers without checking that `TryStore` is sent. The simulated test below covers both. | The coordinator has 6 s again, and a worker answers only the `TryStore` that it was sent. The test requires that all without trouble are asked, and no others. |
+| `test_nobody_steps_down_if_the_whole_store_vanishes_during_a_commit` | Renamed. It has all jitters, and also the opposite case, with a time limit. | Stricter. The same fault and assertion under all jitters, and the opposite case within 1.3 deadlines. | |
+| The simulated storage thread | It uses a lender's access to the store when the real one would. | No check was eased, but it is kinder than the real system. A lender's request takes no time, is never lost or late, and has no size limit, and a failed lender is dropped at once. So a request that a frozen lender makes late is never simulated. Only one test has the real messages, and it does not look at the status or the history's end. | `test_a_run_that_ends_on_a_borrowed_store_records_its_end` has the real messages, and checks the status and the history. Late requests are still not simulated. |
+| The bug that is planted for `only_the_coordinator_s_host_wrote_and_it_loses_the_store` | The same mistake, in the function that now decides: only hosts that wrote for this checkpoint count. The script is unchanged. | As strict. The script and the expected message are unchanged, and the planted bug still hides hosts that did not write for this checkpoint. | |
+| `test_large_tensors_between_stages_are_planned_near_their_peak` | Stricter: it trains with the same `--memory`, on two and three workers, and measures the peak. | Stricter than the expected failure, which only ran `plan`. But it is too weak for the lower figure that it vouches for: it has no held-out set, and an evaluation is not in lockstep. With one, and two senders, a worker took 922 MiB of a `--memory` of 820. | That is [fixed](bugs/evaluation-breaks-the-lockstep.md), and `test_an_evaluation_keeps_to_a_plan_for_lockstep` has that case. |
 
 ## The checks of data and rates
 

@@ -207,6 +207,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A worker that hung while it loaded the job was never replaced](worker-hangs-as-it-starts.md) | fixed |
 | [An input's gradient that was sparse, or zeros without memory, crashed the preflight](sparse-or-zero-input-gradient.md) | fixed |
 | [An optimizer that copied a tied weight saw another initial value on a later stage](tied-weight-wrong-start.md) | fixed |
+| [Beyond the table of rates, the whole run waited while a new worker replayed the scheduler](new-worker-replays-the-scheduler.md) | fixed |
 | [Checkpoints stopped while etcd was away and the coordinator's host lacked the store](no-checkpoints-without-etcd-and-the-coordinators-store.md) | fixed |
 | [Doubts about three of six hosts pause the run for ever](doubts-pause-the-run-for-ever.md) | fixed |
 | [If a spot check's `failed` event was lost, the mended run had to repeat the wrong results](steps-in-doubt-bind-the-mended-run.md) | fixed |
@@ -267,12 +268,14 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A pause of the coordinator that was too short for a failover delayed an eviction](pause-of-the-coordinator-delays-an-eviction.md) | fixed |
 | [A process id or a host's name in a batch's own dictionaries or tensors was taken for other data](process-id-outside-an-object.md) | fixed |
 | [A rank, a folder or a random id that collate put into a batch's own dictionary was taken for other data](other-mark-of-a-process-in-a-batch.md) | fixed |
+| [A run that ended on a borrowed store was shown as dead, and its history lacked the end](borrowed-store-misses-the-end.md) | fixed |
 | [A run whose `steps` was lowered to its saved step finished without evaluating it](lowering-steps-skips-the-last-evaluation.md) | fixed |
 | [A silent name server got the workers that dialled a name evicted](silent-name-server-evicts-the-healthy.md) | fixed |
 | [A sound job was refused, since `optimizer` registered its hook twice on a tied weight](tied-weight-hooked-twice.md) | fixed |
 | [A sound run of one host gives way to a host that has another run's checkpoints at the same path](lone-run-gives-way-to-a-leftover.md) | fixed |
 | [A stalled newcomer, or a worker that died with the coordinator, was never evicted](worker-forgotten-in-a-failover.md) | fixed |
 | [A stray file among the logs made `verify` and `history` fail on a sound run](stray-file-damages-the-history.md) | fixed |
+| [A worker exceeded `--memory` in an evaluation, if its job fitted only in lockstep](evaluation-breaks-the-lockstep.md) | fixed |
 | [A worker that was slow for a few seconds stayed out for twelve deadlines](briefly-slow-worker-stays-out.md) | fixed |
 | [A worker with many equal layers exceeded the plan in some runs](holes-left-by-gradients.md) | fixed |
 | [A worker's deadline started anew when the coordinator changed](deadline-starts-anew-in-a-failover.md) | fixed |

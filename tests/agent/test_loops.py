@@ -5,7 +5,7 @@ import os
 import signal
 import time
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -13,9 +13,9 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.checkpoint_runs import JOB, UNHURRIED, step_on
-from tests.support.fault_trial import Trial, pids, settled
+from tests.support.fault_trial import Firing, Trial, pids, settled
 from tests.support.harness import Command, sets, unbroken
-from tests.support.servers import EtcdCluster
+from tests.support.servers import EtcdCluster, eventually
 from unbroken.agent.setbacks import OutOfMemoryKills, Setbacks
 from unbroken.agent.worker_processes import WorkerProcesses
 from unbroken.cli import flags
@@ -95,6 +95,27 @@ def test_a_new_coordinator_lets_the_workers_try_before_they_wait() -> None:
     detector = LoopDetector(lambda faults, limit: len(faults) >= limit, 5.0, first_generation=40)
     assert not detector.hear("host", tuple(kills(20, 1))) and not detector.waits(40, 0)
     assert not detector.hear("host", tuple(kills(21, 1))) and detector.waits(42, 0)
+
+
+@pytest.mark.parametrize("hosts", [1, 9])
+def test_a_new_coordinator_that_is_told_of_all_kills_at_once_fails_the_job_after_one_wait(hosts: int) -> None:
+    counter = FailureCounter(5.0, Blame(5.0, lambda: 0.0), lambda _: False)
+    detector = LoopDetector(counter.blames_job, 5.0, first_generation=40)
+
+    def hear(count: int) -> list[str]:
+        told = {f"m-h{host}": tuple(kills(count, hosts)[host::hosts]) for host in range(hosts)}
+        return [message for host, own in told.items() if (message := detector.hear(host, own))]
+
+    assert not hear(20) and not hear(21)
+    assert [detector.waits(42, now) for now in (0, 10, 11)] == [True, True, False]
+    assert not hear(22) and "at step 8: one worker after another got SIGKILL, or exited, in layer 0" in hear(23)[0]
+
+
+def test_the_wait_lasts_six_attempts_at_the_call_however_long_an_idle_worker_had_lived() -> None:
+    detector = LoopDetector(lambda faults, limit: len(faults) >= limit, 5.0)
+    idle, *in_the_call = (replace(kill, seconds=10.0) for kill in kills(6, 1))
+    assert not detector.hear("host", (replace(idle, what="", seconds=3600.0), *in_the_call))
+    assert [detector.waits(12, now) for now in (0, 59, 60, 61)] == [True, True, True, False]
 
 
 def test_only_a_step_beyond_a_kill_clears_it() -> None:
@@ -280,6 +301,33 @@ def test_kills_from_outside_do_not_fail_the_job_even_if_all_strike_one_call(tmp_
                 trial.disarm("forward")
             os.kill(pid, signal.SIGKILL)
             layout = host.wait_for("layout", lambda event, pid=pid: pid not in pids(event), since)
+        trial.finish(host)
+
+
+@pytest.mark.usefixtures("quick_restarts")
+def test_forty_kills_of_two_workers_in_one_call_do_not_fail_the_job(tmp_path: Path) -> None:
+    """The storm kills a worker as soon as it is in the call, or after 2 s in a layout if it waits."""
+    with Trial(tmp_path, "--max-stages", 1, "--call-timeout", "1h") as trial:
+        settled(host := trial.run(2), 2)
+        trap, struck, due = trial.arm("forward", "sleep", 3600, again=True), set[Firing](), dict[str, float]()
+
+        def storm(also_waiting: bool) -> int:
+            """Returns the number of deaths so far. A pid does not name a worker for good, since pids are reused."""
+            assert host.all("failed") == []
+            dead, now = {event["worker"] for event in host.all("evicted")}, time.monotonic()
+            alive = [worker for worker in host.all("layout")[-1]["workers"] if worker["id"] not in dead]
+            waiting = [w["pid"] for w in alive if also_waiting and due.setdefault(w["id"], now + 2) < now]
+            struck.update(firings := set(trap.firings()) - struck)
+            for pid in {*waiting, *(firing.pid for firing in firings)}:
+                with suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+            return len(dead)
+
+        for count in range(1, 41):
+            eventually(lambda count=count: storm(also_waiting=True) >= count, "a worker to kill")
+        trial.disarm("forward")
+        steps = len(host.all("step"))
+        eventually(lambda: storm(also_waiting=False) and len(host.all("step")) > steps + 1, "steps after the storm")
         trial.finish(host)
 
 

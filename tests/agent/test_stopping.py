@@ -16,11 +16,13 @@ import pytest
 
 from tests.support.checkpoint_runs import JOB, UNHURRIED, assert_exact, last, run, start, step_on
 from tests.support.fault_trial import DEADLINE, Trial, boss, pids, settled
-from tests.support.harness import PATIENCE, Command, Event
+from tests.support.harness import PATIENCE, Command, Event, sets
 from tests.support.servers import EtcdCluster, eventually
 from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.records.run import read_status
 from unbroken.checkpoint.store import open_store
+from unbroken.events import Finished, Saved
+from unbroken.observe.history import history
 from unbroken.observe.status import status
 
 TERMINATED = 128 + signal.SIGTERM
@@ -427,6 +429,33 @@ def test_checkpoints_go_on_although_etcd_is_gone_and_the_coordinator_lacks_the_s
             host.wait(TERMINATED)
     assert saved_steps(open_store(str(root)))[-1] == last(second, "saved")
     assert_exact(root, tmp_path, first, second)
+
+
+@pytest.mark.parametrize("end", ["finished", "stopped"])
+def test_a_run_that_ends_on_a_borrowed_store_records_its_end(tmp_path: Path, end: str) -> None:
+    """The coordinator's host has no workers. The other host's worker is its only way to the store."""
+    root, switch = tmp_path / "run", tmp_path / "lost"
+    (tmp_path / "sitecustomize.py").write_text(LOSES_THE_STORE.format(root=str(root), switch=str(switch)))
+    env = UNHURRIED | {"UNBROKEN_TOKEN": "the secret of a test", "PYTHONPATH": str(tmp_path)}
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as stack:
+        steps = 100 if end == "finished" else 10**5
+        flags = ("--etcd", etcd.endpoints, "--save-every", 5, "--deadline", 4, *sets(steps=steps))
+        first = stack.enter_context(Command("join", JOB, "--dir", root, "--json", *flags, "--workers", 0, env=env))
+        first.wait_for("paused")
+        second = stack.enter_context(start(root, *flags, "--workers", 1, command="join"))
+        second.wait_for("saved")
+        etcd.kill(0)
+        switch.touch()
+        if end == "stopped":
+            reached = second.wait_for("step", since=len(second.events))["step"]
+            second.wait_for("saved", lambda event: event["step"] > reached)
+            for host in (first, second):
+                host.process.terminate()
+        for host in (first, second):
+            host.wait(TERMINATED if end == "stopped" else 0)
+    recorded = [*history(str(root), examples=False)]
+    assert [event.step for event in recorded if isinstance(event, Saved)][-1] == last(second, "step")
+    assert isinstance(recorded[-1], Finished) == (end == "finished") and status(str(root)).state == end
 
 
 def sleep_in(folder: Path, phase: str, seconds: float, again: bool) -> None:

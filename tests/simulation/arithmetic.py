@@ -16,6 +16,7 @@ import torch
 
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.digests import Digests, combine, digest, keyed, model_hash
+from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.numerics.state import State
 from unbroken.numerics.step_result import Losses, StepResult, StepStats, combine_step_stats
 from unbroken.numerics.tensors import Tensors
@@ -85,7 +86,7 @@ class Model:
     """The layers that one process holds."""
 
     def __init__(self, profile: JobProfile) -> None:
-        self.profile = profile
+        self.profile, self.rates = profile, RateHashes()
         self.layers: dict[int, list[str]] = {}
         """The names of the layer states that each layer uses."""
         self.layer_states: dict[str, LayerState] = {}

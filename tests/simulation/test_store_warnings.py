@@ -1,5 +1,7 @@
 """The coordinator's warnings while the store fails, and when it steps down. The tests drive it message by message."""
 
+from collections import Counter
+
 import pytest
 from msgspec.structs import replace
 
@@ -11,7 +13,7 @@ from unbroken import events
 from unbroken.checkpoint.store import StoreError
 from unbroken.comm import messages as m
 from unbroken.coordinator.checkpointing import Checkpoint
-from unbroken.coordinator.effects import Emit, Resign
+from unbroken.coordinator.effects import Emit, Resign, Send
 from unbroken.plan.layout import LayoutConfig
 
 FULL, SKEWED = StoreError("No space left on device."), StoreError("RequestTimeTooSkewed.")
@@ -60,20 +62,29 @@ def test_no_other_warning_about_the_store_hides_that_it_is_full() -> None:
 
 @pytest.mark.parametrize(("troubled", "steps_down"), [("", True), ("b", True), ("bcd", False)])
 def test_a_coordinator_that_cannot_commit_steps_down_if_any_other_host_may_write(
-    troubled: str, steps_down: bool
+    troubled: str, steps_down: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    """It has 6 s, and only the workers that it asks try the store."""
     harness, _ = _working_dp_groups_of_two()
     machine, live = harness.machine, harness.machine.membership.live
+    seq = machine.command.seq
+    monkeypatch.setattr(machine, "_detect_failures", lambda _: None)  # The workers send no heartbeats.
     for worker in "bcd":
         writing = m.Writing(m.SequenceNumber(0, 0), trouble=str(FULL)) if worker in troubled else None
         live[worker] = replace(live[worker], peer=replace(live[worker].peer, host=worker), writing=writing)
     machine.checkpointing.checkpoint = Checkpoint(
         machine.command.seq, 2, 0, set(), set(), heard_at=0, progress_at=0, opened_at=0, committing=True
     )
-    for tries in range(1, 8):
-        machine.membership.now += 1
-        for worker in set("bcd") - set(troubled):
-            machine.checkpointing.hear(worker, m.Writing(machine.command.seq, (), tries=tries), cannot_write=False)
+    machine.checkpointing.checkpoint.try_at, tries = 0.0, Counter[str]()
+    for tick in range(61):
+        machine.tick(tick / 10, 0)
+        for effect in machine.effects():
+            assert not isinstance(effect, Resign) or steps_down
+            if isinstance(effect, Send) and effect.message == m.TryStore(seq):
+                tries.update(effect.workers)
+        for worker in tries.keys() - set(troubled):
+            machine.checkpointing.hear(worker, m.Writing(seq, (), tries=tries[worker]), cannot_write=False)
+    assert tries.keys() == set("bcd") - set(troubled)
     machine.store_failed(FULL)
     assert any(isinstance(effect, Resign) for effect in machine.effects()) == steps_down
 

@@ -34,6 +34,31 @@ def job():
         steps=10**5,
     )
 """
+WITH_A_SLOW_EVALUATION = """
+import time, torch, unbroken
+from pathlib import Path
+class Scale(torch.nn.Module):
+    def __init__(self, first):
+        super().__init__()
+        self.first, self.factor = first, torch.nn.Parameter(torch.ones(()))
+    def forward(self, x):
+        in_a_worker = Path("/proc/self/comm").read_text().strip() == "ub-worker"
+        time.sleep(0.4 * (self.training if self.first else in_a_worker and not self.training))
+        return (self.factor * x).repeat(1, 1 << 24) if self.first else self.factor * x.mean(1, keepdim=True)
+def job():
+    data = [(torch.ones(1), torch.zeros(1))] * 12
+    return unbroken.Job(
+        layers=[lambda: Scale(True), lambda: Scale(False)],
+        dataset=data,
+        eval_dataset=data,
+        eval_every=1,
+        loss=lambda output, target: ((output - target).square().sum(), len(target)),
+        optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=0.01),
+        global_batch=6,
+        micro_batch=1,
+        steps=10**5,
+    )
+"""
 
 
 @pytest.fixture
@@ -93,6 +118,15 @@ def test_large_tensors_between_stages_are_planned_near_their_peak(directory: Pat
     with start(directory, *full("activations", 2), *layout, "--memory", "600MiB") as run:
         run.wait_for("step", lambda event: event["step"] == 3)
         assert max(map(peak, run.all("layout")[-1]["workers"])) <= 600 * MIB
+
+
+def test_an_evaluation_keeps_to_a_plan_for_lockstep(directory: Path, tmp_path: Path) -> None:
+    """Two workers send 64 MiB at a time to a third, which is slower in an evaluation."""
+    (job := tmp_path / "job.py").write_text(WITH_A_SLOW_EVALUATION)
+    with start(directory, job, "--workers", 3, "--stages", 2, "--memory", "820MiB") as run:
+        run.wait_for("evaluated", lambda event: event["step"] >= 1)
+        workers = run.all("layout")[-1]["workers"]
+        assert sorted(worker["stage"] for worker in workers) == [0, 0, 1] and max(map(peak, workers)) <= 820 * MIB
 
 
 def test_the_preflight_ends_although_a_layer_s_inputs_take_much_of_the_memory() -> None:

@@ -5,6 +5,7 @@ import socket
 import weakref
 from collections.abc import Iterator
 from contextlib import ExitStack
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -24,7 +25,9 @@ from unbroken.device.arithmetic import Arithmetic
 from unbroken.numerics import reference
 from unbroken.numerics.batches import data_order
 from unbroken.numerics.job_file import JobFile
+from unbroken.numerics.miniatures import trial_settings
 from unbroken.numerics.model import empty_model
+from unbroken.numerics.rate_hashes import WIDTH, RateHashes
 from unbroken.numerics.step_result import combine_step_stats
 from unbroken.plan.layout import Chunk, Layout, LayoutConfig
 from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
@@ -150,6 +153,20 @@ def test_a_learner_reports_corruption_that_its_next_update_would_overwrite(train
     outcome = trainer.perform(CatchUp(seq, m.Learn(seq, LAYERS, {}, m.StateHashes(2, second), result)))
     assert (outcome.problem and outcome.problem.kind) == ("corrupt" if corrupt else None)
     assert outcome.state_hashes == (m.StateHashes() if corrupt else m.StateHashes(2, second))
+
+
+@pytest.mark.parametrize("step", [3, 1000])
+def test_a_learner_beyond_the_table_of_rates_catches_up_with_the_schedule_before_anyone_waits(
+    trainer: Trainer, step: int
+) -> None:
+    asked, seq = list[int](), quiesce(trainer, 2)
+    scheduler = partial(torch.optim.lr_scheduler.LambdaLR, lr_lambda=lambda n: asked.append(n) or 1 / (1 + n))
+    model = trainer.replica.model = empty_model(replace(JOB, learning_rate=None, lr_scheduler=scheduler))
+    model.rates = RateHashes(bytes(10 * WIDTH), owners=("0",))
+    assert trainer.perform(CatchUp(seq, m.Learn(seq, LAYERS, {}, None, None, step=step))).problem is None
+    assert bool(model.scheduler_trials) == (step > 10)
+    asked.clear()
+    assert trial_settings(model, "0", step + 1) is not None and len(asked) <= 16
 
 
 @pytest.mark.parametrize("kept", [False, True])

@@ -341,6 +341,8 @@ class Learn(_Message, frozen=True):
     """Learners need this too, since they may end up as the only workers with the state."""
     activations: int = 0
     """Bytes of memory that its passes will need. It touches that much in advance, while nobody waits for it."""
+    step: int = 0
+    """In the first command, the run's step. The learner takes its trial schedulers that far, also in advance."""
 
 
 class Agreed(_Message, frozen=True):

@@ -115,7 +115,7 @@ class Admission:
         for worker in sorted(newcomers):
             # A worker that is ahead has followed a rival coordinator, and its state must not be overwritten.
             behind = live[worker].state_hashes.step <= step + 1
-            if behind and (learn := self._catch_up.add_learner(worker, future, layout, peers, generation)):
+            if behind and (learn := self._catch_up.add_learner(worker, future, layout, peers, generation, step)):
                 self._out.send([worker], learn)
             else:
                 self._direct.add(worker)

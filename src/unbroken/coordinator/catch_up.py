@@ -154,7 +154,7 @@ class CatchUpTracker:
     # Catching up as a learner.
 
     def add_learner(
-        self, worker: str, future: Layout, layout: Layout, peers: Mapping[str, m.Peer], generation: int
+        self, worker: str, future: Layout, layout: Layout, peers: Mapping[str, m.Peer], generation: int, step: int = 0
     ) -> m.Learn | None:
         """Starts a worker learning its place in `future`. Returns its first command, or None if it cannot learn."""
         peer, stage = peers[worker], future.stage_of(worker)
@@ -164,7 +164,7 @@ class CatchUpTracker:
             return None
         addresses = {sender: peers[sender].address for sender in sorted(set(senders.values()))}
         seq = m.SequenceNumber(generation, _FIRST_SEQ)
-        command = m.Learn(seq, layers, addresses, None, None, activations=activations)
+        command = m.Learn(seq, layers, addresses, None, None, activations=activations, step=step)
         self.learners[worker] = _Learner(peer, senders, command, max_lag)
         return command
 

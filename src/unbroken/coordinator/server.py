@@ -163,7 +163,7 @@ class _Server:
         self._candidacy, self._lease, self._agent = candidacy, lease, agent
         self._coordinator = Coordinator(_config(candidacy, claim.generation, store))
         self._coordinator.commit.closing = bool(candidacy.stops_after)
-        self._inbox, self._listener = Inbox(), Listener(router)
+        self._inbox, self._listener, self._poller = Inbox(), Listener(router), zmq.Poller()
         self._store = BorrowedStore(store, self._send_request, request_seconds(candidacy.settings.deadline))
         self._storage = StorageThread(self._store, self._coordinator, self._inbox.post, candidacy.settings.keep_saves)
         self._dispatcher = Dispatcher(candidacy, self._coordinator, lease, self._listener, claim.address)
@@ -190,7 +190,7 @@ class _Server:
         self._inbox.post(partial(self._resign, m.term_of(self._coordinator.config.generation), refusal=refusal))
 
     def run(self) -> None:
-        coordinator, poller, listener = self._coordinator, zmq.Poller(), self._listener
+        coordinator, poller, listener = self._coordinator, self._poller, self._listener
         deadline = coordinator.config.deadline
         for source in (listener.router, listener.monitor, self._inbox.bell, self._agent.fileno()):
             poller.register(source, zmq.POLLIN)
@@ -231,10 +231,28 @@ class _Server:
         if not self._resigned:
             # If other hosts' workers remain, one of those hosts takes over. It must wait until this process has exited,
             # so the wait for the store is short then. Its workers know the steps that are not yet written.
-            is_last = coordinator.commit.closing or not coordinator.membership.live
-            self._storage.status = self._status(stopped=is_last)
-            self._storage.close(deadline if is_last or coordinator.ended else _LINGER_SECONDS)
+            self._return_the_store()
+            self._storage.status = self._status(stopped=self._is_last)
+            self._storage.close(deadline if self._is_last or coordinator.ended else _LINGER_SECONDS)
         return None
+
+    @property
+    def _is_last(self) -> bool:
+        return self._coordinator.commit.closing or not self._coordinator.membership.live
+
+    def _return_the_store(self) -> None:
+        """Writes the history and the status through the lender, if any, before it or this coordinator leaves.
+
+        Messages are taken meanwhile, but their effects wait, so nothing dismisses the lender.
+        """
+        if not self._store.lender:
+            return
+        self._storage.status = self._status(stopped=self._is_last)
+        written, end = self._storage.flush(), time.monotonic() + self._coordinator.config.deadline
+        while self._store.lender and not written.is_set() and (now := time.monotonic()) < end:
+            self._take_input(dict(self._poller.poll(_MAX_TICK_MS // 10)), now)
+            self._dispatcher.flush(now, at_once=True)
+        self._store.lender = ""
 
     def _take_input(self, ready: dict[object, int], now: float) -> int:
         if self._inbox.bell in ready:
@@ -250,10 +268,15 @@ class _Server:
         for effect in effects:
             match effect:
                 case Send():
+                    dismisses_lender = isinstance(effect.message, m.Shutdown) and self._store.lender in effect.workers
+                    if dismisses_lender and (self._is_last or self._coordinator.commit.paused):
+                        self._return_the_store()
                     for worker in effect.workers:
                         self._dispatcher.command(worker, effect.message, now)
                 case Emit():
                     self._storage.record(effect.event)
+                    if effect.event is self._coordinator.ended:  # A host that hears of it ends its workers.
+                        self._return_the_store()
                     self._subscribers.publish(effect.event)
                     self._saved = effect.event.step if isinstance(effect.event, events.Saved) else self._saved
                     if self._coordinator.ended:  # Before the workers are dismissed, or their hosts would restart them.

@@ -52,6 +52,7 @@ class StorageThread:
         self._changed = threading.Condition()
         self._events: list[Event] = []
         self._requests: list[_Request] = []
+        self._flushes: list[threading.Event] = []
         self._find_rival: FindRival | None = None
         self._logged = self._evictions = self._incomplete = 0
         self._urgent = self._closing = self._in_doubt = self._has_read_status = False
@@ -94,6 +95,14 @@ class StorageThread:
         self._latest_clean_up = request
         self._clean_up_due.set()
 
+    def flush(self) -> threading.Event:
+        """The result is set once all that `close` would write now has been written."""
+        with self._changed:
+            self._flushes.append(done := threading.Event())
+            self._urgent = True
+            self._changed.notify()
+        return done
+
     def close(self, seconds: float) -> None:
         """Writes what is left, waiting at most `seconds` for it."""
         with self._changed:
@@ -109,11 +118,16 @@ class StorageThread:
             with self._changed:
                 self._changed.wait_for(lambda: self._requests or self._urgent or self._closing, _FLUSH_SECONDS)
                 closing, requests, self._urgent = self._closing, list(self._requests), False
+                flushes = len(self._flushes)
             try:
                 with self._watchdog.watching():
                     self._work(requests)
+                if closing or flushes:
+                    self._clean_up_if_due()
+                for _ in range(flushes):
+                    self._flushes.pop(0).set()
                 if closing:
-                    return self._clean_up_if_due()
+                    return None
             except StoreError as error:
                 if isinstance(error, NoRoom) and any(isinstance(request, CommitCheckpoint) for request in requests):
                     self._clean_up_due.set()  # The coordinator asks for none while it waits for a commit.

@@ -40,6 +40,10 @@ def is_lockstep(limits: Sequence[int], group_sizes: Sequence[int]) -> bool:
     return len(limits) == len(group_sizes) and max(limits) == 1 and max(group_sizes) <= 2 * min(group_sizes)
 
 
+def runs_in_lockstep(layout: Layout) -> bool:
+    return is_lockstep([chunk.max_in_memory for chunk in layout.chunks], [*map(len, layout.dp_groups)])
+
+
 class MemoryBudget(NamedTuple):
     """How a worker uses the memory that is left after its stage's needs."""
 
@@ -115,8 +119,7 @@ class Costs:
 
     def stage_memory(self, layout: Layout, stage: int) -> int:
         """The least memory for a worker of this stage. With more, it also keeps copies for checkpoints and repairs."""
-        lockstep = is_lockstep([chunk.max_in_memory for chunk in layout.chunks], [*map(len, layout.dp_groups)])
-        return self._stage_memory(layout, stage, lockstep)
+        return self._stage_memory(layout, stage, runs_in_lockstep(layout))
 
     def _stage_memory(self, layout: Layout, stage: int, lockstep: bool) -> int:
         quota, chunks = max(layout.quotas[stage]), layout.chunks_of(stage)

@@ -15,6 +15,7 @@ from unbroken.comm import messages as m
 from unbroken.comm.transport import Message, Transport
 from unbroken.errors import UnbrokenError
 from unbroken.numerics.layer_state import ties_as_built
+from unbroken.numerics.miniatures import trial_settings
 from unbroken.numerics.step import Step
 from unbroken.numerics.step_result import StepResult
 from unbroken.worker import snapshots
@@ -24,6 +25,8 @@ from unbroken.worker.updates import decode_update, encode_update
 
 _BLOCK_BYTES = 16 << 20
 """Memory is warmed up in blocks of this size, which malloc keeps for reuse when they are freed."""
+_TRIAL_STEPS = 16
+"""A trial scheduler makes so many steps between two looks for a newer command."""
 
 
 class StateTransfer:
@@ -89,6 +92,11 @@ def become_learner(command: m.Learn, replica: Replica, transport: Transport) -> 
         if index not in model.layers:
             with model.device.lasting_memory(), ties_as_built(model.layer_states.values()):
                 model.build(index, at_start=False)
+    if model.rates.has_ended(command.step):  # Or everyone would wait for these in the learner's first vote.
+        for step in range(1, command.step + 1, _TRIAL_STEPS):
+            transport.check(command.seq.generation)
+            for name in model.rates.owners:
+                trial_settings(model, name, step)
     # On a virtual machine the first use of a page is so slow that the learner's first step would hold up everyone.
     blocks = []
     for _ in range(command.activations // _BLOCK_BYTES):

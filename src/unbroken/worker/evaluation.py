@@ -1,6 +1,6 @@
 """A worker's share of an evaluation: forward passes over the held-out set, along the same routes as a training step.
 
-Each receiver acknowledges its inputs, and a sender waits for the acknowledgements, or a fast stage would fill a slow
+A receiver acknowledges an input once it has used it, and a sender waits for that, or a fast stage would fill a slow
 stage's memory. This cannot deadlock: all workers go in rising order, so the lowest unfinished micro-batch has room.
 """
 
@@ -16,13 +16,14 @@ from unbroken.comm.transport import Key, Transport
 from unbroken.numerics.samples import Sampler, chosen_micro_batch
 from unbroken.numerics.step_result import Losses
 from unbroken.numerics.tensors import Tensors
+from unbroken.plan.costs import runs_in_lockstep
 from unbroken.plan.layout import Layout
 from unbroken.worker.attempt import copies_to_send, message_hash
 from unbroken.worker.replica import Replica
 from unbroken.worker.witnesses import witnesses
 
 _IN_FLIGHT_LIMIT = 2
-"""How many outputs of one model chunk may be unacknowledged."""
+"""How many outputs of one model chunk may be unacknowledged. A layout in lockstep has the memory for only one."""
 
 
 @dataclass
@@ -57,6 +58,7 @@ class PipelineEvaluation:
         self._chunks, self._routes, self._device = layout.chunks, layout.routes(), replica.model.device.torch_device
         self._transport, self._backend, self._seq = transport, backend, seq
         self._workers, self._checksum = layout.workers, 0
+        self._limit = 1 if runs_in_lockstep(layout) else _IN_FLIGHT_LIMIT
 
     def run(self, disputed: Iterable[int]) -> EvaluationShare:
         me, generation = self._transport.me, self._seq.generation
@@ -86,7 +88,7 @@ class PipelineEvaluation:
             for micro_batch in queue.unacknowledged:
                 if self._key("ack", queue.chunk, micro_batch) in self._transport:
                     return queue, micro_batch
-            may_run = queue.remaining and len(queue.unacknowledged) < _IN_FLIGHT_LIMIT
+            may_run = queue.remaining and len(queue.unacknowledged) < self._limit
             if may_run and (
                 queue.chunk == 0 or self._key("inputs", queue.chunk, queue.remaining[0]) in self._transport
             ):
@@ -100,8 +102,10 @@ class PipelineEvaluation:
             key = self._key("inputs", chunk, micro_batch)
             inputs = self._transport.take(generation, key, self._device).tensors
             self._checksum -= message_hash(key, inputs)
-            send(generation, self._owner(chunk - 1, micro_batch), self._key("ack", chunk - 1, micro_batch))
         outputs = self._evaluation.forward(self._chunks[chunk].layers, micro_batch, inputs)
+        del inputs
+        if chunk:
+            send(generation, self._owner(chunk - 1, micro_batch), self._key("ack", chunk - 1, micro_batch))
         if chunk + 1 < len(self._chunks):
             key, outputs = self._key("inputs", chunk + 1, micro_batch), copies_to_send(outputs)
             self._checksum += message_hash(key, outputs)
