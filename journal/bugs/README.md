@@ -99,6 +99,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A layer that refills the buffer it returns got wrong held-out losses, or ended the run on Gloo](reused-output-buffer.md) | fixed |
 | [A layer was never trained if `optimizer` told its parameters by a dictionary attribute or by their class](marked-layer-never-trained.md) | fixed |
 | [A model with `is_causal: false` was trained with causal attention](huggingface-is-causal-ignored.md) | fixed |
+| [A rebuilt read-only mapping lost its attributes or its class](read-only-mapping-loses-its-class.md) | fixed |
 | [A restore lost a scheduler's attributes that could not be flattened](scheduler-state-dropped-in-silence.md) | fixed |
 | [A resume lost an optimizer's own tensors, and those of a hook that is a method or an object](own-attributes-left-out.md) | fixed |
 | [A resume lost the state of a held optimizer, or of a helper from another file](held-state-lost-at-resume.md) | fixed |
@@ -268,6 +269,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A pause of the coordinator that was too short for a failover delayed an eviction](pause-of-the-coordinator-delays-an-eviction.md) | fixed |
 | [A process id or a host's name in a batch's own dictionaries or tensors was taken for other data](process-id-outside-an-object.md) | fixed |
 | [A rank, a folder or a random id that collate put into a batch's own dictionary was taken for other data](other-mark-of-a-process-in-a-batch.md) | fixed |
+| [A refused `--from-save` closed a run to the earlier release](refused-from-save-leaves-the-marker.md) | fixed |
 | [A run that ended on a borrowed store was shown as dead, and its history lacked the end](borrowed-store-misses-the-end.md) | fixed |
 | [A run whose `steps` was lowered to its saved step finished without evaluating it](lowering-steps-skips-the-last-evaluation.md) | fixed |
 | [A silent name server got the workers that dialled a name evicted](silent-name-server-evicts-the-healthy.md) | fixed |

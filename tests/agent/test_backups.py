@@ -206,6 +206,13 @@ def test_going_back_leaves_a_marker_that_stops_only_a_coordinator_of_an_older_ve
     assert in_doubt.marked(store) and advice(store, 5, 12) == 0
 
 
+def test_a_from_save_that_is_refused_leaves_the_run_open_to_older_versions(monkeypatch: pytest.MonkeyPatch) -> None:
+    store = older_run(monkeypatch)
+    with pytest.raises(Refused, match="no such checkpoint"):
+        obeys(store, 15)
+    assert store.get("in-doubt.json") is None
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/older-coordinator-prunes-a-timeline.md")
 def test_a_timeline_s_checkpoints_are_out_of_an_older_version_s_reach(monkeypatch: pytest.MonkeyPatch) -> None:
     """Its clean-up deletes each file in saves/ that is older than its own checkpoints."""

@@ -676,6 +676,20 @@ class ReadOnly(Mapping[str, int]):
         return len(self.held)
 
 
+class Scaled(ReadOnly):
+    """Its items alone do not make it."""
+
+    def __init__(self, items: dict[str, int], scale: int = 1) -> None:
+        super().__init__(items)
+        self.scale = scale
+
+
+class Keywords(ReadOnly):
+    def __init__(self, **items: int) -> None:
+        super().__init__(items)
+        self.weight = items["weight"]
+
+
 HOLDERS: dict[str, tuple[Callable[[int], object], Callable[[Any], int]]] = {
     "number": (int, int),
     "text": (str, int),
@@ -683,6 +697,8 @@ HOLDERS: dict[str, tuple[Callable[[int], object], Callable[[Any], int]]] = {
     "named tuple": (Weighted, lambda held: held.weight),
     "mapping": (lambda n: UserDict(weight=n), lambda held: held.data["weight"]),
     "read-only mapping": (lambda n: ReadOnly({"weight": n}), lambda held: held["weight"]),
+    "mapping with an option": (lambda n: Scaled({"weight": n}, 3), lambda held: held["weight"] * held.scale),
+    "mapping of keywords": (lambda n: Keywords(weight=n), lambda held: held.weight),
     "object": (lambda n: Graph({"weights": (0.5, n)}), lambda held: held.features["weights"][1]),
     "cyclic object": (lambda n: Graph(cyclic(torch.tensor(n))), lambda held: held.features.features),
     "path in an object": (lambda n: Graph(Path(f"/scratch/{n}")), lambda held: int(held.features.name)),
@@ -758,6 +774,12 @@ def test_another_constant_is_refused_if_only_the_examples_are_hashed() -> None:
 @pytest.mark.usefixtures("store")
 def test_a_mark_may_name_what_only_its_own_process_has() -> None:
     first, other = (weighted(folder, {folder: 2}.__getitem__) for folder in ("/scratch0", "/scratch1"))
+    assert losses(in_run_of(first, other), 3) == losses(in_run_of(first, first), 3)
+
+
+@pytest.mark.usefixtures("store")
+def test_a_mark_in_a_read_only_mapping_leaves_its_attributes_alone() -> None:
+    first, other = (weighted(Scaled({"rank": rank}, 3), lambda held: held.scale) for rank in (2, 3))
     assert losses(in_run_of(first, other), 3) == losses(in_run_of(first, first), 3)
 
 

@@ -43,9 +43,8 @@ def go_back(store: Store, start: Started, timeline: int | None) -> Started | Non
         start = replace(start, from_save=True, timeline=len(known) + 1, retracts_from=retracts_from)
         newest = max(catalog.saved_steps(store), default=0)
         start = replace(start, checked_up_to=max(min(step, newest - DOUBT_STEPS), 0))
-        _stop_older_versions(store)
         try:
-            if catalog.go_back(store, start):
+            if catalog.go_back(store, start, lambda: _stop_older_versions(store)):
                 return start
         except (Refused, Damaged):
             if timelines.current(store) == len(known):  # Otherwise another host was moving the checkpoints.

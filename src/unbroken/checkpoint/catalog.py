@@ -10,7 +10,7 @@ therefore have the timeline in their names, and after timeline 0 they hold a cop
 import math
 import re
 from collections import deque
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import suppress
 from itertools import pairwise
 
@@ -260,8 +260,11 @@ def to_keep(steps: Sequence[int], keep: int, horizon: float = math.inf, reserve:
     return sorted(list(dict.fromkeys(step for step in (*wanted, *reversed(steps)) if step))[:keep])
 
 
-def go_back(store: Store, start: Started) -> bool:
-    """`--from-save`: begins the timeline of `start`, if its checkpoint is there. False if another host was first."""
+def go_back(store: Store, start: Started, prepare: Callable[[], None] = lambda: None) -> bool:
+    """`--from-save`: begins the timeline of `start`, if its checkpoint is there. False if another host was first.
+
+    `prepare` is called once the checkpoint has been found.
+    """
     store, step = timelines.Fenced(store, start.timeline - 1), start.from_step
     try:
         known = settle(store)
@@ -269,6 +272,7 @@ def go_back(store: Store, start: Started) -> bool:
         check_checkpoint_exists(steps + aside, step)
         if step in steps:  # The copy brings the checkpoint back if a coordinator is pruning it just now.
             _put_aside(store, _read_checkpoint(store, step, known))
+        prepare()
         return timelines.begin(store, start)
     except WentBack:
         return False

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator, Mapping, MutableMapping, Set
 from contextlib import suppress
 from functools import partial
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
-from typing import Any, cast
+from typing import Any
 
 import numpy
 import torch
@@ -147,16 +147,53 @@ def _with_items(container: Any, items: list[Any]) -> object:
         kind: Any = type(container)
         return tuple.__new__(kind, items) if hasattr(kind, "_fields") else kind(items)
     if isinstance(container, Mapping) and not isinstance(container, MutableMapping):
-        plain = dict(zip(container, items, strict=True))
-        with suppress(Exception):  # Its class may have any constructor.
-            rebuilt = cast(Any, type(container))(plain)
-            if len(rebuilt) == len(plain) and all(rebuilt[key] is item for key, item in plain.items()):
-                return rebuilt
-        return plain
+        return _read_only_with(container, dict(zip(container, items, strict=True)))
     changed = copy.copy(container)
     for key, item in zip(container, items, strict=True) if isinstance(container, Mapping) else enumerate(items):
         changed[key] = item
     return changed
+
+
+def _read_only_with(mapping: Any, items: dict[Any, Any]) -> object:
+    """A read-only mapping with other values. Its class may have any constructor, so the last resort is `items`."""
+    kind = type(mapping)
+    ways: list[Any] = [partial(_constructed, kind), partial(_constructed, lambda given: kind(**given)), _copied]
+    for make in ways:
+        with suppress(Exception):
+            made = make(mapping, items)
+            if len(made) == len(items) and all(made[key] is item for key, item in items.items()):
+                return made
+    return items
+
+
+def _constructed(construct: Callable[[Any], Any], mapping: Any, items: dict[Any, Any]) -> Any:
+    """Raises unless the constructor, given the mapping's own items, gives it the attributes that it has."""
+    if contents_digest(_attributes(construct(dict(mapping)))) != contents_digest(_attributes(mapping)):
+        raise TypeError
+    return construct(items)
+
+
+def _copied(mapping: Any, items: dict[Any, Any]) -> Any:
+    """Has the mapping's attributes, with `items` in those that hold its own."""
+    if hasattr(mapping, "__del__"):  # A copy would release what the original holds.
+        raise TypeError
+    copied = object.__new__(type(mapping))
+    for name, held in _attributes(mapping).items():
+        if name in items and held is mapping[name]:
+            held = items[name]
+        elif isinstance(held, Mapping):
+            held = _with_items(held, [items[k] if k in items and v is mapping[k] else v for k, v in held.items()])
+        elif isinstance(held, tuple | list) and [*map(id, held)] == [*map(id, mapping.values())]:
+            held = _with_items(held, [*items.values()])
+        object.__setattr__(copied, name, held)
+    return copied
+
+
+def _attributes(value: object) -> dict[str, Any]:
+    with suppress(TypeError):  # A type that is written in C may not show them.
+        state: Any = object.__getstate__(value)
+        return {**(state[0] or {}), **state[1]} if isinstance(state, tuple) else state or {}
+    return {}
 
 
 def _map_values(value: object, place: str, visit: _Visit, join: Callable[[Any, list[Any]], object] = _plain) -> object:

@@ -1,0 +1,15 @@
+# A refused `--from-save` closed a run to the earlier release
+
+Severity: broken promise. Status: fixed.
+
+**How it showed.** `--from-save 15` was refused, since a run of the earlier release had no such checkpoint. That release then refused a plain resume, and said that the run had been taken back.
+
+**Found by.** An independent tester of [an earlier fix](older-host-undoes-from-save.md).
+
+**Cause.** The marker that stops older versions was written before the checkpoint was looked for.
+
+**Fix.** It is written just before the timeline begins.
+
+**Test.** `tests/agent/test_backups.py::test_a_from_save_that_is_refused_leaves_the_run_open_to_older_versions`.
+
+**Cost.** None.
