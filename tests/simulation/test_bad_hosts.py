@@ -310,6 +310,17 @@ def test_two_hosts_that_agree_outvote_any_number_of_workers_on_one(seed: int, mo
 
 
 @jitters
+def test_an_outvoted_host_with_most_of_the_workers_does_not_clear_itself(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = training(seed, (0, 3, 1, 1))
+    script.declare("miscompute")
+    make_the_same_mistake("h1", monkeypatch)
+    script.until(lambda: len(script.events(events.Evicted)) >= 6)
+    assert script.leader.machine.recovery.blame.doubted(script.run.workers) >= {"h1-0-0", "h1-1-0", "h1-2-0"}
+
+
+@jitters
 @pytest.mark.parametrize("bad", ["h1", "h2", "h3", "h4"])
 def test_neither_side_of_a_first_tie_gets_a_stage_to_itself(
     seed: int, bad: str, monkeypatch: pytest.MonkeyPatch

@@ -63,7 +63,11 @@ class _Dispute:
     def best(self, values: Mapping[str, str]) -> str | None:
         """The value that the most parties have had, now or earlier, if those are at least two."""
         had = [*values.items(), *((fault.worker, claim.value) for fault, claim in self.claims.items())]
-        counts = Counter(value for _, value in {(self.party(worker), value) for worker, value in had}).most_common()
+        parties, disputing = {worker: self.party(worker) for worker, _ in had}, set(map(m.host_of, self.claimants))
+        if self.party is m.slot_of and not set(map(m.host_of, values)) <= disputing:
+            # All claims are one host's, but other hosts have a result. Against those it has one vote.
+            parties |= {worker: m.host_of(worker) for worker in parties if m.host_of(worker) in disputing}
+        counts = Counter(value for _, value in {(parties[worker], value) for worker, value in had}).most_common()
         return counts[0][0] if counts[0][1] > max([1, *(count for _, count in counts[1:])]) else None
 
     def accepts(self, values: Mapping[str, str]) -> bool:
