@@ -1068,6 +1068,8 @@ By the author of the changes. See [the second reading](#evictions-from-the-worke
 | `chaos`, and so the storm | Stricter under 5 s, and the same from 5 s up, where it also judges cuts between two hosts and what a cut-off host shows. A pause or a layout ends no wait, and healthy workers count. An election gets 1.7 or 2.05 s at a deadline of 1 s, where it had 3.5 s. New is the allowance while no host of the run is up, or etcd and half of the hosts are away. Those waits used to end at a pause or a layout. |
 | `test_only_a_short_deadline_gets_extra_time_for_an_election`, and the test of a crash whose layout the injector had not seen | Their times follow the smaller allowance. |
 | The simulation | Every run has the new `PromiseCheck`. A deaf worker gets one deadline in place of three, unless it falls silent too (seed 2218) or the network is bad. `unreported` excuses a worker that never reached the winner only if etcd went away too soon. |
+| The simulation, later | Stricter: a deaf worker that falls silent gets one deadline too, and a winner whose rival lacked etcd has no excuse for a false eviction. The stand-in host watches for a rival, as the real one now does. |
+| `PromiseCheck` | A worker could train on beside the only coordinator, on a host that was cut off, and stop at the very moment that the cut healed. The check counted its deadline from the cut, which left no time. It now counts from the stop, as it did if that came 0.1 s later. |
 | The planted bugs that `unreported` must catch | They run without the new check of the deadline, which would catch them first. |
 | The expected failure of a repeated eviction | It required one event from all coordinators. Its replacement requires one in what readers show. |
 | The expected failure of etcd's loss just after an election | etcd now goes 0.3 s after the election, and not at the first layout. A passing test has the later loss. |

@@ -27,6 +27,8 @@ It reports them if etcd then confirms its claim for three doubt timeouts, in whi
 While etcd stays away, the store is the witness: hosts that had lost this coordinator and had etcd would have elected another, whose status the store would show.
 A winner that most workers never reach lets their hosts' doubt stand. Its successor does not do so again, or two small sides would depose each other for ever.
 
+A coordinator that lacks etcd says so in its roster. Its hosts then [watch etcd in its place](bugs/winner-reports-a-rival-s-workers.md), or a winner would take them for dead.
+
 ## Once
 
 A coordinator cannot know that an event has reached both the hosts and the store. One that was cut off a moment ago reports an eviction that its successor must report too, and one that dies may not have written it.
@@ -53,4 +55,3 @@ The same argument holds for a coordinator that misses half of its workers while 
 The store could be that second etcd only for hosts that reach it. A coordinator whose status stops may be dead, or may have lost just the store, and train on.
 
 **What the checks allow** is these cases, for as long as today's timeouts need: [in `chaos`](../docs/chaos.md#how-the-promises-are-checked) only under a deadline of 5 s, and in the simulation for 0.7 deadlines after the obstacle.
-The simulation also excuses [one open bug](bugs/winner-reports-a-rival-s-workers.md).

@@ -1,15 +1,17 @@
-# A winner reports the workers that still follow a coordinator without etcd
+# A winner reported the workers that still followed a coordinator without etcd
 
-Severity: broken promise. Status: open.
+Severity: broken promise. Status: fixed.
 
 **How it showed.** The coordinator lost etcd and one host. That host elected another, which reported the other hosts' workers as evicted while they trained on with the first.
 
 **Found by.** The simulation, once it looked for false evictions in every run (seeds 64 and 353).
 
-**Cause.** A host that hears its coordinator never looks in etcd. The winner has etcd, so it trusts itself, and to it those hosts look dead.
+**Cause.** A host that hears its coordinator never looked in etcd. The winner had etcd, so it trusted itself, and to it those hosts looked dead.
 
-**Fix.** None yet, and none was tried. The store does not help, since the earlier coordinator's status shows only while it is ahead. Hosts could watch etcd while their coordinator lacks it, and follow the winner. But then [a newcomer that nobody can reach](unreachable-newcomer-keeps-the-leadership.md) could stop a healthy run.
+**Fix.** A coordinator says in its roster that it lacks etcd, and its hosts then watch etcd in its place (`_watch_for_a_rival` in `agent/coordinator_client.py`). They go over to a later coordinator if its port accepts a connection.
+If not, they doubt its claim. A winner that misses most workers lets the doubt stand, and they replace it. [A newcomer that nobody can reach](unreachable-newcomer-keeps-the-leadership.md) misses nobody and clears the doubt, so they stay where they are.
+A winner still reports the workers of a host that is cut off from etcd, or from the winner's larger side. A fault has touched those.
 
-**Test.** `tests/simulation/test_known_issues.py::test_a_winner_reports_no_worker_that_still_follows_a_coordinator_without_etcd` is expected to fail. The simulation excuses this case.
+**Test.** `tests/simulation/test_failovers.py::test_a_winner_reports_no_worker_that_still_follows_a_coordinator_without_etcd`, and `tests/agent/test_rival_watch.py` with real processes. The simulation no longer excuses this case.
 
-**Cost.** False `evicted` events on the winner's side and in `history`.
+**Cost.** One more field in the roster. Hosts poll etcd while their coordinator lacks it. The first coordinator used to train on, and now resigns when a worker leaves it. Hosts without etcd cannot find the winner, so the run goes on without them, or pauses or goes back to a checkpoint if it needs them.

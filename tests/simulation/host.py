@@ -20,7 +20,7 @@ from unbroken.coordinator.election import Leadership
 if TYPE_CHECKING:
     from tests.simulation.run import Run
 
-_TICK = DEADLINE / 10
+_TICK, _WATCH = DEADLINE / 10, DEADLINE / 100
 _DOUBT = doubt_seconds(DEADLINE)
 
 
@@ -45,7 +45,7 @@ class Host(Process):
         self.timeline = run.checks.timelines.current
         self.term = m.first_term(self.timeline)
         self.powered = self.may_stand = True
-        self._seeking = False
+        self._seeking = self._watching = False
         self.stopping_since: float | None = None
         self._slots = [_Slot(f"{name}-{index}") for index in range(workers)]
         self._ballot = ElectionClient(run.etcd, self)
@@ -150,6 +150,8 @@ class Host(Process):
                 self.followed = line
                 for worker in self.workers:
                     self.world.after(0, worker, worker.follow, line)
+            elif self.roster.lacks_etcd and not self._watching:
+                self._watch()
         elif line is not self.followed or not line or self._refuses(line) or self._silence > self._doubt_timeout:
             with suppress(EtcdAway):
                 self._consider(self._ballot.look())
@@ -157,6 +159,26 @@ class Host(Process):
                 self._seeking = True
                 slowness = 1 + min((self.awake - self._heard) / 2, 5)
                 self.world.after(self.world.about(0.04) * slowness, self, self._seek)
+
+    def _watch(self) -> None:
+        line = self._line
+        self._watching = line is self.followed and self.roster.lacks_etcd and self._silence <= self._doubt_timeout
+        if self._watching:
+            self.world.after(_WATCH, self, self._watch)
+            with suppress(EtcdAway):
+                self._watch_for_a_rival(line, self._ballot.look())
+
+    def _watch_for_a_rival(self, line: Leader, leadership: Leadership) -> None:
+        if (claim := leadership.claim) is None or claim.generation <= line.machine.config.generation:
+            return
+        rival = self.run.leaders[claim.address]
+        if (accepts := self._accepts(rival)) or self._doubt_stands(leadership, self.awake - DEADLINE):
+            self.world.note(self.name, "left a coordinator without etcd")
+            self.term = max(self.term, m.term_of(claim.generation))
+            self._line, self._heard = rival, self.awake
+            self.world.after(0, self, self.listen)
+            if not accepts:
+                self._stand_soon(leadership.revision)
 
     def _seek(self) -> None:
         self._seeking = False
@@ -166,16 +188,22 @@ class Host(Process):
         """Whether a connection to the coordinator would be refused, which proves that it is dead."""
         return not leader.alive and leader.home.powered and self.run.network.connects(self, leader)
 
+    def _accepts(self, leader: Leader) -> bool:
+        return leader.alive and self.run.network.connects(self, leader)
+
     def _stays_in_doubt(self, leadership: Leadership) -> bool:
         claim, line = leadership.claim, self._line
         if line is None or claim.address != line.name or self._silence < self._doubt_timeout:
             return False
         if claim.weak and not claim.doubted and self.awake - self._heard > 0.7 * DEADLINE:
             return False
-        if not claim.doubted:
+        return self._doubt_stands(leadership, self._heard)
+
+    def _doubt_stands(self, leadership: Leadership, earliest: float) -> bool:
+        if not (claim := leadership.claim).doubted:
             self.world.paths["claim doubted"] += 1
             self._ballot.doubt(claim, leadership.revision)
-        if not claim.doubted or leadership.revision != self._doubt[0] or self._doubt[1] < self._heard:
+        if not claim.doubted or leadership.revision != self._doubt[0] or self._doubt[1] < earliest:
             self._doubt = leadership.revision if claim.doubted else 0, self.awake
         return self.awake - self._doubt[1] > self._doubt_timeout
 

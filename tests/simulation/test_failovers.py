@@ -452,3 +452,53 @@ def test_a_second_successor_gives_time_to_a_worker_that_the_first_had_not_heard(
         script.wait(0.18 * DEADLINE)
     script.wait(2 * DEADLINE)
     assert not script.evicted() and late.name in script.leader.machine.membership.live
+
+
+@_jittered
+@pytest.mark.parametrize("relayed", [False, True], ids=["stand-in", "real client"])
+@pytest.mark.parametrize("cut_from", [["h0"], ["h0", "h1", "h2"]], ids=["winner in reach", "winner out of reach"])
+def test_a_winner_reports_no_worker_that_still_follows_a_coordinator_without_etcd(
+    cut_from: list[str], relayed: bool, seed: int
+) -> None:
+    """Seeds 64 and 353."""
+    script = _training(seed, (0, 1, 1, 1), relayed=relayed)
+    script.declare("partition", "etcd_away")
+    script.cut(["h0"], ["etcd"])
+    script.cut(["h3"], cut_from)
+    script.wait(3 * DEADLINE)
+    assert script.evicted() <= {"h3-0-0"} and len(script.run.leaders) > 1
+    script.until_event(events.Stepped)
+
+
+@_jittered
+def test_hosts_stay_with_a_coordinator_without_etcd_if_they_cannot_reach_a_newcomer_that_has_won(seed: int) -> None:
+    script = _training(seed, (1, 1, 1), stages=3, relayed=True)
+    script.declare("partition", "etcd_away")
+    first = script.leader
+    script.cut(["h0"], ["etcd"])
+    script.cut(["h3"], ["h0", "h1", "h2"])
+    script.run.add_host(1)
+    script.elect(script.run.hosts[3])
+    script.wait(3 * DEADLINE)
+    assert first.alive and len(script.run.leaders) == 2 and not script.evicted()
+    assert {host.connections.coordinator for host in script.run.hosts[:3]} == {first.name}
+    script.until_event(events.Stepped)
+
+
+@_jittered
+@pytest.mark.parametrize("fails_over", [False, True], ids=["one coordinator", "failover"])
+@pytest.mark.parametrize("stages", [1, 4], ids=["with replicas", "sole holder"])
+def test_a_deaf_worker_that_freezes_gets_no_new_deadline(stages: int, fails_over: bool, seed: int) -> None:
+    """Seed 2218."""
+    script = _training(seed, (0, 1, 1, 1, 1), stages=stages)
+    script.declare("lose_commands", "freeze_worker", "kill_coordinator")
+    (worker := script.run.workers["h4-0-0"]).misses_commands = True
+    script.until(lambda: worker.protocol.seq != script.leader.machine.command.seq)
+    due = script.world.now + DEADLINE
+    script.wait(0.4 * DEADLINE)
+    worker.freeze()
+    script.wait(0.2 * DEADLINE)
+    if fails_over:
+        script.leader.kill()
+    script.until(script.evicted, within=due - script.world.now)
+    assert script.evicted() == {worker.name}

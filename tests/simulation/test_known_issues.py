@@ -96,14 +96,6 @@ def test_an_eviction_is_in_time_although_the_coordinator_is_lost_with_most_other
     expect(happens(script, script.evicted, within=0.4 * DEADLINE), "nobody was evicted within the deadline")
 
 
-def test_a_winner_reports_no_worker_that_still_follows_a_coordinator_without_etcd(seed: int) -> None:
-    script = training(seed, (0, 1, 1, 1))
-    script.declare("partition", "etcd_away")
-    script.cut(["h0"], ["etcd", "h3"])
-    script.wait(3 * DEADLINE)
-    expect(script.evicted() <= {"h3-0-0"}, "the winner reported its rival's workers")
-
-
 def test_most_hosts_are_evicted_in_time_although_etcd_is_lost_with_them(seed: int) -> None:
     script = training(seed, (1, 1, 1))
     script.declare("kill_host", "etcd_away")

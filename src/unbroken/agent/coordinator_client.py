@@ -3,6 +3,8 @@
 A coordinator's *claim* is its entry in etcd. A host that hears nothing marks the claim as *doubted*, and a live
 coordinator clears the mark. A coordinator marks its own claim as *weak* if it is paused or has lost most workers.
 standing.py says when a host replaces a live coordinator whose claim is not weak.
+
+A coordinator that lacks etcd cannot see that another has been elected, so its hosts watch etcd in its place.
 """
 
 import math
@@ -21,7 +23,7 @@ from unbroken.agent.election_backoff import ElectionBackoff, backoff
 from unbroken.agent.fork_client import CandidateRole, Child, ForkClient
 from unbroken.agent.roster_copy import RosterCopy
 from unbroken.agent.standing import Standing
-from unbroken.agent.startup_checks import refuses_connections
+from unbroken.agent.startup_checks import accepts_connections, refuses_connections
 from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.etcd import EtcdAway
@@ -36,6 +38,7 @@ _WEAK_DOUBT_LIMIT = 0.7
 """After this much silence a weak claim is not doubted, since the coming challenge needs the entry unchanged."""
 _EARLY_CHALLENGE = 0.8
 _LOCAL_SILENCE_LIMIT = 0.6  # After this much silence, a coordinator on this same host is replaced.
+_WATCH_INTERVAL = 0.01  # Between two looks for a rival. Training goes on meanwhile, so they must cost little.
 _BACKOFF_RESET = 12  # After this long without challenging a live coordinator, the challenge backoff resets.
 _UNREACHED = 3  # By now a coordinator that has never answered would have been replaced, if it were dead.
 
@@ -46,7 +49,7 @@ _INCUMBENT_SECONDS = 5.0  # At most so long, a starting host waits for a coordin
 
 
 class CoordinatorClient:
-    """The agent's view of the coordinator. A background thread polls etcd while the coordinator is lost."""
+    """The agent's view of the coordinator. A background thread polls etcd while that is lost, or lacks etcd."""
 
     def __init__(
         self,
@@ -83,8 +86,9 @@ class CoordinatorClient:
         self._challenged = 0  # The generation of the last claim that this host has set out to replace.
         self._doubted_revision, self._doubted_since = 0, 0.0
         self._etcd_is_away = False
-        self._lost = threading.Event()
+        self._lost, self._needs_etcd = threading.Event(), threading.Event()
         self._lost.set()
+        self._needs_etcd.set()
         self._inbox = self._start_etcd_poller()
 
     @property
@@ -141,6 +145,10 @@ class CoordinatorClient:
         if connections.is_lost(now, dropped or self.silence > self._doubt_timeout) and not self._lost.is_set():
             self._lost_at = now
             self._lost.set()
+        if self._lost.is_set() or (self._roster.lacks_etcd and connections.is_direct):  # Others follow their relays.
+            self._needs_etcd.set()
+        else:
+            self._needs_etcd.clear()
         return events
 
     def try_first(self, address: str) -> None:
@@ -234,13 +242,18 @@ class CoordinatorClient:
     def _start_etcd_poller(self) -> Inbox:
         inbox = Inbox()
         self.connections.poller.register(inbox.bell, zmq.POLLIN)
-        REAL_SYSTEM.start("etcd-poller", partial(self._poll_etcd_while_lost, inbox), is_vital=True)
+        REAL_SYSTEM.start("etcd-poller", partial(self._poll_etcd, inbox), is_vital=True)
         return inbox
 
-    def _poll_etcd_while_lost(self, inbox: Inbox) -> None:
+    def _poll_etcd(self, inbox: Inbox) -> None:
         away_since, warned = None, False
         while True:
-            self._wait_until_lost()
+            self._wait_until_needed()
+            if not self._lost.is_set():
+                with suppress(EtcdAway):
+                    self._watch_for_a_rival(inbox.post)
+                self._lost.wait(_WATCH_INTERVAL * self._deadline + self._backoff.poll_interval)
+                continue
             if self._now - self._lost_at < self._backoff.first_poll:
                 time.sleep(0.02)
                 continue
@@ -258,11 +271,36 @@ class CoordinatorClient:
                     self._warn(f"This host has no coordinator, and cannot elect one. {error}")
             time.sleep(random.uniform(0.02, 0.06) * (1 + min(self.silence / 2, 5)) + self._backoff.poll_interval)
 
-    def _wait_until_lost(self) -> None:
-        while not self._lost.wait(random.uniform(0.5, 1) * _KEEPALIVE_SECONDS):
+    def _wait_until_needed(self) -> None:
+        while not self._needs_etcd.wait(random.uniform(0.5, 1) * _KEEPALIVE_SECONDS):
             if timings.timeout_scale(self._candidacy.hosts) > 1:
                 with suppress(EtcdAway):
                     self._election.look()
+
+    def _watch_for_a_rival(self, post: Callable[[Callable[[], None]], object]) -> None:
+        """A later coordinator would evict this host's workers, so the host goes over to it if it can reach it.
+
+        Otherwise it doubts the claim, which a coordinator that misses most workers lets stand. If the doubt is cleared
+        the host stays, so that a newcomer that nobody can reach does not stop the run.
+        """
+        leadership, route = self._election.look(), self.connections.route
+        if not ((claim := leadership.claim) and route and claim.generation > route.generation):
+            return
+        if self._is_misfit(claim) or self._lost.is_set():
+            return
+        if self._accepts(claim.address):
+            post(partial(self._leave_for, claim))
+        elif self._doubt_stands(claim, leadership.revision, self._now - self._deadline):
+            post(partial(self._leave_for, claim, leadership.revision))
+
+    def _leave_for(self, claim: Claim, replace_at: int | None = None) -> None:
+        """The workers stay with the present coordinator until the next one answers."""
+        if not self._lost.is_set() and not self._follows_newer(claim) and claim.address != self.connections.coordinator:
+            self._record_term(claim)
+            self._connect(claim.address)
+            self._lost.set()
+            if replace_at is not None:
+                self._stand(replace_at)
 
     def _is_dead(self, leadership: Leadership) -> bool:
         return self._backoff_elapsed and (self._has_died(leadership) or self._stays_in_doubt(leadership))
@@ -281,6 +319,10 @@ class CoordinatorClient:
         """A method, so that the simulation can answer it without a network."""
         return refuses_connections(address)
 
+    def _accepts(self, address: str) -> bool:
+        """Likewise."""
+        return accepts_connections(address)
+
     def _stays_in_doubt(self, leadership: Leadership) -> bool:
         """Marks a silent coordinator's claim as doubted. True once the coordinator has failed to clear that in time."""
         claim = leadership.claim
@@ -288,11 +330,14 @@ class CoordinatorClient:
             return False
         if self._may_challenge(claim) and not claim.doubted and self.silence > _WEAK_DOUBT_LIMIT * self._deadline:
             return False
+        return self._doubt_stands(claim, leadership.revision, self._heard)
+
+    def _doubt_stands(self, claim: Claim, revision: int, earliest: float) -> bool:
         if not claim.doubted:
-            self._election.doubt(claim, leadership.revision)
+            self._election.doubt(claim, revision)
         # A wiped etcd restarts its revisions, so the doubt that this host recorded may be an earlier one.
-        if not claim.doubted or leadership.revision != self._doubted_revision or self._doubted_since < self._heard:
-            self._doubted_revision = leadership.revision if claim.doubted else 0
+        if not claim.doubted or revision != self._doubted_revision or self._doubted_since < earliest:
+            self._doubted_revision = revision if claim.doubted else 0
             self._doubted_since = self._now
         return self._now - self._doubted_since > self._doubt_timeout
 

@@ -21,6 +21,10 @@ class RosterCopy:
     def is_large_run(self) -> bool:
         return timings.timeout_scale(len(self._roster.responsive) + len(self._roster.silent)) > 1
 
+    @property
+    def lacks_etcd(self) -> bool:
+        return self._roster.lacks_etcd
+
     def take(self, batch: m.EventBatch, now: float) -> None:
         self._roster = batch.roster or self._roster
         if batch.after.generation == self._roster.generation:

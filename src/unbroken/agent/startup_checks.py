@@ -367,12 +367,20 @@ def check_ports(settings: Settings) -> None:
 
 def refuses_connections(address: str) -> bool:
     """Whether the machine actively refuses connections to `address`. A timeout proves nothing, and gives False."""
+    return isinstance(_connection_error(address), ConnectionRefusedError)
+
+
+def accepts_connections(address: str) -> bool:
+    return _connection_error(address) is None
+
+
+def _connection_error(address: str) -> Exception | None:
     host, _, port = address.rpartition(":")
     try:
         socket.create_connection((host, int(port)), timeout=0.2).close()
     except (OSError, ValueError, OverflowError) as error:
-        return isinstance(error, ConnectionRefusedError)
-    return False
+        return error
+    return None
 
 
 def _in_use(directory: str) -> Refused:

@@ -674,6 +674,8 @@ class Roster(msgspec.Struct, frozen=True):
     """See coordinator/eviction_handover.py."""
     cut_since: float | None = None
     """When the oldest cut between two responsive workers began."""
+    lacks_etcd: bool = False
+    """Whether the coordinator would not notice that another has been elected. Its hosts then look for it."""
 
     @property
     def due_since(self) -> list[float]:

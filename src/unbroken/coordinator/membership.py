@@ -132,8 +132,8 @@ class Membership:
                 record.in_touch_since = self.now
         elif report.serial <= record.report.serial:
             return False
-        if record.eviction or report.seq != record.report.seq:
-            record.lagging_since = math.inf
+        if record.eviction or worker in self.suspected or report.seq != record.report.seq:
+            record.lagging_since = math.inf  # It has taken a command, or its command was no longer repeated.
         # TCP delivers reports for a while after a one-way cut, so they count only if the worker hears the replies.
         stale = 0.0 if record.eviction else max(report.coordinator_silence - self._reply_interval(), 0.0)
         if record.eviction or self.now - record.heard_at > _GAP * self._deadline:
@@ -163,7 +163,6 @@ class Membership:
     def suspect(self, worker: str) -> None:
         if worker not in self.suspected:
             self.liveness.move(worker, Liveness.SUSPECTED, self.now)
-        self._records[worker].lagging_since = math.inf  # Its command is no longer repeated.
 
     def evict(self, worker: str, eviction: Eviction) -> None:
         self.liveness.move(worker, Liveness.EVICTED, self.now)
@@ -266,6 +265,8 @@ class Membership:
                 found[worker] = Eviction(Reason.STUCK, record.report.hung_call)
             elif record.heard_at - record.lagging_since > _DEAF * self._deadline - (replies - usual):
                 found[worker] = Eviction(Reason.DEAF)
+            elif self.now - unread - self._deaf_since(record) > SILENCE * self._deadline:
+                found[worker] = Eviction(Reason.DEAF)  # It has fallen silent since, which starts no new deadline.
         return found
 
     @property
@@ -332,7 +333,11 @@ class Membership:
         """
         late = self.now - heartbeat(self._deadline, self.world_size) - _LISTED * self._deadline
         records = ((worker, self._records[worker]) for worker in self.live if worker not in self.leaving)
-        live = {w: r.heard_at - r.waited - (self.skipped - r.skipped) for w, r in records if r.heard_at < late}
+        live = {
+            worker: min(r.heard_at - r.waited, self._deaf_since(r)) - (self.skipped - r.skipped)
+            for worker, r in records
+            if r.heard_at < late
+        }
         return live | self.awaited | {w: self._lost_at[w] - SILENCE * self._deadline for w in self.evictions.withheld}
 
     def head_count(self, seconds: float) -> tuple[int, int]:
@@ -402,6 +407,10 @@ class Membership:
         voters = [r for w, r in self.live.items() if self.now - self._records[w].heard_at < _RECENT * self._deadline]
         live_peers = Counter(peer for report in voters for peer in report.live_peers)
         return set(live_peers - Counter(peer for report in voters for peer in report.unreachable))
+
+    def _deaf_since(self, record: _Record) -> float:
+        """Infinite unless it has kept reporting without its command. One report may just have crossed that command."""
+        return record.lagging_since if record.heard_at - record.lagging_since > _LISTED * self._deadline else math.inf
 
     def _waited(self, report: Report) -> float:
         """A worker heard nothing in the coordinator's pause, so its silence tells how far into that it reported."""

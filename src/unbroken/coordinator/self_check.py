@@ -64,6 +64,10 @@ class SelfCheck:
             self._confirmations, self._confirmed_at = confirmations, self._membership.now if confirmed else -math.inf
             self._etcd_seen_at = max(self._etcd_seen_at, self._confirmed_at)
 
+    @property
+    def lacks_etcd(self) -> bool:
+        return self._membership.now - self._etcd_seen_at > max(_IN_TOUCH * self._deadline, self._doubt_seconds)
+
     def hear_of_no_rival(self, asked_at: float) -> None:
         self._unrivalled_at = asked_at
 

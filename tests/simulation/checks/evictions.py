@@ -139,9 +139,8 @@ class EvictionCheck:
         latest = [(worker, machine.membership.live[worker].seq) for worker in sorted(machine.round.unanswered)]
         self._lagging = {key: self._lagging.get(key, now) for key in latest if key[1] != machine.command.seq}
         for (worker, _), since in self._lagging.items():
-            # A further fault or a bad network can make it silent, and then the wait starts from its last report.
-            is_silent = self._leader.awake - self._in_touch[worker] > DEADLINE / 5
-            if now - since > (3 if is_silent or self._leader.run.faults.injected["bad_network"] else 1) * DEADLINE:
+            # A bad network can make it seem silent instead, and then the wait starts from its last report.
+            if now - since > (3 if self._leader.run.faults.injected["bad_network"] else 1) * DEADLINE:
                 raise Violation("deadline", f"{worker} has long taken no command, and is still waited for")
 
     def evicted(self, event: Evicted) -> None:

@@ -34,6 +34,7 @@ _AFTERMATH = DEADLINE
 @dataclass
 class _Owed:
     since: float
+    leader: "Leader"
     witnesses: list["Host"]
     """The hosts that knew of the worker, and have run ever since."""
 
@@ -64,8 +65,6 @@ class PromiseCheck:
         if not any(has_reason(event, r) for r in (*SILENCES, Reason.CUT_OFF, Reason.STUCK, Reason.RESTARTED)):
             return  # Errors and corruption have checks of their own.
         if self._is_touched(worker) or max(self._touched_at.get(worker.name, -math.inf), self._lossy_at) > recent:
-            return
-        if has_reason(event, Reason.NEVER_REPORTED) and self._had_a_rival_without_etcd(leader):
             return
         others: list[Process] = [leader]
         if has_reason(event, Reason.CUT_OFF):
@@ -133,10 +132,14 @@ class PromiseCheck:
             worker = run.workers[name]
             if name in membership.live and name not in membership.evictions.announced and not worker.protocol.leaving:
                 witnesses = [h for h in run.hosts if h.running and name in h.roster._roster.responsive]
-                self._owed[name] = _Owed(now - _LOOK if worker.running else worker.stopped_at, witnesses)
+                self._owed[name] = _Owed(now - _LOOK if worker.running else worker.stopped_at, leader, witnesses)
             else:
                 self._settled.add(name)
         for name, owed in list(self._owed.items()):
+            worker = run.workers[name]
+            is_beside = owed.leader is leader and worker.host == leader.host
+            if is_beside and now - worker.stopped_at <= _LOOK and not self._is_cut_off(worker):
+                owed.since = worker.stopped_at  # It trained on through a cut, and stopped just as that healed.
             owed.witnesses = [h for h in owed.witnesses if h.running and run.network.connects(h, leader)]
             worker = run.workers[name]
             if worker.host == leader.host and not (worker.running or run.network.cuts):
@@ -148,12 +151,6 @@ class PromiseCheck:
             elif now > max(owed.since + DEADLINE, self._obstructed_at + _ELECTION):
                 raise Violation("deadline", f"{name} has been gone for {now - owed.since:.2f} s, and is not evicted")
 
-    def _had_a_rival_without_etcd(self, leader: "Leader") -> bool:
-        """Its hosts do not look for this coordinator. That is a known issue, with a test in test_known_issues.py."""
-        run, cuts = self._run, [cut for cut, time in self._cuts.items() if time > self._world.now - _AFTERMATH]
-        rivals = (other for other in run.leaders.values() if other is not leader and other.running)
-        return any(_separates(cut, rival, run.etcd) for rival in rivals for cut in cuts)
-
     def _just_stopped(self, process: Process) -> bool:
         return self._world.now - process.stopped_at < 2 * DEADLINE
 
@@ -161,10 +158,12 @@ class PromiseCheck:
         return not worker.running or worker.hung_since is not None or worker.misses_commands
 
     def _is_gone(self, worker: "Worker") -> bool:
-        """Whether it is stopped, or cut off from etcd and all other hosts."""
-        run = self._run
-        if not (worker.running and run.network.cuts):
-            return not worker.running
+        return not worker.running or self._is_cut_off(worker)
+
+    def _is_cut_off(self, worker: "Worker") -> bool:
+        """From etcd and all other hosts."""
+        if not (run := self._run).network.cuts:
+            return False
         others = [host for host in run.hosts if host.name != worker.host and host.running]
         return bool(others) and not any(run.network.connects(worker, other) for other in (run.etcd, *others))
 

@@ -109,7 +109,7 @@ class _Candidate:
 
 class _CoordinatorClient(CoordinatorClient):
     def __init__(self, host: "RelayedHost", candidacy: Candidacy) -> None:
-        self._host, self._look_at = host, 0.0
+        self._host, self._look_at, self._watch_at = host, 0.0, 0.0
         forker = SimpleNamespace(start=partial(_Candidate, host))
         super().__init__(host.connections, host._ballot, forker, candidacy, host.warn)
 
@@ -120,6 +120,10 @@ class _CoordinatorClient(CoordinatorClient):
             self._look_at = self._now + 0.04 * (1 + min(self.silence / 2, 5)) + backoff.poll_interval
             with suppress(EtcdAway):
                 self._consider(leadership := self._election.look(), self._is_dead(leadership))
+        elif self._needs_etcd.is_set() and not self._lost.is_set() and self._now >= self._watch_at:
+            self._watch_at = self._now + _POLL + backoff.poll_interval
+            with suppress(EtcdAway):
+                self._watch_for_a_rival(lambda call: call())
 
     def _stand(self, revision: int) -> None:
         if self._host.may_stand:
@@ -130,6 +134,9 @@ class _CoordinatorClient(CoordinatorClient):
 
     def _refuses(self, address: str) -> bool:
         return self._host._refuses(self._host.run.leaders[address])
+
+    def _accepts(self, address: str) -> bool:
+        return self._host._accepts(self._host.run.leaders[address])
 
     def _take(self, address: str, message: m.EventBatch) -> tuple[Event, ...]:
         before, history = self.seen, super()._take(address, message)
@@ -194,6 +201,9 @@ class RelayedHost(Host):
 
     def _refuses(self, leader: RelayedLeader) -> bool:
         return super()._refuses(leader) or (leader.home is not self and (self.rejects or leader.home.rejects))
+
+    def _accepts(self, leader: RelayedLeader) -> bool:
+        return super()._accepts(leader) and not self._refuses(leader)
 
     def _poll_once(self) -> None:
         try:
