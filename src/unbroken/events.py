@@ -150,13 +150,13 @@ def is_overtaken(event: Event, shown: Saved | None) -> bool:
     return isinstance(event, Saved | Restored) and bool(shown and event.step < shown.step and event.time < shown.time)
 
 
-def is_repeated(event: Event, seen: dict[str, None]) -> bool:
+def is_repeated(event: Event, seen: dict[str, None], limit: int = _REMEMBERED_EVICTIONS) -> bool:
     """Whether `event` is an eviction that is among those `seen`. Adds it to them."""
     if not (isinstance(event, Evicted) and event.key):
         return False
     name = f"{event.worker} {event.key}"
     repeated, seen[name] = name in seen, None
-    if len(seen) > _REMEMBERED_EVICTIONS:
+    if len(seen) > limit:
         del seen[next(iter(seen))]
     return repeated
 

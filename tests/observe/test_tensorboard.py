@@ -14,7 +14,9 @@ from tensorboard.backend.event_processing.event_accumulator import EventAccumula
 
 from tests.support.harness import JOBS, Command, bits_of, sets, unbroken
 from tests.support.servers import S3Server
+from unbroken.checkpoint.records.logs import history_log
 from unbroken.checkpoint.store import open_store
+from unbroken.events import Evicted, Stepped
 from unbroken.observe.tensorboard import FOLDER, update_event_files
 
 JOB = JOBS / "varied.py"
@@ -82,3 +84,14 @@ def test_a_missing_extra_gets_one_sentence(tmp_path: Path) -> None:
         done = subprocess.run([sys.executable, "-c", without, *words, tmp_path], capture_output=True, text=True)
         (complaint,) = done.stderr.splitlines()
         assert done.returncode == 2 and "pip install 'unbroken[tensorboard]'" in complaint
+
+
+def test_an_eviction_that_two_coordinators_have_recorded_counts_once(tmp_path: Path) -> None:
+    store = open_store(str(tmp_path))
+    for step, key in enumerate(["a.0", "a.0", "b.1"], 1):
+        log = history_log(store, step << 40)
+        log.append(Evicted(step, "w", "silent", key))
+        log.append(Stepped(step, step, 1.0, 1.0, 1, "hash", 0.1))
+        log.flush()
+        update_event_files(store)
+    assert read_back(str(tmp_path), tmp_path / "copy")["membership/evictions"] == [(1, 1), (2, 1), (3, 2)]

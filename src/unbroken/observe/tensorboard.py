@@ -30,6 +30,7 @@ FOLDER = "tensorboard"
 
 _PREFIX = f"{FOLDER}/events.out.tfevents.unbroken."
 _RECORDS_PER_FILE = 10_000
+_REMEMBERED_EVICTIONS = 1000  # Fewer than other readers remember, since each file's header has them.
 
 
 class _Cursor(msgspec.Struct, frozen=True):
@@ -39,6 +40,7 @@ class _Cursor(msgspec.Struct, frozen=True):
     totals: Totals = msgspec.field(default_factory=Totals)
     retractions: list[int] = []
     retracted_earlier: dict[str, int] | None = None  # By older versions. None in their files, which show such steps.
+    evictions: dict[str, None] = {}  # For `is_repeated`.
 
 
 def update_event_files(store: Store) -> int:
@@ -63,7 +65,8 @@ def _files(store: Store, cursor: _Cursor, purge: bool) -> Iterator[bytes]:
     records: list[Any] = [Record(wall_time=time.time(), step=0, session_log={"status": "START"})] * (2 * purge)
     for new_events, remaining in read_new_events(store, cursor.bookmarks, cursor.retracted_earlier):
         for event in new_events:
-            records += _records(event, cursor.totals)
+            if not events.is_repeated(event, cursor.evictions, _REMEMBERED_EVICTIONS):
+                records += _records(event, cursor.totals)
         if records and (not remaining or len(records) >= _RECORDS_PER_FILE):
             header = Record(wall_time=records[0].wall_time, file_version="brain.Event:2")
             header.source_metadata.writer = msgspec.json.encode(cursor).decode()
