@@ -1069,6 +1069,7 @@ By the author of the changes. See [the second reading](#evictions-from-the-worke
 | `test_only_a_short_deadline_gets_extra_time_for_an_election`, and the test of a crash whose layout the injector had not seen | Their times follow the smaller allowance. |
 | The simulation | Every run has the new `PromiseCheck`. A deaf worker gets one deadline in place of three, unless it falls silent too (seed 2218) or the network is bad. `unreported` excuses a worker that never reached the winner only if etcd went away too soon. |
 | The simulation, later | Stricter: a deaf worker that falls silent gets one deadline too, and a winner whose rival lacked etcd has no excuse for a false eviction. The stand-in host watches for a rival, as the real one now does. |
+| `worker_moves_to_a_rival_while_etcd_is_away` | The other two hosts lack etcd too, until the first coordinator has gone. They would now follow the winner, and the planted bug would show only as a coordinator that stays. The assertions are unchanged. |
 | `PromiseCheck` | A worker could train on beside the only coordinator, on a host that was cut off, and stop at the very moment that the cut healed. The check counted its deadline from the cut, which left no time. It now counts from the stop, as it did if that came 0.1 s later. |
 | The planted bugs that `unreported` must catch | They run without the new check of the deadline, which would catch them first. |
 | The expected failure of a repeated eviction | It required one event from all coordinators. Its replacement requires one in what readers show. |

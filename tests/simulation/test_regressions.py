@@ -106,9 +106,11 @@ def worker_moves_to_a_rival_while_etcd_is_away(seed: int) -> None:
     script.declare("empty_etcd", "etcd_away")
     first = script.leader
     script.cut([first.name], ["etcd"])
+    heal = script.cut(["h0", "h2"], ["etcd"])  # Or these would find the winner by themselves.
     script.run.etcd.empty()
     script.run.hosts[1].stand(0)
     script.until(lambda: not first.alive, within=2 * DEADLINE)
+    heal()
     script.finish()
     assert not script.evicted()
 
