@@ -238,7 +238,6 @@ The README lists [all open bugs](../../README.md#known-issues).
 | bug | status |
 |---|---|
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
-| [A winner reports the workers that still follow a coordinator without etcd](winner-reports-a-rival-s-workers.md) | **open** |
 | [An eviction is late if the coordinator fails just before it, and no election fits in the rest of the deadline](election-outlasts-the-rest-of-a-deadline.md) | **open** |
 | [`verify` misses a changed digit in the records of the job](job-records-have-no-checksum.md) | **open** |
 | [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | **cannot be fixed** |
@@ -278,7 +277,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A sound run of one host gives way to a host that has another run's checkpoints at the same path](lone-run-gives-way-to-a-leftover.md) | fixed |
 | [A stalled newcomer, or a worker that died with the coordinator, was never evicted](worker-forgotten-in-a-failover.md) | fixed |
 | [A stray file among the logs made `verify` and `history` fail on a sound run](stray-file-damages-the-history.md) | fixed |
+| [A winner reported the workers that still followed a coordinator without etcd](winner-reports-a-rival-s-workers.md) | fixed |
 | [A worker exceeded `--memory` in an evaluation, if its job fitted only in lockstep](evaluation-breaks-the-lockstep.md) | fixed |
+| [A worker that took no commands and then froze was evicted late](deaf-worker-that-freezes-is-evicted-late.md) | fixed |
 | [A worker that was slow for a few seconds stayed out for twelve deadlines](briefly-slow-worker-stays-out.md) | fixed |
 | [A worker with many equal layers exceeded the plan in some runs](holes-left-by-gradients.md) | fixed |
 | [A worker's deadline started anew when the coordinator changed](deadline-starts-anew-in-a-failover.md) | fixed |
@@ -303,6 +304,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [One worker's hiccups make the run wait for any frozen worker until its eviction](hiccups-switch-off-suspicion.md) | fixed |
 | [Processes that a job started outlived the run](job-processes-outlive-the-run.md) | fixed |
 | [Some workers of a host stay out long after its bar has ended](barred-host-returns-only-in-part.md) | fixed |
+| [TensorBoard counted an eviction twice after a failover](tensorboard-counts-an-eviction-twice.md) | fixed |
 | [The coordinator sometimes stepped down just as the store came back for everyone](needless-failover-when-an-outage-ends.md) | fixed |
 | [The coordinator stepped down if the whole store vanished just as a checkpoint began](needless-failover-when-an-outage-begins.md) | fixed |
 | [The coordinator stepped down if the whole store vanished while it wrote a manifest](needless-failover-during-a-commit.md) | fixed |

@@ -286,7 +286,7 @@ class CoordinatorClient:
         leadership, route = self._election.look(), self.connections.route
         if not ((claim := leadership.claim) and route and claim.generation > route.generation):
             return
-        if self._is_misfit(claim) or self._lost.is_set():
+        if claim.flags != self._candidacy.flags or self._has_other_keys(claim) or self._lost.is_set():
             return
         if self._accepts(claim.address):
             post(partial(self._leave_for, claim))
