@@ -290,3 +290,10 @@ def test_a_run_does_not_go_on_from_a_step_that_was_trained_with_other_rates(reco
         stats = StepStats({}, {}, {stage: 1.0}, True, True, None, earlier_rates=own)
         harness.say(worker, Vote(stats, 1.0), _state(3, stage))
     assert isinstance(harness.machine.ended, events.Failed) == (recorded_rates != own)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/schedules-take-turns-beyond-the-table.md")
+def test_a_vote_says_which_rates_came_before_it_even_beyond_the_table() -> None:
+    model = empty_model(load_job(JOB))
+    model.rates = RateHashes(table=bytes(range(1, 9)))
+    assert Step(model, [], 3).stats().earlier_rates and Step(model, [], 9).stats().earlier_rates
