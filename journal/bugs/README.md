@@ -21,6 +21,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A checkpoint with an MX data type was reported as saved, and could not be loaded](mx-dtype-cannot-be-loaded.md) | fixed |
 | [A cluster that was stopped while etcd was away saved nothing](stop-without-etcd-saves-nothing.md) | fixed |
 | [A copy of a run's directory that used the same etcd took the live original down](copy-takes-the-original-down.md) | fixed |
+| [A copy that was mounted at the original's path took the live original down](copy-at-the-same-path.md) | fixed |
 | [A frozen coordinator could commit or prune checkpoints after --from-save](old-coordinator-commits-after-from-save.md) | fixed |
 | [A host of fae5830 that was frozen during the upgrade undid --from-save](older-host-undoes-from-save.md) | fixed |
 | [A job whose `collate` padded in `torch.empty` could never be resumed](uninitialised-padding-blocks-a-resume.md) | fixed |
@@ -50,6 +51,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [SIGHUP ended a host with no checkpoint](hang-up-saves-nothing.md) | fixed |
 | [The other side of a split trained on after a failed spot check, and deleted the checkpoint to go back to](split-deletes-the-safe-checkpoint.md) | fixed |
 | [With a clock that was a minute ahead, `run` trained in a live cluster's directory](clock-ahead-starts-a-second-run.md) | fixed |
+| [`--forget-run` on a host with a missing mount threw a live run out](forget-run-takes-a-live-run.md) | fixed |
 | [`export` deleted the earlier export and reported success before anything was on the disk](export-is-not-durable.md) | fixed |
 | [`export` deleted the files of another model in OUT](export-deletes-another-model.md) | fixed |
 | [`reference` reported `saved` for a checkpoint that had lost a shard](damaged-save-reported-as-saved.md) | fixed |

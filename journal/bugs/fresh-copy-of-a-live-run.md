@@ -4,6 +4,7 @@ Severity: lost work. Status: open.
 
 **How it showed.** A directory that was copied while its run was live passes [the check for copies](copy-takes-the-original-down.md) until the next checkpoint or election. Any copy passes while the original has no
 coordinator, and the original's hosts may then follow the copy's. They lose their unsaved steps. This was not run with real hosts.
+A copy [at the original's own path](copy-at-the-same-path.md) also passes if it has a later checkpoint, or if no host has started since the one that made etcd's entry.
 
 **Found by.** Its author, while fixing that bug.
 

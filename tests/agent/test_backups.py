@@ -3,6 +3,7 @@
 import shutil
 import signal
 from collections.abc import Iterator
+from contextlib import nullcontext
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -187,6 +188,28 @@ def test_so_is_one_that_was_made_since_the_last_checkpoint(etcd: Etcd, monkeypat
     go_live(etcd, saved=10)
     with pytest.raises(Refused):
         check_beside(etcd, monkeypatch, "log").refuse_a_copy()
+
+
+@pytest.mark.parametrize(
+    ("has", "waits"),
+    [("nothing", True), ("log", False), ("status", False), ("later checkpoint", False), ("a lone coordinator", False)],
+)
+def test_a_copy_at_the_live_run_s_own_path_is_waited_for_like_a_late_mount(
+    etcd: Etcd, monkeypatch: pytest.MonkeyPatch, has: str, waits: bool
+) -> None:
+    save(store := Files(), 0, 10, *[20] * (has == "later checkpoint"))
+    (registration := Registration(etcd, TOKEN, "/run")).register(Registered("run", 0, 10, alone=True))
+    if has != "a lone coordinator":
+        registration.register(Registered("run", 0, 10))
+    claim = Claim(1, "address", directory=directory_tag("/run"), has_log=True)
+    election = Election(etcd, "run", Keys(TOKEN, "run"))
+    assert election.take(claim, 0, 0)
+    if has == "log":
+        history_log(store, 1).flush(always=True)
+    if has == "status":
+        monkeypatch.setattr("unbroken.agent.copies.read_status", lambda _: SimpleNamespace(generation=1))
+    with pytest.raises(StoreError, match="mounted") if waits else nullcontext():
+        CopyCheck(store, election, registration, "/run").refuse_a_copy()
 
 
 def older_run(monkeypatch: pytest.MonkeyPatch) -> Files:

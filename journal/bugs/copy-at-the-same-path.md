@@ -1,0 +1,17 @@
+# A copy that was mounted at the original's path took the live original down
+
+Severity: lost work. Status: fixed.
+
+**How it showed.** Two containers mounted a run and its copy at one path. The copy joined with `--from-save`. The original dropped 51 unsaved steps, and was then refused as an old copy.
+
+**Found by.** An independent tester of [an earlier fix](copy-takes-the-original-down.md).
+
+**Cause.** A host with the coordinator's own path skipped the check for copies.
+
+**Fix.** If such a host has neither the live coordinator's log nor its status, it waits as for a late mount, and then exits 2.
+It is let in if it has a later checkpoint than etcd knows, or if etcd's entry is missing or only one host has started since it was made. The copy may then be the coordinator's.
+Those cases [remain open](fresh-copy-of-a-live-run.md).
+
+**Test.** `tests/agent/test_backups.py::test_a_copy_at_the_live_run_s_own_path_is_waited_for_like_a_late_mount`.
+
+**Cost.** A backup that is resumed under a dead or frozen coordinator waits for that claim to expire. Of two directories with the same last checkpoint, the one that has the coordinator counts as the run.
