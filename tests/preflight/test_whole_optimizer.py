@@ -232,3 +232,9 @@ def test_workers_checkers_and_replay_all_get_the_whole_model_s_optimizer(tmp_pat
     curve, _ = train(load("recipes", optimizer="layer-wise decay with constants", tied=True, steps=20))
     assert [bits[0] for _, bits in sorted(run.bits().items())] == pytest.approx([loss for loss, *_ in curve], rel=1e-5)
     unbroken("replay", tmp_path, "--step", 2, "--from-save", 0)
+
+
+def test_a_parameter_that_is_zeroed_at_random_is_not_taken_for_a_difference() -> None:
+    job = load("recipes", optimizer="prunes rows at random")
+    layers = [partial(nn.Linear, 6, 64), *[partial(nn.Linear, 64, 64)] * 48, partial(nn.Linear, 64, 6)]
+    assert plan_of(planned(dataclasses.replace(job, layers=layers))).whole_model == ()

@@ -454,6 +454,7 @@ OPTIMIZERS: dict[str, Callable[[Named], optim.Optimizer]] = {
     "a random mask": partial(by_height, act=lambda p, _: hook(p, torch.rand_like(p) > 0.5)),
     "sparse weights": partial(by_height, act=lambda p, _: p.data.mul_(torch.rand_like(p) < 0.05)),
     "sparse rows": partial(by_height, act=lambda p, _: p.data.mul_(torch.rand_like(p[..., :1]) < 0.3)),
+    "prunes rows at random": partial(by_height, act=lambda p, _: p.data.mul_(torch.rand_like(p[..., :1]) < 0.5)),
     "scales the weights": partial(by_height, act=lambda p, decay: p.data.mul_(decay)),
     "draws the weights": partial(by_height, act=lambda p, _: nn.init.normal_(p, std=0.1)),
     "draws the weights by depth": partial(by_height, act=lambda p, decay: nn.init.normal_(p, std=0.1 / decay)),

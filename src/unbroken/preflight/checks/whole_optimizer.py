@@ -53,7 +53,7 @@ _NOISE, _NOISE_FACTOR, _LEAST_DIFFERENCE = 1e-4, 10, 0.02
 which changing the gradients by the share `_NOISE` makes, and more than `_LEAST_DIFFERENCE` of the distance moved."""
 _MAX_UNCUT = 1 << 24
 """The elements of the largest parameter that is compared at its real size. That takes some 400 MB."""
-_ABOUT = "about"
+_ABOUT, _DRAWS = "about", 16
 _NOT_COMPARED = (
     "Warning: `optimizer` could not be compared with one for the whole model, which is too large for one process. "
     "It is called for each layer by itself, so it must treat a parameter alike whichever others it gets."
@@ -147,6 +147,8 @@ def _on_real_parameters(model: Model, specs: Specs, on_stand_ins: _Comparison) -
     try:
         own = _settings(model, _parts(model, specs, real), with_effects=True)
         whole = _whole_settings(model, specs, real, with_effects=True)
+        if whole and _first_difference(own, whole) and not _first_difference(own, _without(EFFECTS, whole)):
+            whole = _with_more_seeds(model, specs, real, whole)
     except JobFailed:
         whole = None
     if whole is None:
@@ -248,6 +250,20 @@ def _whole_settings(model: Model, specs: Specs, make: _Make, with_effects: bool 
         share = max(5 / math.sqrt(trainable.parameter.numel()), 8 * spread)
         gap = max(abs(one - other), one * math.hypot(*alike) / math.sqrt(len(alike)))
         found[trainable.name][NORM] = f"{_ABOUT} {one} +- {share * one + 3 * gap:.2g}"
+    return found
+
+
+def _with_more_seeds(model: Model, specs: Specs, make: _Make, whole: _Settings) -> _Settings:
+    """Two seeds may agree by chance, as when both zero a parameter. Allows for the effects that others have on it."""
+    draws = [_settings(model, [_state(model, str(seed), specs, make)], with_effects=True) for seed in range(_DRAWS)]
+    found: _Settings = {}
+    for name, own in whole.items():
+        varying = {key for key in EFFECTS if len({draw[name].get(key) for draw in draws}) > 1}
+        found[name] = {key: value for key, value in own.items() if key not in varying}
+        if NORM in varying and NORM in own:
+            middle, _, margin = own[NORM].removeprefix(f"{_ABOUT} ").partition(" +- ")
+            gaps = [2 * abs(float(draw[name][NORM]) - float(middle)) for draw in draws]
+            found[name][NORM] = f"{_ABOUT} {middle} +- {max([float(margin or 0), *gaps]):.2g}"
     return found
 
 

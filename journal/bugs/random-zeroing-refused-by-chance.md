@@ -1,0 +1,15 @@
+# An `optimizer` that zeroes whole parameters at random was refused by chance
+
+Severity: broken promise. Status: fixed.
+
+**How it showed.** A job that prunes rows at random was refused: a bias's norm was 0.56 with only its layer, and "about 0.0 +- 0" with all.
+
+**Found by.** An independent tester of this fix.
+
+**Cause.** Two seeds decided what is random, and by how much. Both had zeroed that bias.
+
+**Fix.** If only the effects on the parameters differ, 16 seeds are tried. A norm's margin is then at least twice the largest deviation among them, and another effect that varies for a parameter is not compared for it.
+
+**Test.** `tests/preflight/test_whole_optimizer.py::test_a_parameter_that_is_zeroed_at_random_is_not_taken_for_a_difference`
+
+**Cost.** Such a job's preflight builds its parameters, cut to 8 million elements, 16 more times. An outcome so rare that no seed shows it can still cause a refusal.
