@@ -1160,3 +1160,8 @@ By a reader who wrote none of them, and who then wrote the changes under "What w
 
 Not yet checked by a second reader. `test_a_comparison_that_cannot_be_made_is_announced` and the expected failure `test_a_large_model_whose_optimizer_scales_by_size_trains_rightly_or_is_refused` also lower the new limit on one parameter, and keep their assertions.
 Without that their job now trains as in the plain loop, which `test_a_large_model_s_layers_are_compared_at_their_real_sizes` requires.
+
+## A huge tensor in a hook
+
+Not yet checked by a second reader. `test_an_update_neither_copies_a_long_log_nor_hashes_a_data_set` required that a huge tensor is not hashed in full, which [gave wrong bits](bugs/huge-tensor-in-a-hook-not-saved.md).
+`test_one_write_to_a_huge_tensor_through_data_is_saved` replaces that half. The other half is unchanged, as `test_an_update_does_not_copy_a_long_log`.

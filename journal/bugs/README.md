@@ -120,6 +120,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A stop forgets an open tie, and one side then computes the disputed update alone](stop-forgets-an-open-tie.md) | fixed |
 | [A stop saved and exited without waiting for the spot checks](stop-skips-spot-checks.md) | fixed |
 | [A tied weight reached `optimizer` under another name than in the plain loop](tied-weight-has-another-name.md) | fixed |
+| [A write through `.data` to a hook's huge tensor was not saved](huge-tensor-in-a-hook-not-saved.md) | fixed |
 | [After a restore under the same coordinator, recomputed steps were not compared with what it had reported](own-steps-do-not-bind.md) | fixed |
 | [After a tie, its faulty side can compute the steps since the checkpoint alone](side-of-a-tie-alone-before-the-tie.md) | fixed |
 | [An `optimizer` that froze, hooked or scaled parameters by the whole model was applied layer by layer](whole-model-optimizer-missed.md) | fixed |
@@ -294,6 +295,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [After a coordinator's crash, a worker was evicted for under a second of silence](healthy-worker-evicted-after-a-crash.md) | fixed |
 | [After a refused --from-save, `status` said that a finished run was at step 0](status-after-a-refused-going-back.md) | fixed |
 | [An `optimizer` that gives each matrix a random sparse mask was refused by chance](random-mask-refused.md) | fixed |
+| [An `optimizer` that zeroes whole parameters at random was refused by chance](random-zeroing-refused-by-chance.md) | fixed |
 | [An error that every host had counted towards the eviction of one of them](shared-error-counts-against-one-host.md) | fixed |
 | [An eviction for a cut between two workers was late if the layout or the coordinator changed meanwhile](late-complaint-in-a-failover.md) | fixed |
 | [An eviction that hosts have shown is missing from the history if the coordinator dies next](shown-eviction-is-not-in-the-history.md) | fixed |

@@ -8,8 +8,8 @@ Severity: broken promise. Status: fixed.
 
 **Cause.** Since [held state is saved](held-state-lost-at-resume.md), each update copied all that had ever changed, and hashed all else twice.
 
-**Fix.** A list or dictionary with over 100 small entries is looked at only when the state is saved, sent or spot-checked. A hook's tensor of over a million elements, and 16 times the layer's size, counts by 10,000 samples and by autograd's count of its changes.
+**Fix.** A list or dictionary with over 100 small entries is looked at only when the state is saved, sent or spot-checked. A large constant was then only sampled. That [gave wrong bits](huge-tensor-in-a-hook-not-saved.md), and was undone.
 
-**Test.** `tests/checkpoint/test_held_state.py::test_an_update_neither_copies_a_long_log_nor_hashes_a_data_set`, and the case "history" of `test_held_state_resumes_with_the_same_bits`.
+**Test.** `tests/checkpoint/test_held_state.py::test_an_update_does_not_copy_a_long_log`, and the case "history" of `test_held_state_resumes_with_the_same_bits`.
 
-**Cost.** A long log is still in every checkpoint, but is not hashed. A change to so large a tensor through `.data` or NumPy is seen only once it meets a sample.
+**Cost.** A long log is still in every checkpoint, but is not hashed. A large constant in one layer's hook is still hashed twice in each update.

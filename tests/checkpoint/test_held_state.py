@@ -90,10 +90,13 @@ def test_an_earlier_checkpoint_of_a_job_that_freezes_is_resumed_rightly_or_refus
         assert hashes(restored(empty_model(job), saved), 6, 7)[0]["0"].weights == hashes(model, 6, 7)[0]["0"].weights
 
 
-def test_an_update_neither_copies_a_long_log_nor_hashes_a_data_set(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(optimizer_attributes, "tensor_digest", digest := Mock(wraps=optimizer_attributes.tensor_digest))
-    hashes(empty_model(load("held", optimizer="tokens")), 0, 1)
-    assert all(call.args[0].numel() < 100_000 for call in digest.call_args_list)
+def test_one_write_to_a_huge_tensor_through_data_is_saved(tmp_path: Path) -> None:
+    hashes(model := empty_model(job := load("held", optimizer="table")), 0, 3)
+    saved, expected = checkpoint(model, tmp_path), hashes(model, 3, 5)
+    assert hashes(restored(empty_model(job), saved), 3, 5)[-1]["0"].weights == expected[-1]["0"].weights
+
+
+def test_an_update_does_not_copy_a_long_log(monkeypatch: pytest.MonkeyPatch) -> None:
     hashes(model := empty_model(load("held", optimizer="history")), 0, 120)
     monkeypatch.setattr(optimizer_attributes, "_as_text", as_text := Mock(wraps=optimizer_attributes._as_text))
     hashes(model, 120, 121)

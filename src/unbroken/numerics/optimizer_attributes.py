@@ -13,7 +13,6 @@ and their tensors are notes too, unless they are very large or have a weight's s
 notes are written.
 """
 
-import math
 import os
 import random
 import re
@@ -43,7 +42,6 @@ from unbroken.numerics.containers import (
 )
 from unbroken.numerics.optimizer_owners import far_owners, near_owners, own_items, within
 from unbroken.numerics.state import SCALARS, State, can_flatten, flatten, unflatten
-from unbroken.torch_private import version_of
 
 Key = tuple[int, str]
 """The place of an attribute's owner, and the attribute's name."""
@@ -58,8 +56,8 @@ _PATH = re.compile(r"^[/~.]|\.\./|\.(py|pyc|pth|sh|so)$")
 _GENERATORS = (torch.Generator, numpy.random.Generator, numpy.random.RandomState, random.Random)
 _SMALL, _LONG, _LOOKED_AT = 64, 10_000, 200
 """The elements of a small tensor and of a long list, and how much of a library's object a fingerprint looks at."""
-_LOG, _HUGE = 100, 2**20
-"""The entries of a long log, and the elements from which a tensor may be a data set."""
+_LOG = 100
+"""The entries of a long log."""
 
 
 class OptimizerAttributes:
@@ -126,10 +124,9 @@ class OptimizerAttributes:
             # The object behind a bound method, for one, is an owner, and has fingerprints of its own.
             return [tensor_digest(tensor) for tensor in self.weight_copies(unknown, _LOOKED_AT, skip=stand_ins)]
 
-        stand_ins, huge = self._stand_ins(), max(_HUGE, 16 * max(self._sizes, default=1))
+        stand_ins = self._stand_ins()
         return {
-            key: self._data_sets(key, value)
-            or _fingerprint(to_plain(value, stand_ins), look_into, huge if key[0] >= self._near else math.inf)
+            key: self._data_sets(key, value) or _fingerprint(to_plain(value, stand_ins), look_into)
             for key, value in self._values(self._watched).items()
             if key not in skipped
         }
@@ -413,21 +410,15 @@ def _without_path(plain: object) -> object:
     return Unsavable() if _holds_path(plain) else plain
 
 
-def _fingerprint(plain: Any, look_into: Callable[[object], object], huge: float = math.inf) -> object:
-    """Equal for equal values. Any other object counts by its class and by `look_into`.
-
-    A tensor of over `huge` elements, such as a data set, counts by samples and by autograd's count of its changes.
-    """
+def _fingerprint(plain: Any, look_into: Callable[[object], object]) -> object:
+    """Equal for equal values. Any other object counts by its class and by `look_into`."""
     match plain:
         case _ if type(plain) in SCALARS or isinstance(plain, int | float | str | torch.dtype):
             return repr(plain)  # As text, NaN equals itself, and 1 differs from 1.0.
         case list() | tuple():
-            return [_fingerprint(item, look_into, huge) for item in plain]
+            return [_fingerprint(item, look_into) for item in plain]
         case Mapping():
-            return [(_fingerprint(key, look_into), _fingerprint(one, look_into, huge)) for key, one in plain.items()]
-        case Tensor(layout=torch.strided) if plain.numel() > huge and plain.is_contiguous():
-            samples = plain.detach().view(-1)[:: plain.numel() // _LONG | 1].contiguous()
-            return plain.shape, plain.is_inference() or version_of(plain), _fingerprint(samples, look_into)
+            return [(_fingerprint(key, look_into), _fingerprint(one, look_into)) for key, one in plain.items()]
         case Tensor() if can_flatten(plain):
             tensors: State = {}
             flatten(plain, "", tensors)

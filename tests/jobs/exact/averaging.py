@@ -84,8 +84,9 @@ class History:
         self.rows["norms"].append(self.last)
 
 
-def report(*_: object, tokens: torch.Tensor) -> None:
-    pass
+def tally(*_: object, weight: torch.Tensor, table: torch.Tensor) -> None:
+    table.data[1] += 1
+    weight.data.mul_(1 - 1e-3 * table[1])
 
 
 @dataclass

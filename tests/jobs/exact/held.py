@@ -7,7 +7,7 @@ from typing import Any
 
 import recipes
 import torch
-from averaging import Average, History, LateAverage, LateLog, Meter, Ratio, Rewind, report
+from averaging import Average, History, LateAverage, LateLog, Meter, Ratio, Rewind, tally
 from torch import Tensor, nn, optim
 
 from unbroken import Job
@@ -175,7 +175,7 @@ OPTIMIZERS: dict[str, Callable[[Weights], optim.Optimizer]] = {
     "ratio": partial(watched, Ratio),
     "rewind": partial(watched, Rewind),
     "history": partial(hooked, History),
-    "tokens": partial(hooked, lambda _: partial(report, tokens=torch.zeros(2_000_000, dtype=torch.uint8))),
+    "table": partial(hooked, lambda weights: partial(tally, weight=weights[0], table=torch.zeros(2_000_000))),
     "late log": partial(hooked, LateLog),
     "one record twice": partial(hooked, partial(LateLog, twice=True)),
     "meter": partial(hooked, lambda _: Meter().add),
