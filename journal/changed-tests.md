@@ -1165,3 +1165,10 @@ Without that their job now trains as in the plain loop, which `test_a_large_mode
 
 Not yet checked by a second reader. `test_an_update_neither_copies_a_long_log_nor_hashes_a_data_set` required that a huge tensor is not hashed in full, which [gave wrong bits](bugs/huge-tensor-in-a-hook-not-saved.md).
 `test_one_write_to_a_huge_tensor_through_data_is_saved` replaces that half. The other half is unchanged, as `test_an_update_does_not_copy_a_long_log`.
+
+## The last changes after the testers' finds
+
+| Test | Change |
+|---|---|
+| `PromiseCheck`, for a deaf worker | In seed 9000000033, a cut from the coordinator to a worker got that worker evicted as deaf, which is right. The check took the wording for that of a cut between two workers, and so overlooked the cut. It now also looks at cuts from the coordinator. |
+| `test_forgetting_a_finding_is_caught`, for `find_condemned` | Since ties are also recalled from the history, taking out `find_condemned` alone gave no wrong state in 100 seeds. The planted bug now takes out both. The seeds and the assertion are unchanged. |

@@ -225,6 +225,8 @@ def test_forgetting_a_finding_is_caught(
     target: str, bug: object, seeds: range, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(f"unbroken.coordinator.{target}", bug)
+    if target.endswith("find_condemned"):  # The history's record of a tie would still keep the wrong state out.
+        monkeypatch.setattr("unbroken.coordinator.recovery.Recovery.recall_ties", lambda *_: None)
     assert any(simulate(seed).check in ("exact", "replicas", "findings") for seed in seeds)
 
 

@@ -67,7 +67,9 @@ class PromiseCheck:
         if self._is_touched(worker) or max(self._touched_at.get(worker.name, -math.inf), self._lossy_at) > recent:
             return
         others: list[Process] = [leader]
-        if has_reason(event, Reason.CUT_OFF):
+        if has_reason(event, Reason.DEAF):  # Its wording begins as that of a cut between two workers does.
+            others += self._run.workers.values()
+        elif has_reason(event, Reason.CUT_OFF):
             others = list(self._run.workers.values())
         elif self._run.network.connects(leader, self._run.etcd):
             others.append(self._run.etcd)  # Its host needs etcd to find this coordinator.
