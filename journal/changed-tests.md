@@ -1172,3 +1172,7 @@ Not yet checked by a second reader. `test_an_update_neither_copies_a_long_log_no
 |---|---|
 | `PromiseCheck`, for a deaf worker | In seed 9000000033, a cut from the coordinator to a worker got that worker evicted as deaf, which is right. The check took the wording for that of a cut between two workers, and so overlooked the cut. It now also looks at cuts from the coordinator. |
 | `test_forgetting_a_finding_is_caught`, for `find_condemned` | Since ties are also recalled from the history, taking out `find_condemned` alone gave no wrong state in 100 seeds. The planted bug now takes out both. The seeds and the assertion are unchanged. |
+
+## A restarted side of a tie
+
+Not yet checked by a second reader. `tests/simulation/test_disputes.py::test_a_tie_outlasts_all_hosts` waited for the lone side to restore a checkpoint before it paused, which was [a bug](bugs/restarted-side-trains-alone.md). It now requires that the side stays paused and reports no step.

@@ -103,6 +103,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A layer was never trained if `optimizer` told its parameters by a dictionary attribute or by their class](marked-layer-never-trained.md) | fixed |
 | [A model with `is_causal: false` was trained with causal attention](huggingface-is-causal-ignored.md) | fixed |
 | [A rebuilt read-only mapping lost its attributes or its class](read-only-mapping-loses-its-class.md) | fixed |
+| [A restarted side of a tie computes the steps before it alone](restarted-side-trains-alone.md) | fixed |
 | [A restore lost a scheduler's attributes that could not be flattened](scheduler-state-dropped-in-silence.md) | fixed |
 | [A resume lost an optimizer's own tensors, and those of a hook that is a method or an object](own-attributes-left-out.md) | fixed |
 | [A resume lost the state of a held optimizer, or of a helper from another file](held-state-lost-at-resume.md) | fixed |
@@ -112,6 +113,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A resume was accepted although it changed the rates of steps that were already trained](resume-with-other-rates.md) | fixed |
 | [A run exited after a failed spot check without marking the store, so a plain resume was accepted](finding-never-reaches-the-store.md) | fixed |
 | [A run of revision 1 went on with a weakened auxiliary loss, or with held-out losses that depend on the layout](older-run-goes-on-with-a-warning.md) | fixed |
+| [A run that fails in a tie forgets it, and the faulty side then finishes alone](failure-forgets-an-open-tie.md) | fixed |
 | [A run whose directory was moved away saved into a new run at that path, which then loaded its weights](old-run-writes-into-a-new-run.md) | fixed |
 | [A scheduler that went by its groups' positions after step 256 trained otherwise than the plain loop](scheduler-goes-by-position-late.md) | fixed |
 | [A smaller host that slept through a restart with other flags led the run for a while](sleeper-takes-a-restarted-run.md) | fixed |
@@ -145,6 +147,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [The layers' schedulers took milestones out of one list](schedulers-share-their-milestones.md) | fixed |
 | [The preflight missed a fault in the fourth of like layers, and a gradient between two ranges of layers](preflight-skips-layers-and-ranges.md) | fixed |
 | [Two hosts with different schedules trained one model together](hosts-with-other-rates.md) | fixed |
+| [Two new hosts on a side's machine confirm its wrong update](two-joins-confirm-their-machine.md) | fixed |
 | [Whole layers were never trained if one share of their parameters was empty](layers-never-trained.md) | fixed |
 | [With many compiled layers, a run's bits depended on its layout](compiler-limit-changes-the-bits.md) | fixed |
 | [`learning_rate` did not reach optimizers that another one held](learning-rate-misses-held-optimizers.md) | fixed |

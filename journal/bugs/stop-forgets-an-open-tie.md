@@ -9,8 +9,8 @@ Severity: wrong answer. Status: fixed.
 **Cause.** Only workers kept copies of the claims.
 
 **Fix.** The claims of a tie between machines go into the history, and again after each checkpoint, since a resume reads only from there on. A new coordinator takes them up.
-They end when their step is reported, when `--from-save` takes the run back, or when the job fails. That error names both sides, and a resume after it trusts whichever hosts the user starts.
+They end when their step is reported, or when `--from-save` takes the run back. [A failure does not end them](failure-forgets-an-open-tie.md).
 
 **Test.** `tests/simulation/test_disputes.py::test_a_tie_outlasts_all_hosts`.
 
-**Cost.** A `warning` in the history can have `claims`. A resume on one side alone pauses at the disputed step, even on the sound side.
+**Cost.** A `warning` in the history can have `claims`. A resume on one side alone pauses, even on the sound side.

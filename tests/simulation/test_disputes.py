@@ -12,6 +12,7 @@ from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.test_bad_hosts import make_the_same_mistake, placed, training
 from tests.simulation.world import DEADLINE
 from unbroken import events
+from unbroken.checkpoint.records.results import binding_results
 from unbroken.comm.settings import Cadence
 from unbroken.plan.layout import LayoutConfig
 
@@ -174,11 +175,60 @@ def test_a_tie_outlasts_all_hosts(ending: str, monkeypatch: pytest.MonkeyPatch) 
         getattr(host, ending)()
     script.until(lambda: not any(host.alive for host in script.run.hosts))
     script.run.add_host(1, machine="h1")
-    script.until_event(events.Restored)
+    steps = len(script.events(events.Stepped))
     script.until_event(events.Paused)
+    script.wait(4 * DEADLINE)
+    assert script.leader.machine.commit.paused and len(script.events(events.Stepped)) == steps
     script.run.add_host(1, machine="h0")
     script.run.add_host(1)
     script.finish()
+
+
+def all_die_in_a_tie(layout: LayoutConfig, monkeypatch: pytest.MonkeyPatch, ties: int = 1) -> Script:
+    script = long_after_a_checkpoint((1, 1), layout)
+    script.declare("kill_coordinator")
+    script.run.spot_checks.enabled = True  # So that coordinators read the history.
+    go_wrong_in_step_9("h1", monkeypatch)
+    script.until(lambda: len(script.events(events.Restored)) == ties)
+    script.wait(DEADLINE / 50)
+    for host in script.run.hosts:
+        host.kill()
+    return script
+
+
+@pytest.mark.parametrize("ties", [1, 2])
+@pytest.mark.parametrize("joins", [1, 2])
+def test_a_restarted_side_computes_no_step_alone(ties: int, joins: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    script = all_die_in_a_tie(LayoutConfig(1, 1), monkeypatch, ties)
+    make_the_same_mistake("h1", monkeypatch)
+    for _ in range(joins):
+        script.run.add_host(1, machine="h1")
+    script.wait(6 * DEADLINE)
+    assert script.leader.machine.commit.paused and not script.events(events.Failed)
+    monkeypatch.undo()
+    script.run.add_host(1, machine="h0")
+    script.finish()
+
+
+def test_two_joins_do_not_confirm_an_earlier_claim_of_their_machine(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Step 8 is saved, so there is no earlier step at which to pause."""
+    script = Script(scenario((0, 1, 1), _SHAPE, LayoutConfig(1, 1), cadence=Cadence(4), steps=14), 0)
+    script.declare("miscompute", "kill_host")
+    go_wrong_in_step_9("h1", monkeypatch)
+    until_a_tie(script)
+    script.until(lambda: script.events(events.Saved)[-1].step == 8)
+    for host in script.run.hosts[1:]:
+        host.kill()
+    for _ in range(2):
+        script.run.add_host(1, machine="h1")
+    allow_failure(script)
+    script.wait(6 * DEADLINE)
+    assert script.events(events.Stepped)[-1].step == 8
+
+
+def test_a_failure_ends_no_tie() -> None:
+    claims = (events.Claim("h0-a-0-0", 1, 9, "update", "0", "x"), events.Claim("h1-a-0-0", 1, 9, "update", "0", "y"))
+    assert binding_results([events.Warned(0, "", claims), events.Failed(0, "", 1)]).claims == list(claims)
 
 
 @pytest.mark.parametrize("hosts", [(0, 4, 1, 1), (0, 1, 1, 4)])

@@ -230,7 +230,11 @@ class Recovery:
             self.ties.settle(*about, cache(partial(results, *about)), agreed=False)
         if any(culprits.values()):
             self.record_ties()
-        return self.failures.corruption(fault, self._log.progress)
+        message = self.failures.corruption(fault, self._log.progress)
+        return message and message + self._way_past_a_tie()
+
+    def _way_past_a_tie(self) -> str:
+        return " To trust one machine alone, resume with --from-save." if self.ties.between_machines() else ""
 
     def record_ties(self) -> None:
         """A stop ends all workers, so the history must have the open ties. A resume reads it from a checkpoint on."""
@@ -397,9 +401,9 @@ class Recovery:
 
     def _wait_for_a_witness(self, worker: str) -> None:
         if message := self.failures.stalemate(self.ties.undecided(), self._log.progress):
-            raise JobFailed(message)
+            raise JobFailed(message + self._way_past_a_tie())
         why = "has had results in dispute, and no replica is left to check it"
-        how = " If you trust its machine, resume with --from-save." if self.ties.between_machines() else ""
+        how = self._way_past_a_tie()
         self._out.warn("left out", f"Worker {worker} {why}. Add hosts, or mend its host and restart that.{how}")
 
     def _least_risky(

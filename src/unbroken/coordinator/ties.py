@@ -73,8 +73,8 @@ class _Dispute:
     def accepts(self, values: Mapping[str, str]) -> bool:
         """Whether the value on which these workers agree counts."""
         hosts, disputing = set(map(m.host_of, values)), set(map(m.host_of, self.claimants))
-        if len(hosts) > 1 or self.right is not None:
-            return len(hosts) > 1 or self.right in values.values()
+        if (is_shared := len(hosts) > 1 and len(self.parties(values)) > 1) or self.right is not None:
+            return is_shared or self.right in values.values()
         # A host that disagrees only with itself says nothing against another.
         return len(self.parties(values)) > 1 or (len(disputing) == 1 and hosts != disputing)
 
@@ -89,12 +89,19 @@ def _lone(results: Results, party: Callable[[str], str]) -> set[str]:
     return {worker for worker, own in results.items() if any(holders[name] == 1 for name in own)}
 
 
-def _party(claimants: Set[str], live: Iterable[str]) -> Callable[[str], str]:
-    """A restarted host has a new name. So it goes by its machine's, unless that runs several hosts at once."""
+def _gone(workers: Iterable[str], live: Iterable[str]) -> set[str]:
+    """The `workers` whose hosts have ended, and so may be back under other names."""
+    hosts = set(map(m.host_of, live))
+    return {worker for worker in workers if m.host_of(worker) not in hosts}
+
+
+def _party(claimants: Set[str], live: Collection[str]) -> Callable[[str], str]:
+    """A restarted host has a new name, so it goes by its machine's. Hosts that run beside a claimant keep their own."""
     if len(set(map(m.machine_of, claimants))) <= 1:
         return m.slot_of if len(set(map(m.host_of, claimants))) == 1 else m.host_of
     hosts = Counter({m.host_of(worker): m.machine_of(worker) for worker in live}.values())
-    return lambda worker: m.host_of(worker) if hosts[m.machine_of(worker)] > 1 else m.machine_of(worker)
+    shared = {machine for machine, count in hosts.items() if count > 1} - set(map(m.machine_of, _gone(claimants, live)))
+    return lambda worker: m.host_of(worker) if m.machine_of(worker) in shared else m.machine_of(worker)
 
 
 class Ties:
@@ -109,6 +116,7 @@ class Ties:
         parties = {step: _party(workers, live) for step, workers in claimants.items()}
         self._all = [_Dispute(own, parties[step]) for (step, _, _), own in found.items()]
         self._blame, self._disputes = blame, [dispute for dispute in self._all if dispute.sides]
+        self._live = live
 
     def are_about(self, step: int) -> bool:
         return any(dispute.about.step == step for dispute in self._disputes)
@@ -135,15 +143,20 @@ class Ties:
 
         A side needs none if it has since been proved right against all the others.
         """
-        found = defaultdict(set)
+        found: dict[Callable[[str], str], set[str]] = defaultdict(set)
         for dispute in (dispute for dispute in self._disputes if dispute.about.step > step):
             since = max(fault.generation for fault in dispute.claims)
             won = [other for other in self._all if other.winners(since)]
             for slot in dispute.sides:
                 beaten = {loser for other in won if slot in other.winners(since) for loser in other.losers}
                 if not (dispute.right is None and beaten and beaten | {slot} >= dispute.sides.keys()):
-                    found[dispute.party].add(slot)
+                    found[dispute.party] |= {slot} | self._successors(dispute, slot)
         return found
+
+    def _successors(self, dispute: _Dispute, slot: str) -> set[str]:
+        """The slots that are the same side as this one, now that its host has ended."""
+        gone = dispute.parties(_gone((w for w in dispute.claimants if m.slot_of(w) == slot), self._live))
+        return {m.slot_of(worker) for worker in self._live if dispute.party(worker) in gone}
 
     # Results.
 

@@ -74,9 +74,7 @@ def _open_claims(claims: list[Claim], event: Event) -> list[Claim]:
             return list(dict.fromkeys([*claims, *event.claims]))
         case Stepped():
             return [claim for claim in claims if claim.step > event.step]
-        case Failed(status=JobFailed.status):  # The user may mend the job, or remove a machine that the error names.
-            return []
-        case Started() if event.timeline:
+        case Started() if event.timeline:  # A failure ends no tie, since a supervisor may start one side again.
             return []
     return claims
 
