@@ -1006,7 +1006,7 @@ By a reader who wrote none of them.
 ## The storm of kills, and other crashes and hangs
 
 The changes are by the author of the fixes. The verdicts are by a tester who wrote none of them, judged the tests by reading, and tried the fixes on real processes.
-Another reader [checked them too](#the-last-unchecked-changes). What was done since is by a third developer, and nobody has checked it yet.
+Another reader [checked them too](#the-last-unchecked-changes). What was done since is by a third developer. Its changes to `test_loops.py` and to the test of stepping down are [checked below](#a-reading-of-the-last-changes).
 
 | Test | Change | Verdict | Since |
 |---|---|---|---|
@@ -1158,12 +1158,12 @@ By a reader who wrote none of them, and who then wrote the changes under "What w
 
 ## A large model's layers at their real sizes
 
-Not yet checked by a second reader. `test_a_comparison_that_cannot_be_made_is_announced` and the expected failure `test_a_large_model_whose_optimizer_scales_by_size_trains_rightly_or_is_refused` also lower the new limit on one parameter, and keep their assertions.
+[Checked below](#a-reading-of-the-last-changes). `test_a_comparison_that_cannot_be_made_is_announced` and the expected failure `test_a_large_model_whose_optimizer_scales_by_size_trains_rightly_or_is_refused` also lower the new limit on one parameter, and keep their assertions.
 Without that their job now trains as in the plain loop, which `test_a_large_model_s_layers_are_compared_at_their_real_sizes` requires.
 
 ## A huge tensor in a hook
 
-Not yet checked by a second reader. `test_an_update_neither_copies_a_long_log_nor_hashes_a_data_set` required that a huge tensor is not hashed in full, which [gave wrong bits](bugs/huge-tensor-in-a-hook-not-saved.md).
+[Checked below](#a-reading-of-the-last-changes). `test_an_update_neither_copies_a_long_log_nor_hashes_a_data_set` required that a huge tensor is not hashed in full, which [gave wrong bits](bugs/huge-tensor-in-a-hook-not-saved.md).
 `test_one_write_to_a_huge_tensor_through_data_is_saved` replaces that half. The other half is unchanged, as `test_an_update_does_not_copy_a_long_log`.
 
 ## The last changes after the testers' finds
@@ -1175,4 +1175,22 @@ Not yet checked by a second reader. `test_an_update_neither_copies_a_long_log_no
 
 ## A restarted side of a tie
 
-Not yet checked by a second reader. `tests/simulation/test_disputes.py::test_a_tie_outlasts_all_hosts` waited for the lone side to restore a checkpoint before it paused, which was [a bug](bugs/restarted-side-trains-alone.md). It now requires that the side stays paused and reports no step.
+[Checked below](#a-reading-of-the-last-changes). `tests/simulation/test_disputes.py::test_a_tie_outlasts_all_hosts` waited for the lone side to restore a checkpoint before it paused, which was [a bug](bugs/restarted-side-trains-alone.md). It now requires that the side stays paused and reports no step.
+
+## A reading of the last changes
+
+By a reader who wrote none of them. The verdicts rest on reading, except where a row names a run.
+
+| Test | Verdict |
+|---|---|
+| `PromiseCheck`, for a deaf worker (1b66aa6) | Eased, and rightly: a cut from the coordinator is a fault that touches the worker. Seed 9000000033 fails without the change and passes with it. As before, a cut from any other worker also excuses such an eviction, which is more than it needs. |
+| `test_forgetting_a_finding_is_caught`, for `find_condemned` (1b66aa6) | **Weaker by itself,** since it now plants two bugs at once. But the function is still guarded: with only it taken out, `test_a_tie_is_read_although_its_layout_began_long_before_the_checkpoint` fails, and it passes otherwise. It fails by waiting in vain, not by a wrong state. The 18 cases before it in `test_ties.py`, and all of `test_findings.py`, notice nothing. |
+| `PromiseCheck`, for seed 776 (dfee746) | **Slightly eased,** and sound. It is the rule for seed 2705 again, now also while a cut elsewhere lasts: the same coordinator heard the worker throughout, and the stop gets one deadline. We could not show that it is needed: at 1b66aa6, seed 776 passes with neither rule, and 2705 with the new one alone. The same commit is stricter twice: the excuse for a winner's rival is gone, and so are the three deadlines for a deaf worker that falls silent. |
+| `worker_moves_to_a_rival_while_etcd_is_away` (1c8edc9) | As strict. The added cut keeps the worker's message the only sign, as the script intends. Limit and assertion are unchanged. We ran it: it passes, and its planted bug is still caught. |
+| `test_an_obstacle_to_any_eviction_counts_only_while_it_lasts` (7ce286a) | Stricter. The five cases keep their verdicts if the run pauses in time, and each must now be late if it pauses late or never. |
+| `resumed_without_notes` (4290328) | As strict. It passes the checkpoint's step, as a worker does. The notes are still left out, and the assertions are the same. |
+| The two tests that lower `_MAX_UNCUT` (7812596) | As strict. They scale down a second limit to reach the same path, with the same assertions. The old set-up must now give the plain loop's bits, in a test of its own. |
+| `test_one_write_to_a_huge_tensor_through_data_is_saved` (bd74d7c) | Rightly replaces a demand that gave wrong bits. Nothing bounds the cost of such a tensor now, and the bug's file records that cost. |
+| `test_loops.py` (a0719c3) | Stricter: three tests are added, and none is changed. |
+| `test_a_coordinator_that_cannot_commit_steps_down_if_any_other_host_may_write` (a0719c3) | Stricter: 6 s in place of 7, answers only from workers that were asked, and no early resignation where none is due. Failure detection is patched out, but the old form never ran it either. |
+| `test_a_tie_outlasts_all_hosts` (437172c) | Rightly replaced, and stricter. It no longer waits for a restore, which was the bug, and now requires a lasting pause with no step. The run must still finish. |
