@@ -72,3 +72,14 @@ No record had a wrong bit or a lost checkpoint, except while planted damage stoo
 | 3804 | [One bad host of three ended the run](bugs/pair-with-one-other-host-stays-tied.md). |
 | 3809 | A host that was still starting when a spot check failed was refused with status 2, while the others exited 1. |
 | 3813 | `tests/audit`, on overloaded cores: eight checks failed, for `replay`, for slow restarts and what followed from them, and for a quota that gave no warning. |
+
+After the fixes, another auditor ran seeds 3901 to 3920 with that recorder: nine at 9bb349b, seven at 1b66aa6, and four at c8564ca. They had 350 faults, 8,900 steps and 2,143 checkpoints.
+No bit was wrong and no checkpoint was lost. Fifteen seeds had no finding.
+
+| seed | finding |
+|---|---|
+| 3919 | [Two healthy workers were evicted](bugs/winner-evicts-hosts-that-lacked-etcd.md). |
+| 3918 | [A finished run was called dead](bugs/finished-run-is-called-dead.md). The checker also missed some steps in a host's output, which were from before its restart. |
+| 3909 | [Evictions after 2.24 and 2.36 s](bugs/election-outlasts-the-rest-of-a-deadline.md), at a deadline of 2 s. |
+| 3906 | The run paused while three starting hosts waited for a frozen etcd. The auditor judged the checker wrong to count them as survivors. |
+| 3911 | `export` found no checkpoint after `--from-save 0`. It had begun 3.2 s before the first, so the auditor judged the checker wrong. |

@@ -244,8 +244,10 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A new host that wins while the others lack etcd can evict their healthy workers](winner-evicts-hosts-that-lacked-etcd.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
 | [An eviction is late if the coordinator fails just before it, and no election fits in the rest of the deadline](election-outlasts-the-rest-of-a-deadline.md) | **open** |
+| [`status` calls a run dead that was killed just after `finished`](finished-run-is-called-dead.md) | **open** |
 | [`verify` misses a changed digit in the records of the job](job-records-have-no-checksum.md) | **open** |
 | [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | **cannot be fixed** |
 | [An export lacks sparse buffers, and extra state that is not one tensor](export-needs-strict-false.md) | **cannot be fixed** |

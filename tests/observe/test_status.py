@@ -125,3 +125,15 @@ def test_another_run_on_the_same_port_is_no_sign_of_life(
             store.delete("ending.json")  # It would be the later status.
             write_status(store, replace(written, time=psutil.Process().create_time() - 5))
         eventually(lambda: status(str(tmp_path)).state == "dead", "the state", 30)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/finished-run-is-called-dead.md")
+def test_a_run_that_was_killed_before_its_last_status_is_finished_all_the_same(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    run(tmp_path, steps=2)
+    if written := read_status(store := open_store(str(tmp_path))):
+        store.delete("ending.json")
+        write_status(store, replace(written, state="training", coordinator="", etcd=""))
+    monkeypatch.setattr("unbroken.observe.status._WAIT_SECONDS", 0.2)
+    assert status(str(tmp_path)).state == "finished"

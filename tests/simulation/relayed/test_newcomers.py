@@ -196,3 +196,20 @@ def test_those_runs_notice_if_a_newcomer_is_never_challenged(
 ) -> None:
     monkeypatch.setattr(Standing, rule, lambda *_: False)
     assert "newcomer" in (simulate(seed).check for seed in NEWCOMERS[first:100:4])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/winner-evicts-hosts-that-lacked-etcd.md")
+def test_a_newcomer_that_wins_while_the_run_lacks_etcd_evicts_no_healthy_worker() -> None:
+    script = _training((1, 1, 1, 1), 0)
+    script.declare("etcd_away")
+    heal_most, heal_last = script.cut(["etcd"], ["h0", "h1", "h2"]), script.cut(["etcd"], ["h3"])
+    script.leader.kill()
+    script.wait(1.5 * DEADLINE)
+    script.run.hosts.append(newcomer := RelayedHost(script.run, "h4", 1))
+    script.until(lambda: script.leader.home is newcomer)
+    script.wait(0.25 * DEADLINE)
+    heal_most()
+    script.wait(0.2 * DEADLINE)
+    heal_last()
+    script.finish()
+    assert not script.evicted()
