@@ -1194,3 +1194,8 @@ By a reader who wrote none of them. The verdicts rest on reading, except where a
 | `test_loops.py` (a0719c3) | Stricter: three tests are added, and none is changed. |
 | `test_a_coordinator_that_cannot_commit_steps_down_if_any_other_host_may_write` (a0719c3) | Stricter: 6 s in place of 7, answers only from workers that were asked, and no early resignation where none is due. Failure detection is patched out, but the old form never ran it either. |
 | `test_a_tie_outlasts_all_hosts` (437172c) | Rightly replaced, and stricter. It no longer waits for a restore, which was the bug, and now requires a lasting pause with no step. The run must still finish. |
+
+## A tie that loses one side
+
+Not yet checked by someone else. `test_a_wrong_update_that_one_replica_has_disputed_is_not_kept`, where the other host dies, and `test_a_host_does_not_confirm_its_own_side_of_a_tie` required the run to fail, which was [a bug](bugs/last-side-with-two-workers-ends-the-run.md).
+They now require a pause of 20 deadlines, that a new host gets the run past the disputed step, and that the run finishes once the fault is mended. Every reported step is still compared with the reference.

@@ -71,7 +71,6 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An edit of a large data set goes unnoticed on a host that trains alone](large-data-set-on-a-host-alone.md) | **open** |
 | [Beyond the table of rates, hosts with different schedules can still take turns unnoticed](schedules-take-turns-beyond-the-table.md) | **open** |
 | [In a large model, an `optimizer` that rewrites weights by their size and by other layers only gets a warning](large-model-s-optimizer-is-not-compared.md) | **open** |
-| [In a tie between two hosts on one machine, a restarted host confirms its own wrong update](restart-in-a-tie-on-one-machine.md) | **open** |
 | [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | **cannot be fixed** |
 | [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | **cannot be fixed** |
 | [A layer that acts on the clock or on a changing file, rarely or only later, is not exact and may go unnoticed](layer-reads-the-clock.md) | **cannot be fixed** |
@@ -134,6 +133,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Beyond the table of rates, a resume compared only samples of the rates](rates-beyond-the-table.md) | fixed |
 | [Gradients of float64 parameters near 1e-316 became 0](tiny-float64-gradients-become-0.md) | fixed |
 | [Hosts with different schedules could each train a part of one run](hosts-with-different-schedules-take-turns.md) | fixed |
+| [In a tie between two hosts on one machine, a restarted host confirms its own wrong update](restart-in-a-tie-on-one-machine.md) | fixed |
 | [Layer-wise decay gave every layer the full rate](layer-wise-decay-flat.md) | fixed |
 | [NumPy and PyTorch drew the same random numbers in every call](numpy-and-torch-draw-the-same-numbers.md) | fixed |
 | [One side of a tie repeats its wrong update alone, and it is kept](last-side-of-a-tie-decides-it.md) | fixed |
@@ -182,8 +182,6 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A NaN from one faulty host ends the run as if the job were at fault](nan-of-one-host-ends-the-run.md) | **open** |
 | [A bad host still ends the run if nothing shows which host it is](bad-host-that-cannot-be-singled-out.md) | **open** |
 | [A host from before the salted keys is not told why it cannot join](older-host-is-not-told.md) | **open** |
-| [After one tie, the loss of the faulty host pauses two sound hosts](sound-hosts-pause-after-a-tie.md) | **open** |
-| [If a tie loses one side, and the other has two workers, the run ends](last-side-with-two-workers-ends-the-run.md) | **open** |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
 | [A MemoryError, or an exception with a huge or non-UTF-8 message, was blamed on Unbroken or paused the run](odd-exceptions-are-misreported.md) | fixed |
 | [A bug that hits hundreds of workers is retried for ever](faults-of-a-large-run-crowd-each-other-out.md) | fixed |
@@ -214,12 +212,14 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A tie ends the run if the other hosts cannot hold the pipeline alone](pair-with-one-other-host-stays-tied.md) | fixed |
 | [A training thread that stalled outside a timed call was never evicted](stall-between-calls.md) | fixed |
 | [A worker that hung while it loaded the job was never replaced](worker-hangs-as-it-starts.md) | fixed |
+| [After one tie, the loss of the faulty host pauses two sound hosts](sound-hosts-pause-after-a-tie.md) | fixed |
 | [An input's gradient that was sparse, or zeros without memory, crashed the preflight](sparse-or-zero-input-gradient.md) | fixed |
 | [An optimizer that copied a tied weight saw another initial value on a later stage](tied-weight-wrong-start.md) | fixed |
 | [Beyond the table of rates, the whole run waited while a new worker replayed the scheduler](new-worker-replays-the-scheduler.md) | fixed |
 | [Checkpoints stopped while etcd was away and the coordinator's host lacked the store](no-checkpoints-without-etcd-and-the-coordinators-store.md) | fixed |
 | [Doubts about three of six hosts pause the run for ever](doubts-pause-the-run-for-ever.md) | fixed |
 | [If a spot check's `failed` event was lost, the mended run had to repeat the wrong results](steps-in-doubt-bind-the-mended-run.md) | fixed |
+| [If a tie loses one side, and the other has two workers, the run ends](last-side-with-two-workers-ends-the-run.md) | fixed |
 | [If only a host's main process froze, the whole run waited for 20 s](frozen-agent-stalls-everyone.md) | fixed |
 | [One bad host fails the job if another has two transient errors in the same step](bad-host-and-two-transient-errors.md) | fixed |
 | [One host that keeps hanging, crashing or flipping bits ends the run, and the job is blamed](one-bad-host-fails-the-job.md) | fixed |

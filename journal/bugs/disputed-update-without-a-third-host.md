@@ -13,4 +13,4 @@ Severity: wrong answer. Status: fixed.
 **Test.** `tests/simulation/test_disputes.py::test_a_wrong_update_that_one_replica_has_disputed_is_not_kept`, `tests/coordinator/test_bad_hosts.py::test_two_workers_of_one_host_do_not_outvote_the_only_other_host`
 
 **Cost.** By the votes, this looks just like a sound host beside a faulty one with a single worker. So one wrong update on that worker now evicts the whole group and costs a restore.
-If the fault lasts, or that host is lost in the tie, and there is no third host, the run ends with status 1 and names both. It used to finish. Remove the bad host, and resume.
+If that host is lost in the tie, [the run pauses](last-side-with-two-workers-ends-the-run.md). If the fault lasts, and there is no third host, the run ends with status 1 and names both. It used to finish. Remove the bad host, and resume.

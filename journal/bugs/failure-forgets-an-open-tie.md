@@ -8,7 +8,7 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** Its unconfirmed attempts counted as ties, and `failed` ended all claims.
 
-**Fix.** Claims outlast a failure. A lone side also [pauses before it computes anything](restarted-side-trains-alone.md). If the checkpoint is of the step just before the disputed one, it can still exit 1, but does so at each start.
+**Fix.** Claims outlast a failure. A lone side also [pauses before it computes anything](restarted-side-trains-alone.md). If the checkpoint is of the step just before the disputed one, [it pauses after its attempts](last-side-with-two-workers-ends-the-run.md).
 
 **Test.** `tests/simulation/test_disputes.py::test_a_failure_ends_no_tie`.
 

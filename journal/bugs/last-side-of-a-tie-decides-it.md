@@ -10,4 +10,4 @@ Severity: wrong answer. Status: fixed.
 
 **Test.** `tests/simulation/test_bad_hosts.py::test_the_run_pauses_rather_than_let_the_last_side_of_a_tie_decide_it`, `tests/simulation/test_bad_hosts.py::test_a_host_does_not_confirm_its_own_side_of_a_tie`, `tests/simulation/test_bad_hosts.py::test_one_wrong_update_in_a_pair_needs_no_further_host`
 
-**Cost.** If the side that is left is the sound one, the run pauses too, until a worker returns or joins. If it is several workers of one host, the run ends with status 1 after four attempts, and names both sides.
+**Cost.** If the side that is left is the sound one, the run pauses too, until a worker returns or joins. [So it does](last-side-with-two-workers-ends-the-run.md) if that side is several workers of one host.

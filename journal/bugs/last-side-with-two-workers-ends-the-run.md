@@ -1,6 +1,6 @@
 # If a tie loses one side, and the other has two workers, the run ends
 
-Severity: crash or hang. Status: open.
+Severity: crash or hang. Status: fixed.
 
 **How it showed.** Both workers of a host make the same wrong update, and tie with the only other host, which then dies. The run exits 1 and names all three. With one worker on each host, it [pauses until a host joins](last-side-of-a-tie-decides-it.md).
 
@@ -8,8 +8,9 @@ Severity: crash or hang. Status: open.
 
 **Cause.** The two workers compute the disputed step again and again. Their result cannot count, and each attempt is held against the job.
 
-**Why it is open.** It was found late, and no fix has been tried. The run could pause once a host has repeated its claim and no other host is there.
+**Fix.** A host that has made its claim twice no longer computes the disputed result alone, and the run pauses. Those of its workers that have had no say get one more attempt, since they may confirm the other side.
+While only one party is left, no number of attempts blames the job.
 
-**Test.** `tests/simulation/test_known_issues.py::test_the_run_waits_for_a_host_if_a_tie_s_last_side_has_two_workers`, which is expected to fail.
+**Test.** `tests/simulation/test_disputes.py::test_the_run_waits_for_a_host_if_a_tie_s_last_side_has_several_workers`.
 
-**Cost.** No wrong step is reported. The run must be resumed by hand, without the faulty host.
+**Cost.** A job whose updates differ on each host, and that loses all hosts but one in the tie, now pauses until another joins. Only then does it fail.

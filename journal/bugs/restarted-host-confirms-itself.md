@@ -8,7 +8,7 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** A restarted host has a new random name, so its old and its new claim counted as two hosts against one.
 
-**Fix.** In a dispute between machines, a host goes by its machine's name. Hosts that run on one machine at the same time still count separately. [A tie within one machine](restart-in-a-tie-on-one-machine.md) is judged as before.
+**Fix.** In a dispute between machines, a host goes by its machine's name. Hosts that run on one machine at the same time still count separately. [A tie within one machine](restart-in-a-tie-on-one-machine.md) has a rule of its own.
 
 **Test.** `tests/simulation/test_disputes.py::test_a_restarted_host_does_not_confirm_its_own_claim`.
 

@@ -71,10 +71,11 @@ class Stepped(_Event, frozen=True, tag="step"):
     rates: int = 0  # Running hash of the learning rates up to this step, likewise.
     held_out: int = 0  # Hash of the held-out set, which every evaluation must find again. 0 before the first.
     rates_from: Literal["", "table", "votes"] = ""  # Only a hash from the votes may be carried on. Older runs have "".
+    state: str = ""  # Hash of all state, with the optimizers'. It can stand in for a replica: see coordinator/ties.py.
 
     def brief(self) -> "Stepped":
         """The event as users see it, without the fields that only the stored history needs."""
-        return msgspec.structs.replace(self, examples=None, evaluated=None, data=0, rates=0, held_out=0, rates_from="")
+        return Stepped(self.time, self.step, self.loss, self.grad_norm, self.count, self.hash, self.seconds)
 
 
 class Saved(_Event, frozen=True, tag="saved"):
@@ -120,7 +121,7 @@ class Finished(_Event, frozen=True, tag="finished"):
 
 
 class Claim(msgspec.Struct, frozen=True):
-    """What a worker got for one layer state in a step about which machines disagree: see coordinator/ties.py."""
+    """What a worker got for one layer state in a step about which hosts disagree: see coordinator/ties.py."""
 
     worker: str
     generation: int
@@ -132,7 +133,7 @@ class Claim(msgspec.Struct, frozen=True):
 
 class Warned(_Event, frozen=True, tag="warning"):
     message: str
-    claims: tuple[Claim, ...] = ()  # All sides of the ties between machines that are open.
+    claims: tuple[Claim, ...] = ()  # All sides of the ties between hosts that are open.
 
 
 class Failed(_Event, frozen=True, tag="failed"):

@@ -379,10 +379,13 @@ def test_a_host_does_not_confirm_its_own_side_of_a_tie(seed: int, monkeypatch: p
     make_the_same_mistake("h1", monkeypatch)
     script.until(script.evicted)
     script.run.hosts[2].kill()
-    check = script.run.checks._event
-    script.run.checks._event = lambda leader, event: isinstance(event, events.Failed) or check(leader, event)
-    script.until(lambda: script.events(events.Failed))
-    assert "h1-0-0, h1-1-0, h2-0-0" in script.events(events.Failed)[0].message
+    tied = script.events(events.Stepped)[-1].step + 1
+    script.wait(20 * DEADLINE)
+    assert script.leader.machine.commit.paused and script.events(events.Stepped)[-1].step < tied
+    script.run.add_host(1)
+    script.until_event(events.Stepped, step=tied)
+    monkeypatch.undo()
+    script.finish()
 
 
 @jitters

@@ -1,18 +1,24 @@
 """A disputed result counts only once two hosts have computed it, and the layouts see to it that they do."""
 
+import dataclasses
 from collections import Counter
+from collections.abc import Callable
 
 import pytest
+from msgspec.structs import replace
 
 from tests.simulation.arithmetic import Shape
+from tests.simulation.host import Host
 from tests.simulation.instrumented import InstrumentedTrainer
 from tests.simulation.run import simulate
 from tests.simulation.scenario import WRONG_HOSTS
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.test_bad_hosts import make_the_same_mistake, placed, training
+from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.checkpoint.records.results import binding_results
+from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
 from unbroken.plan.layout import LayoutConfig
 
@@ -140,12 +146,18 @@ def test_a_wrong_update_that_one_replica_has_disputed_is_not_kept(
     script.declare("miscompute", "kill_host")
     make_the_same_mistake("h1", monkeypatch)
     until_a_tie(script)
-    if then == "a third host joins":
-        script.run.add_host(1)
-        script.finish()
-        return
+    tied = script.events(events.Stepped)[-1].step + 1
     if then == "the other host dies":
         script.run.hosts[2].kill()
+        script.wait(20 * DEADLINE)
+        assert script.leader.machine.commit.paused
+    if then != "nothing":
+        script.run.add_host(1)
+        if then == "the other host dies":  # Two hosts cannot settle the ties of later steps.
+            script.until_event(events.Stepped, step=tied)
+            monkeypatch.undo()
+        script.finish()
+        return
     allow_failure(script)
     script.until(script.run.is_over)
     assert "h1-0-0, h1-1-0, h2-0-0" in script.events(events.Failed)[0].message
@@ -281,3 +293,135 @@ def test_a_job_whose_update_differs_on_every_worker_fails_and_does_not_pause(
     monkeypatch.setattr(InstrumentedTrainer, "after_update", after_update)
     script.until(script.run.is_over)
     assert "at step 9" in script.events(events.Failed)[0].message
+
+
+def spoil(script: Script, is_wrong: Callable[[str, int], bool], monkeypatch: pytest.MonkeyPatch) -> None:
+    """Spoils the updates for whose worker and step `is_wrong` holds, each in the same way."""
+
+    def after_update(trainer: InstrumentedTrainer) -> None:
+        trainer._miscomputed = False
+        trainer.spoil_update(is_wrong(trainer._worker.name, trainer.replica.state_hashes.step + 1))
+
+    script.declare("miscompute", "kill_host", "kill_coordinator")
+    monkeypatch.setattr(InstrumentedTrainer, "after_update", after_update)
+
+
+def host_of(script: Script, worker: Worker) -> Host:
+    return next(host for host in script.run.hosts if host.name == worker.host)
+
+
+def until_restored(script: Script, times: int) -> None:
+    script.until(lambda: len(script.events(events.Restored)) == times)
+
+
+@pytest.mark.parametrize(("workers", "stages"), [(2, 1), (4, 1), (3, 2), (6, 2)])
+@pytest.mark.parametrize("ties", [1, 2, 3])
+@pytest.mark.parametrize("faulty", ["h1", "h2"])
+def test_the_run_waits_for_a_host_if_a_tie_s_last_side_has_several_workers(
+    workers: int, stages: int, ties: int, faulty: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = long_after_a_checkpoint((0, workers, 1), LayoutConfig(stages, stages))
+    go_wrong_in_step_9(faulty, monkeypatch)
+    until_restored(script, ties)
+    script.run.hosts[2].kill()
+    script.wait(10 * DEADLINE)
+    assert script.leader.machine.commit.paused
+    script.run.add_host(stages)
+    script.finish()
+
+
+def joins_on_one_machine(joins: int, stages: int, workers: int = 1) -> Script:
+    """As `long_after_a_checkpoint`."""
+    planned = scenario((workers,) * joins, _SHAPE, LayoutConfig(stages, stages), cadence=Cadence(5), steps=14)
+    script = Script(dataclasses.replace(planned, hosts=(0,)), 0)
+    script.run.spot_checks.enabled = True  # So that coordinators read the history.
+    script.declare("miscompute", "kill_host", "kill_coordinator")
+    for _ in range(joins):
+        script.run.add_host(workers, machine="h0")
+    script.until_event(events.Stepped, step=8)
+    return script
+
+
+@pytest.mark.parametrize("one_machine", [False, True])
+@pytest.mark.parametrize("side", [0, 1])
+@pytest.mark.parametrize("failover", [False, True])
+def test_two_sound_hosts_go_on_after_a_tie_with_a_third_that_has_died(
+    one_machine: bool, side: int, failover: bool
+) -> None:
+    script = joins_on_one_machine(3, 2) if one_machine else long_after_a_checkpoint((0, 1, 1, 1), LayoutConfig(2, 2))
+    script.declare("kill_coordinator")
+    script.run.spot_checks.enabled = True
+    pair = max(script.dp_groups(), key=len)
+    pair[side].trainer.miscomputes = True
+    until_a_tie(script)
+    host_of(script, pair[side]).kill()
+    if failover:
+        script.until_event(events.LaidOut)
+        script.leader.kill()
+    script.finish()
+
+
+@pytest.mark.parametrize("wrong", ["weights", "the optimizer's state", "a sum", "only the disputed update"])
+def test_the_history_catches_a_faulty_side_that_is_left_alone(wrong: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    script = long_after_a_checkpoint((0, 1, 1, 1), LayoutConfig(2, 2))
+    faulty, sound = max(script.dp_groups(), key=len)
+    go_wrong_in_step_9(faulty.host, monkeypatch)
+    until_a_tie(script)
+    host_of(script, sound).kill()
+    script.until_event(events.Stepped, step=6)
+    script.run.checks.applied = lambda *_: None  # Only what the run keeps must be right.
+    if wrong == "weights":
+        make_the_same_mistake(faulty.host, monkeypatch)
+    elif wrong == "a sum":
+        script.run.faults.mistake = lambda worker, of, _: worker is faulty and of == "sum"
+    elif wrong == "the optimizer's state":
+        real = faulty.trainer.model.digests
+        faulty.trainer.model.digests = lambda: {name: replace(one, state="x") for name, one in real().items()}
+    script.wait(10 * DEADLINE)
+    assert script.leader.machine.commit.paused and not script.events(events.Failed)
+    assert (script.events(events.Stepped)[-1].step == 6) == (wrong != "only the disputed update")
+
+
+@pytest.mark.parametrize(("joins", "stages"), [(2, 1), (3, 2), (4, 2), (4, 3)])
+@pytest.mark.parametrize("ends", ["the faulty host", "it and the coordinator", "all hosts"])
+@pytest.mark.parametrize("from_step", [6, 9])
+def test_a_restarted_host_does_not_confirm_itself_against_another_on_its_machine(
+    joins: int, stages: int, ends: str, from_step: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = joins_on_one_machine(joins, stages)
+    bad = host_of(script, max(script.dp_groups(), key=len)[0])
+    faulty = {bad.name, f"h0-h{joins + 1}"}
+    spoil(script, lambda worker, step: m.host_of(worker) in faulty and from_step <= step <= 9, monkeypatch)
+    until_restored(script, 1)
+    script.wait(DEADLINE / 50)
+    for host in script.run.hosts[1:] if ends == "all hosts" else [bad]:
+        host.kill()
+    if ends != "the faulty host":
+        script.leader.kill()
+    for _ in range(stages if ends == "all hosts" else 1):
+        script.run.add_host(1, machine="h0")
+    allow_failure(script)
+    script.wait(10 * DEADLINE)
+    if not script.events(events.Failed) and not script.run.is_over():
+        for _ in range(2 * stages):
+            script.run.add_host(1, machine="h0")
+        script.finish()
+
+
+@pytest.mark.parametrize(("joins", "stages", "workers"), [(2, 1, 1), (2, 1, 2), (4, 2, 1)])
+@pytest.mark.parametrize("restarted", ["the faulty one", "the sound one", "all"])
+def test_one_wrong_update_on_one_machine_is_got_past_although_hosts_are_restarted(
+    joins: int, stages: int, workers: int, restarted: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = joins_on_one_machine(joins, stages, workers)
+    faulty, *_, sound = script.dp_groups()[0]
+    spoil(script, lambda name, _: m.host_of(name) == faulty.host and not script.events(events.Restored), monkeypatch)
+    until_restored(script, 1)
+    script.wait(DEADLINE / 50)
+    one = host_of(script, faulty if restarted == "the faulty one" else sound)
+    for host in script.run.hosts[1:] if restarted == "all" else [one]:
+        host.kill()
+        script.run.add_host(workers, machine="h0")
+    if restarted == "all":
+        script.leader.kill()
+    script.finish()

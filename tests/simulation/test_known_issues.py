@@ -10,10 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.simulation.arithmetic import Shape, Step
-from tests.simulation.instrumented import InstrumentedTrainer
 from tests.simulation.script import JITTERS, Script, scenario
-from tests.simulation.test_bad_hosts import make_the_same_mistake
-from tests.simulation.test_disputes import go_wrong_in_step_9, until_a_tie
+from tests.simulation.test_disputes import go_wrong_in_step_9
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
 from unbroken.checkpoint.catalog import newest_step
@@ -166,21 +164,6 @@ def test_a_cut_off_coordinator_reports_no_healthy_worker_although_its_rival_lack
 # Bad hosts.
 
 
-def test_the_run_waits_for_a_host_if_a_tie_s_last_side_has_two_workers(
-    seed: int, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    script = training(seed, (0, 2, 1))
-    script.declare("miscompute", "kill_host")
-    make_the_same_mistake("h1", monkeypatch)
-    script.until(script.evicted)
-    script.run.hosts[2].kill()
-    try:
-        script.wait(6 * DEADLINE)
-    except Violation as violation:
-        assert violation.check == "failed"
-        pytest.fail(str(violation))
-
-
 def test_a_host_that_garbles_tensors_between_stages_is_left_out(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
     real = Attempt.checksum.fget
     script = Script(scenario((0, 1, 1, 1, 1), _SHAPE, LayoutConfig(2, 2)), seed)
@@ -229,28 +212,6 @@ def test_a_mistake_that_a_whole_group_on_one_host_shares_is_noticed(seed: int, m
     assert all(len({worker.host for worker in group}) == 1 for group in script.dp_groups())
     go_wrong_in_step_9("h1", monkeypatch)
     expect_no_wrong_step(script)
-
-
-def test_a_restarted_host_does_not_confirm_itself_against_another_on_its_machine(
-    seed: int, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    script = before_step_9(seed, (0,), stages=1, joins_on_h0=2)
-    go_wrong_in_step_9("h0", monkeypatch)
-    wrong = InstrumentedTrainer.after_update
-    monkeypatch.setattr(InstrumentedTrainer, "after_update", lambda one: one._worker.host == "h0-h1" or wrong(one))
-    until_a_tie(script)
-    script.run.hosts[2].kill()
-    script.run.add_host(1, machine="h0")
-    expect_no_wrong_step(script)
-
-
-def test_two_sound_hosts_go_on_after_a_tie_with_a_third_that_has_died(seed: int) -> None:
-    script = before_step_9(seed, (0, 1, 1, 1), stages=2)
-    faulty = max(script.dp_groups(), key=len)[0]
-    faulty.trainer.miscomputes = True
-    until_a_tie(script)
-    next(host for host in script.run.hosts if host.name == faulty.host).kill()
-    expect(happens(script, script.run.is_over, within=10 * DEADLINE), "the run stays paused")
 
 
 # Checkpoints.

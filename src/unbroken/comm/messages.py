@@ -189,6 +189,8 @@ class Fault(msgspec.Struct, frozen=True, array_like=True):
     claim: DisputedResult | None = None
     time: float = 0.0
     status: int = OPEN
+    beside: tuple[str, ...] = ()
+    """With a `claim`, some hosts that were running on the worker's machine. None of them is its host, restarted."""
 
 
 class Bar(msgspec.Struct, frozen=True, array_like=True):

@@ -101,6 +101,11 @@ def _key(fault: Fault) -> tuple[object, ...]:
     return m.slot_of(fault.worker) or fault.claim, fault.kind, fault.call if fault.kind == "cut" else fault.generation
 
 
+def _is_outdated(known: Fault, copy: Fault) -> bool:
+    """The history knows less about who ran beside a worker than the workers' copies do."""
+    return (known.status, len(known.beside)) < (copy.status, len(copy.beside))
+
+
 class Blame:
     def __init__(self, deadline: float, clock: Callable[[], float]) -> None:
         self._deadline, self._clock = deadline, clock
@@ -270,7 +275,7 @@ class Blame:
         now = self._clock()
         shift = record.epoch - (wall - now)
         for fault in record.faults:
-            if (known := self._faults.get(_key(fault))) is None or known.status < fault.status:
+            if (known := self._faults.get(_key(fault))) is None or _is_outdated(known, fault):
                 self._faults[_key(fault)] = replace(fault, time=min(fault.time + shift, now))
         for bar in record.bars:
             if (last := self._bars.get(bar.scope)) is None or last.step < bar.step:

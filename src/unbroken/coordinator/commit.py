@@ -59,6 +59,7 @@ from unbroken.numerics.step_result import StepResult, combine_step_stats, evalua
 
 _CHANGED_ON_THE_WAY = "tensors between stages were not what their sender computed"
 _SUMS_DIFFER = "replicas got different sums of the gradient"
+_UNLIKE_THE_HISTORY = "a worker whose results are in dispute did not reproduce the history"
 _UNCONFIRMED = "it may be, since no replica is left to confirm its last update, and the store was away"
 _UNSETTLED = f"{events.HASHES_DIFFER}, and no other worker confirms this side of the tie"
 _IF_FAULTY = "If a resume without its host gets past this step, that host is faulty, and earlier steps may be wrong."
@@ -268,8 +269,13 @@ class CommitProtocol:
     def _decide(self, command: m.Work, result: StepResult) -> None:
         """Commits the step, in memory only. The decision travels in the next command, which saves a round trip."""
         step, members = result.step, self.round.members
-        self.log.earlier.check_result(result)
-        self.log.reported.check_result(result)
+        try:
+            self.log.earlier.check_result(result)
+            self.log.reported.check_result(result)
+        except Diverged:
+            if not (suspects := self.recovery.ties.unchecked(step, lambda: _norms(self._votes()), members)):
+                raise
+            return self._recompute(_UNLIKE_THE_HISTORY, dict.fromkeys(suspects))
         self._rates.applied(RateHashes(), step, result.carried_rates)
         self.recovery.completed(step, members)
         keep = self.catch_up.updates_to_keep(self.membership.may_rejoin({*members, *self.catch_up.learners}), step)
@@ -288,7 +294,7 @@ class CommitProtocol:
         agreement = agree(self.config.profile.layer_states(), self.round.state_hashes())
         if agreement.dissenters or agreement.state is None:
             return self._discard_state(agreement.dissenters)
-        if sides := self._unsettled(agreement.state.step):
+        if sides := self._unsettled(agreement.state):
             return self._discard_state(tuple(sides), _UNSETTLED, sides)
         groups = self.balancer.layout.dp_groups if self.balancer.layout else ()
         if workers := [worker for group in groups if 1 < len(group) <= _SMALL_GROUP for worker in group]:
@@ -314,11 +320,12 @@ class CommitProtocol:
                 self.out.emit(event.evaluated)
             self.out.emit(event)
 
-    def _unsettled(self, step: int) -> dict[str, m.DisputedResult | None]:
-        """The workers whose update to `step` does not count although no replica differs, each with its claim."""
-        hashes = cache(partial(self._hashes_at, step))
-        sides = self.recovery.unsettled(step, "update", hashes)
-        return dict.fromkeys(self.recovery.ties.unchecked(step, hashes, self.round.members)) | sides
+    def _unsettled(self, state: m.StateHashes) -> dict[str, m.DisputedResult | None]:
+        """The workers whose update to `state` does not count although no replica differs, each with its claim."""
+        hashes = cache(partial(self._hashes_at, state.step))
+        sides = self.recovery.unsettled(state.step, "update", hashes)
+        unchecked = self.recovery.ties.unchecked(state.step, hashes, self.round.members)
+        return sides if self.log.confirms(state) else dict.fromkeys(unchecked) | sides
 
     def _results(self, step: int, of: m.ResultKind) -> Results:
         return self._hashes_at(step) if of == "update" else _norms(self._votes())
@@ -434,7 +441,7 @@ class CommitProtocol:
         if agreement.dissenters:
             return self._discard_state(agreement.dissenters)
         is_new = state and state.step > max(self.state.step, self.log.saved)
-        if state and is_new and (sides := self._unsettled(state.step)):
+        if state and is_new and (sides := self._unsettled(state)):
             return self._discard_state(tuple(sides), _UNSETTLED, sides)
         if state and state != self.state and (alone := self.recovery.unconfirmed(self.round.reports(), state.step)):
             if self.recovery.awaits_history():

@@ -41,6 +41,8 @@ _LOST_ATTEMPTS = 10
 """After so many attempts at a step have lost messages of a worker that is left out, its state is no longer fetched."""
 _SWAPS = 8
 """At most so many workers change places to get a witness. If there are more, the job is more likely at fault."""
+_BESIDE = 16
+"""A claim names at most so many other hosts of its machine."""
 _SYMPTOMS = {"hung": "a timeout in ", "crashed": "a crash in "}
 _HISTORY_SECONDS = 2.0
 """A working store has an event this long after it happened, plus at most one deadline."""
@@ -106,6 +108,11 @@ def disputed(step: int, of: m.ResultKind, results: Results) -> dict[str, m.Dispu
 def _swapped(layout: Layout, one: str, other: str) -> Layout:
     places = {one: other, other: one}
     return replace(layout, dp_groups=tuple(tuple(places.get(w, w) for w in group) for group in layout.dp_groups))
+
+
+def _beside(worker: str, others: Iterable[str]) -> tuple[str, ...]:
+    hosts = dict.fromkeys(m.host_of(other) for other in others if m.machine_of(other) == m.machine_of(worker))
+    return tuple(islice((host for host in hosts if host != m.host_of(worker)), _BESIDE))
 
 
 def _renewed_in(inventory: m.Inventory) -> int:
@@ -223,31 +230,35 @@ class Recovery:
         self.failure, self.may_repair = None, False
         # Only votes on the step after it show that an update went well. A successor may not have reported a step yet.
         step = max([self._log.progress + 1, *(claim.step for claim in culprits.values() if claim)]) + 1
+        hosts = {m.host_of(worker): worker for worker in [*culprits, *self._membership.live] if worker}.values()
         for worker, claim in (culprits or {"": None}).items():
             fault = m.Fault(worker, "wrong" if claim else "corrupt", step, generation, summary=what, claim=claim)
-            self.blame.note(fault)
+            self.blame.note(replace(fault, beside=_beside(worker, hosts) if claim else ()))
         for about in sorted({(claim.step, claim.of) for claim in culprits.values() if claim}):
             self.ties.settle(*about, cache(partial(results, *about)), agreed=False)
         if any(culprits.values()):
             self.record_ties()
+            if self.ties.lack_a_party():
+                return None
         message = self.failures.corruption(fault, self._log.progress)
         return message and message + self._way_past_a_tie()
 
     def _way_past_a_tie(self) -> str:
-        return " To trust one machine alone, resume with --from-save." if self.ties.between_machines() else ""
+        return " To trust one host alone, resume with --from-save." if self.ties.between_hosts() else ""
 
     def record_ties(self) -> None:
         """A stop ends all workers, so the history must have the open ties. A resume reads it from a checkpoint on."""
-        sides = self.ties.between_machines()
+        sides = self.ties.between_hosts()
         if claims := tuple(events.Claim(f.worker, f.generation, *astuple(f.claim)) for f in sides if f.claim):
             machines = ", ".join(sorted({m.machine_of(claim.worker) for claim in claims})[:4])
             warning = f"The results of step {claims[0].step} on {machines} differ. It counts once two hosts agree."
             self._out.request(Record(events.Warned(self._out.wall, warning, claims)))
 
-    def recall_ties(self, claims: Iterable[events.Claim], saved: int) -> None:
+    def recall_ties(self, claims: Sequence[events.Claim], saved: int) -> None:
         for c in (claim for claim in claims if claim.step > max(saved, self._log.progress)):
             side, what = m.DisputedResult(c.step, c.of, c.name, c.value), f"replicas got different {c.of}s"
-            self.blame.note(m.Fault(c.worker, "wrong", c.step + 1, c.generation, summary=what, claim=side))
+            beside = _beside(c.worker, (other.worker for other in claims if other.generation == c.generation))
+            self.blame.note(m.Fault(c.worker, "wrong", c.step + 1, c.generation, "", what, side, beside=beside))
 
     @property
     def ties(self) -> Ties:
@@ -385,8 +396,8 @@ class Recovery:
             self.may_repair = False
         if any(found) and risk(other := self._least_risky(layout, reports, state, risk)).rank < found.rank:
             layout, repair = other, None
-        if risk(layout).unchecked:
-            self._wait_for_a_witness(min(risk(layout).unchecked))
+        if (unchecked := risk(layout).unchecked) and not self._history_can_check(unchecked, state.step + 1):
+            self._wait_for_a_witness(min(unchecked))
             return None
         self.blame.lacks_witness(sorted((lone | alone).difference(layout.workers)), state.step)
         return layout, repair
@@ -399,8 +410,20 @@ class Recovery:
     def _risk(self, ties: Ties, step: int, layout: Layout) -> Risk:
         return ties.risk(layout.dp_groups, cache(lambda s: self._profile.layer_states(layout.layers_of(s))), step)
 
+    def _history_can_check(self, workers: Set[str], step: int) -> bool:
+        """Whether the history is to stand in for these workers' replicas. It does until they first contradict it."""
+        slots, faults = set(map(m.slot_of, workers)), self.blame.faults
+        failed = any((f.kind, f.status) == ("corrupt", m.OPEN) and m.slot_of(f.worker) in slots for f in faults)
+        if failed or not ((recorded := self._log.recorded_step(step)) and recorded.state):
+            return False
+        return self.ties.third_party_could_decide(step) and not self._stalemate()
+
+    def _stalemate(self) -> str | None:
+        ties = self.ties
+        return None if ties.lack_a_party() else self.failures.stalemate(ties.undecided(), self._log.progress)
+
     def _wait_for_a_witness(self, worker: str) -> None:
-        if message := self.failures.stalemate(self.ties.undecided(), self._log.progress):
+        if message := self._stalemate():
             raise JobFailed(message + self._way_past_a_tie())
         why = "has had results in dispute, and no replica is left to check it"
         how = self._way_past_a_tie()

@@ -15,7 +15,7 @@ from unbroken.comm.messages import Decision, Inventory, RecentHistory, SequenceN
 from unbroken.errors import Refused
 from unbroken.events import Stepped
 from unbroken.numerics.data_order import DataOrder
-from unbroken.numerics.digests import model_hash
+from unbroken.numerics.digests import model_hash, whole_hash
 
 _MOST_EXAMPLES = 2000
 """How many examples a successor looks up in the data order at once. Each takes 22 µs, in which it answers nobody."""
@@ -56,12 +56,21 @@ class StepLog:
         event = self._unrecorded.get(step) or self.earlier.steps.get(step)
         return event.rates if event and event.rates_from == "votes" else 0
 
+    def recorded_step(self, step: int) -> Stepped | None:
+        """The first report of a step that is computed again."""
+        return self.reported.steps.get(step) or self.earlier.steps.get(step)
+
+    def confirms(self, state: StateHashes) -> bool:
+        """Whether the run has had this very state before."""
+        event = self.recorded_step(state.step)
+        return event is not None and event.state == whole_hash(state.digests)
+
     def check_rates(self, step: int, hashes: Iterable[int]) -> None:
         """Refuses to go on from `step` with other running `hashes` of the rates than it was reported with.
 
         A host compares them as it starts. But hosts with other rates may have trained since, as while it was frozen.
         """
-        event = self.reported.steps.get(step) or self.earlier.steps.get(step)
+        event = self.recorded_step(step)
         if event and event.rates and event.rates_from and {*hashes} - {0, event.rates}:
             raise Refused(
                 f"The learning rates up to step {step} are not those that the run trained with, so hosts with "
@@ -93,7 +102,7 @@ class StepLog:
         if decision := self._unagreed.pop(state.step, None):
             result = decision.result
             figures = result.loss, result.grad_norm, result.count, model_hash(state.digests), decision.seconds
-            inputs = result.data, result.rates, decision.held_out, result.rates_from
+            inputs = result.data, result.rates, decision.held_out, result.rates_from, whole_hash(state.digests)
             events[result.step] = Stepped(time, result.step, *figures, None, decision.evaluated, *inputs)
         due = [events[step] for step in sorted(events)]
         self._unrecorded |= {event.step: event for event in due if event.step > self._recorded}

@@ -2,11 +2,13 @@
 
 One rule: a disputed result counts only once two *parties* have computed it. The parties are hosts, since the workers of
 one host may share a mistake. Only in a dispute within one host are they its workers. In one between machines, a host
-remains the same party when it is restarted.
+remains the same party when it is restarted. On one machine, nothing shows which host has been restarted. So two hosts
+count as two there only if they have run at the same time.
 
-A *side* is a worker whose claim has not been confirmed. Until the disputed step it needs a replica of another party. In
-that step it may be alone, but its results then count only if it proves to have been right, or is right now.
-That also holds for what only the other workers of its machine have computed in that step.
+A *side* is a worker whose claim has not been confirmed. Until the disputed step it needs a replica of another party, or
+else the history's hash of the state. In that step it may be alone, but its results then count only if it proves to have
+been right, or is right now. That also holds for what only the other workers of its machine have computed in that step,
+and for its *successors*: the workers that may be the same side under a new name.
 """
 
 from collections import Counter, defaultdict
@@ -14,7 +16,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, S
 from typing import NamedTuple
 
 from unbroken.comm import messages as m
-from unbroken.coordinator.blame import Blame
+from unbroken.coordinator.blame import Blame, attempts
 
 Results = Mapping[str, Mapping[str, str]]
 """By worker and layer state, the hash after an update or the norm of a summed gradient."""
@@ -40,8 +42,10 @@ class Risk(NamedTuple):
 class _Dispute:
     """All that has been claimed about one result: the sum or the update of one layer state in one step."""
 
-    def __init__(self, claims: Mapping[m.Fault, m.DisputedResult], party: Callable[[str], str]) -> None:
-        self.claims, self.party = claims, party
+    def __init__(
+        self, claims: Mapping[m.Fault, m.DisputedResult], party: Callable[[str], str], live: Collection[str]
+    ) -> None:
+        self.claims, self.party, self._live = claims, party, live
         self.about = next(iter(claims.values()))
         self.right = next((claim.value for fault, claim in claims.items() if fault.status == m.CLEARED), None)
         self.sides = {m.slot_of(fault.worker): claim for fault, claim in claims.items() if fault.status == m.OPEN}
@@ -60,6 +64,36 @@ class _Dispute:
         tested = set(map(m.machine_of, holders))
         return tested and {m.machine_of(fault.worker) for fault in self.claims if fault.status == m.OPEN} - tested
 
+    def successors(self, slots: Collection[str]) -> set[str]:
+        """The workers that may be the same side as one of these, now that its host has ended."""
+        gone, found = _gone((w for w in self.claimants if m.slot_of(w) in slots), self._live), set[str]()
+        if self.party is not m.host_of:
+            parties = self.parties(gone)
+            return {worker for worker in self._live if self.party(worker) in parties}
+        for fault in (fault for fault in self.claims if fault.worker in gone):
+            machine = m.machine_of(fault.worker)
+            found |= {w for w in self._live if m.machine_of(w) == machine and m.host_of(w) not in fault.beside}
+        return found
+
+    def untested(self, holders: Iterable[str]) -> set[str]:
+        """The sides' successors whose party has none of the `holders`, and so cannot show that it is right now."""
+        tested = self.parties(holders)
+        return {worker for worker in self.successors(self.sides) if self.party(worker) not in tested}
+
+    def only_repeat(self, holders: Collection[str]) -> bool:
+        """Whether these workers of one party have tried often enough. One that is no side gets one more attempt."""
+        hosts, parties = set(map(m.host_of, holders)), self.parties(holders)
+        own = (f for f in self.claims if m.host_of(f.worker) in hosts and self.party(f.worker) in parties)
+        return attempts(own) >= 2 + any(m.slot_of(worker) not in self.sides for worker in holders)
+
+    def _count(self, parties: Set[str]) -> int:
+        """How many of these are known to be different. Hosts on one machine are if they have run at the same time."""
+        if self.party is not m.host_of:
+            return len(parties)
+        together = [self.parties(self._live), *({m.host_of(f.worker), *f.beside} for f in self.claims)]
+        machines = {m.machine_of(worker) for worker in (*self.claimants, *self._live) if m.host_of(worker) in parties}
+        return max(len(machines), *(len(parties & hosts) for hosts in together))
+
     def best(self, values: Mapping[str, str]) -> str | None:
         """The value that the most parties have had, now or earlier, if those are at least two."""
         had = [*values.items(), *((fault.worker, claim.value) for fault, claim in self.claims.items())]
@@ -67,7 +101,10 @@ class _Dispute:
         if self.party is m.slot_of and not set(map(m.host_of, values)) <= disputing:
             # All claims are one host's, but other hosts have a result. Against those it has one vote.
             parties |= {worker: m.host_of(worker) for worker in parties if m.host_of(worker) in disputing}
-        counts = Counter(value for _, value in {(parties[worker], value) for worker, value in had}).most_common()
+        backers: dict[str, set[str]] = defaultdict(set)
+        for worker, value in had:
+            backers[value].add(parties[worker])
+        counts = Counter({value: self._count(own) for value, own in backers.items()}).most_common()
         return counts[0][0] if counts[0][1] > max([1, *(count for _, count in counts[1:])]) else None
 
     def accepts(self, values: Mapping[str, str]) -> bool:
@@ -114,7 +151,7 @@ class Ties:
             found[claim.step, claim.of, claim.name][fault] = claim
             claimants[claim.step].update([fault.worker] if fault.worker else [])
         parties = {step: _party(workers, live) for step, workers in claimants.items()}
-        self._all = [_Dispute(own, parties[step]) for (step, _, _), own in found.items()]
+        self._all = [_Dispute(own, parties[step], live) for (step, _, _), own in found.items()]
         self._blame, self._disputes = blame, [dispute for dispute in self._all if dispute.sides]
         self._live = live
 
@@ -128,10 +165,21 @@ class Ties:
         """The faults in those disputes in which no result has been confirmed."""
         return [fault for dispute in self._disputes if dispute.right is None for fault in dispute.claims]
 
-    def between_machines(self) -> list[m.Fault]:
-        """The sides of those undecided disputes that span machines. Only a machine can be recognised after a stop."""
+    def lack_a_party(self) -> bool:
+        """Whether too few are left to compare their results. Then the loss of a host is to blame, and not the job."""
+        return max((len(one.parties(self._live)) for one in self._disputes if one.right is None), default=2) < 2
+
+    def third_party_could_decide(self, step: int) -> bool:
+        """Whether all disputes are undecided ones about later steps, and each has a live party that has had no say."""
+        return bool(self._disputes) and all(
+            one.about.step > step and one.right is None and one.parties(self._live) - one.parties(one.claimants)
+            for one in self._disputes
+        )
+
+    def between_hosts(self) -> list[m.Fault]:
+        """The sides of those undecided disputes that span hosts. Within a host, a stop leaves nothing of either."""
         ties = ([f for f in one.claims if f.status == m.OPEN] for one in self._disputes if one.right is None)
-        return [fault for sides in ties if len({m.machine_of(f.worker) for f in sides}) > 1 for fault in sides]
+        return [fault for sides in ties if len({m.host_of(f.worker) for f in sides}) > 1 for fault in sides]
 
     def refuted(self, workers: Iterable[str]) -> set[str]:
         """The sides that are known to have been wrong."""
@@ -150,13 +198,8 @@ class Ties:
             for slot in dispute.sides:
                 beaten = {loser for other in won if slot in other.winners(since) for loser in other.losers}
                 if not (dispute.right is None and beaten and beaten | {slot} >= dispute.sides.keys()):
-                    found[dispute.party] |= {slot} | self._successors(dispute, slot)
+                    found[dispute.party] |= {slot, *map(m.slot_of, dispute.successors({slot}))}
         return found
-
-    def _successors(self, dispute: _Dispute, slot: str) -> set[str]:
-        """The slots that are the same side as this one, now that its host has ended."""
-        gone = dispute.parties(_gone((w for w in dispute.claimants if m.slot_of(w) == slot), self._live))
-        return {m.slot_of(worker) for worker in self._live if dispute.party(worker) in gone}
 
     # Results.
 
@@ -180,6 +223,7 @@ class Ties:
                     found.setdefault(worker, claim)
             if unproven := dispute.unproven(values):
                 found = {w: None for w in _lone(held, m.machine_of) if m.machine_of(w) in unproven} | found
+            found = dict.fromkeys(lone[dispute.party] & dispute.untested(values)) | found
             if not dispute.accepts(values):
                 found |= {worker: m.DisputedResult(step, of, name, value) for worker, value in values.items()}
         return dict(sorted(found.items()))
@@ -214,12 +258,16 @@ class Ties:
             holders = [w for stage, group in enumerate(groups) if dispute.about.name in names(stage) for w in group]
             for machine in dispute.unproven(holders):
                 on_trial.update(*(group for group in groups if all(m.machine_of(w) == machine for w in group)))
+            on_trial |= (untested := lone(dispute.party, set(map(m.slot_of, dispute.untested(holders)))))
             if dispute.right is not None:
+                unchecked |= untested
                 continue
             if not (parties := dispute.parties(holders)) <= dispute.parties(dispute.claimants):
                 promising |= alone
                 continue
-            on_trial.update(holders if len(parties) == 1 else ())
+            if len(parties) == 1:
+                on_trial.update(holders)
+                unchecked.update(holders if dispute.only_repeat(holders) else ())
             deadlocked.update(() if doubted.isdisjoint(dispute.claimants) else holders)
         # Even a doubted side may be alone for this one step, if that can show whether it was right.
         return Risk(unchecked - (promising - self.refuted(promising)), deadlocked, on_trial)

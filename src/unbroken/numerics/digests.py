@@ -47,6 +47,11 @@ def model_hash(layer_states: Mapping[str, Digests]) -> str:
     return combine({name: digests.weights for name, digests in layer_states.items()})
 
 
+def whole_hash(layer_states: Mapping[str, Digests]) -> str:
+    """The `state` of a step event."""
+    return combine({name: digests.state for name, digests in layer_states.items()})
+
+
 def keyed(*key: int | str) -> int:
     """64 random-looking bits that depend on nothing but the key."""
     return xxhash.xxh3_64_intdigest(repr(key).encode())

@@ -30,7 +30,7 @@ class RecordedResults:
     condemned: dict[str, int] = field(default_factory=dict)
     """The workers whose state the replicas' hashes have rejected, each with the generation of the layout then."""
     claims: list[Claim] = field(default_factory=list)
-    """The sides of the open ties between machines."""
+    """The sides of the open ties between hosts."""
     held_out: int = 0
     """The hash of the held-out set. 0 if none is known, or if the job has failed since, so the user may mend it."""
 
