@@ -1199,3 +1199,14 @@ By a reader who wrote none of them. The verdicts rest on reading, except where a
 
 Not yet checked by someone else. `test_a_wrong_update_that_one_replica_has_disputed_is_not_kept`, where the other host dies, and `test_a_host_does_not_confirm_its_own_side_of_a_tie` required the run to fail, which was [a bug](bugs/last-side-with-two-workers-ends-the-run.md).
 They now require a pause of 20 deadlines, that a new host gets the run past the disputed step, and that the run finishes once the fault is mended. Every reported step is still compared with the reference.
+
+## Trials at late counts
+
+Not yet checked by a second reader.
+
+| Test | Change |
+|---|---|
+| `test_a_record_that_would_come_back_as_two_stops_the_run` | It required [a bug](bugs/record-held-twice-stops-the-run.md). Its job must now resume with the same bits. |
+| `test_rates_that_are_not_the_trial_s_have_the_hash_of_a_longer_table` | It trained a job of 10 steps for 15. The job now has 20 steps, with the same table and assertions. |
+| `test_a_comparison_that_cannot_be_made_is_announced` | `_MAX_UNCUT` is gone, and its job now trains rightly. The warning is required of a job with random factors. |
+| The expected failures for a global, an earlier checkpoint, a late closure and a large model | Each job is now refused or trains rightly, in a test of the preflight, which is where the fix is. A harder job takes over each mark. |

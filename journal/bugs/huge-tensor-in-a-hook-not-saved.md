@@ -12,4 +12,4 @@ Severity: wrong answer. Status: fixed.
 
 **Test.** `tests/checkpoint/test_held_state.py::test_one_write_to_a_huge_tensor_through_data_is_saved`
 
-**Cost.** A constant of 200 MB in one layer's hook again makes a step take some 150 ms.
+**Cost.** A constant of 200 MB in one layer's hook again [makes a step take some 150 ms](large-constant-in-a-hook-is-slow.md).

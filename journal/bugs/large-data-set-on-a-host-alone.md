@@ -16,10 +16,11 @@ For an example of the training set that nobody has read, no fix is possible shor
 An edit of an example that has been trained on is another matter, since a later epoch then mixes two versions. If the job goes beyond its first epoch, a starting host now loads the recorded steps again until it has seen
 every example, and is refused at a difference. It does so only at a pace that ends within 5 minutes, and not if the run has a live coordinator.
 
-What is left is a data set that takes longer than that, and an edit while the run is live. Three ways were weighed:
+What is left is a data set that takes longer than that, and an edit while the run is live. Four ways were weighed:
 
 - Reading all of it at each start, however long that takes. A run that is preempted more often than that would never train again.
 - Reading it in the background. A difference could then show hours after the step that used it, when every checkpoint from before is deleted. That would cost the whole run, and not prevent the wrong step.
+- Reading all of it only if a file's size, time or inode has changed. A host that downloads its copy at each start has new ones each time, so that is the first way again. An edit through a database or a server changes none.
 - Recording a hash of each example in the first epoch, and comparing it when a later epoch reads that example. This was tried, and is not in use.
 
 **The attempt.** A prototype kept those hashes in memory, around the real loader. It ran three epochs of 200 shuffled examples, in steps of 20, with and without an edit after the first epoch.

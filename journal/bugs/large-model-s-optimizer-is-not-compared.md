@@ -1,16 +1,19 @@
-# In a large model, an `optimizer` that rewrites weights by their size and by other layers only gets a warning
+# In a large model, an `optimizer` that reads weights and rewrites the wide ones is not compared
 
 Severity: wrong answer. Status: open.
 
-**How it showed.** An `optimizer` scales the weights above some width by the number of layers. Beyond 8 million elements, the run warns on standard error that it could not be compared, and trains otherwise than a plain loop.
+**How it showed.** An `optimizer` scales the weights above some width by the number of layers. Beyond 8 million elements, the run warned that it could not be compared, and trained otherwise than a plain loop.
 
 **Found by.** The author of [the fix for smaller models](whole-model-optimizer-missed.md).
 
 **Cause.** No process may hold the whole model, so the comparison is made on cut parameters, on which such code does not act, or fails.
 
-**Fix.** In part. The first, the middle and the last layer are now compared at their real sizes, each among stand-ins for the others. If one differs, the job gets the whole model's optimizer.
-The warning remains if each layer that differs is another one, has a parameter of over 16 million elements, or differs only when other layers come first, and if `optimizer` fails on stand-ins. Refusing those jobs would refuse sound ones.
+**Fix.** In part. Each stand-in, which has its real size, gets a hash of the calls that made its values. Every layer whose hashes differ from the whole model's is then compared with real values, among stand-ins for the others.
+So are the first, the middle and the last layer. If one differs, the job gets the whole model's optimizer. Parameters are read in pieces, so none is too large for that.
 
-**Test.** `tests/preflight/test_whole_optimizer.py::test_a_large_model_whose_optimizer_scales_by_size_trains_rightly_or_is_refused` is expected to fail. `test_a_large_model_s_layers_are_compared_at_their_real_sizes` has the fixed part.
+What is left is an `optimizer` that fails on stand-ins, as when it branches on a weight's values, and acts only at real sizes. The whole model's optimizer then exists only with all real weights in one process, which `--memory` forbids.
+If it fails on cut parameters too, there is a warning. So there is if the factors are random. Refusing those jobs would refuse sound ones.
 
-**Cost.** A job that got the warning builds three layers five more times, and its earlier run is refused if it trained wrongly. Initialise weights in the builders.
+**Test.** `tests/preflight/test_whole_optimizer.py::test_a_large_model_whose_optimizer_scales_by_size_trains_rightly_or_is_refused`, whose last case is expected to fail, and `test_a_large_model_s_layers_are_compared_at_their_real_sizes`.
+
+**Cost.** Each such layer is built up to five more times, and an earlier run is refused if it trained wrongly. Initialise weights in the builders.

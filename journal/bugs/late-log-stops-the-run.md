@@ -9,8 +9,8 @@ Severity: broken promise. Status: fixed.
 **Cause.** Since [held state is saved](held-state-lost-at-resume.md), such an attribute is left out only if it changes in the preflight.
 
 **Fix.** A hook's tensors and arrays of up to 10,000 elements are saved but not hashed, unless they have a weight's size. A plain object of the user's that holds only numbers and strings is saved by its class's name.
-Any other new object still stops the run, and so does one that two places refer to, since a resume would be wrong if it acted.
+Any other new object still stops the run, since a resume would be wrong if it acted. So did [one that two places refer to](record-held-twice-stops-the-run.md).
 
-**Test.** The case "late log" of `tests/checkpoint/test_held_state.py::test_held_state_resumes_with_the_same_bits`, and `test_a_record_that_would_come_back_as_two_stops_the_run`.
+**Test.** The case "late log" of `tests/checkpoint/test_held_state.py::test_held_state_resumes_with_the_same_bits`.
 
 **Cost.** A flipped bit in such a tensor shows only once it reaches the weights. A checkpoint can make plain objects of the job's own classes.

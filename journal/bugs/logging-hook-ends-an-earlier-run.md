@@ -8,7 +8,7 @@ Severity: lost work. Status: fixed.
 
 **Cause.** [The check for lost copies](held-state-lost-at-resume.md) took every tensor of a weight's size for one that updates carry on.
 
-**Fix.** The preflight takes each such attribute away before each update of a miniature, at the start and around a round count. If no hash changes, a checkpoint may lack it. [A copy that is carried on still stops the run](earlier-checkpoint-lacks-state.md), even if it is only logged.
+**Fix.** The preflight takes each such attribute away before each update of a miniature, at the start and around a round count. If no hash changes, a checkpoint may lack it. [A copy that is carried on has a fix of its own](logged-copy-stops-an-earlier-run.md).
 
 **Test.** `tests/checkpoint/test_held_state.py::test_an_earlier_checkpoint_goes_on_unless_it_lacks_a_copy_of_the_weights`, the cases "ratio" and "rewind".
 

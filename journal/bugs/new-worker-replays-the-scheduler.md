@@ -13,4 +13,4 @@ Voting nothing until it has caught up was rejected: a worker cannot know that a 
 
 **Test.** `tests/worker/test_trainer.py::test_a_learner_beyond_the_table_of_rates_catches_up_with_the_schedule_before_anyone_waits`.
 
-**Cost.** `Learn` has `step`. The run still waits once at the table's end, and for a worker that gets its layers in a quiesce and not as a learner: about 25 s for each million steps with an ordinary scheduler.
+**Cost.** `Learn` has `step`. The run [no longer waits at the table's end](table-s-end-stalls-the-run.md). It still does for a worker that gets its layers in a quiesce and not as a learner: about 25 s for each million steps with an ordinary scheduler.

@@ -2,14 +2,18 @@
 
 Severity: wrong answer. Status: open.
 
-**How it showed.** An average of the weights in a global dictionary, which is copied back once at update 121, is accepted and not saved.
+**How it showed.** An average of the weights in a global dictionary, which is copied back once at update 121, was accepted and not saved.
 
 **Found by.** Its author, while fixing [the loss of held state](held-state-lost-at-resume.md).
 
 **Cause.** A global, or an object that all layers' optimizers share, belongs to no layer state. The same goes for a container or an object that a builder puts on a parameter, since the preflight's miniatures share it. Its contents depend on the layout.
 
-**Fix.** None yet. The preflight refuses such a job if the state acts within 106 updates, or if an attribute holds it and it acts at a round count. Refusing every such job would refuse shared logs too.
+**Fix.** In part. The preflight collects up to 32 numbers that the optimizer's code compares its counts with, or can reach. It moves a miniature's counts to each of them, and resumes there.
+If the weights then differ, and again after up to 5,000 real updates, the job is refused. That second trial spares a sound job whose cache the jump has left stale.
 
-**Test.** `tests/checkpoint/test_held_state.py::test_a_copy_of_the_weights_in_a_global_is_refused` (xfail)
+What is left is state that acts only on rare gradients, at real sizes, or at a count that none of those numbers tells, and a snapshot that is used over 5,000 updates after it was taken.
+No trial reaches every branch, and refusing every job that writes to a global would refuse shared logs too.
 
-**Cost.** None.
+**Test.** `tests/checkpoint/test_held_state.py::test_a_copy_of_the_weights_in_a_global_is_refused_if_it_acts`. `test_a_copy_in_a_global_that_acts_on_rare_gradients_is_refused` is expected to fail.
+
+**Cost.** For an optimizer of the user's, one more process for each of the first three layers of a kind, and about ten small updates for each number. They cannot change files.

@@ -25,4 +25,4 @@ The table also ended, as if at a hang, if 256 calls of `learning_rate` took over
 Also `test_random_rates_beyond_the_table_may_not_change` and `tests/coordinator/test_inputs.py::test_the_hash_of_the_rates_is_carried_on_from_the_history_if_the_votes_had_it`.
 Also `test_a_worker_that_starts_beyond_the_table_catches_up_with_the_schedule` and `test_slow_rates_are_no_hang`.
 
-**Cost.** A starting host computes the rate of every saved step, and each worker and the coordinator keep 4 bytes for each step. At the table's end, or when it starts beyond that, a worker with an `lr_scheduler` first steps its miniature through all earlier steps. That holds the run up for about 25 s for each million steps, unless the worker [is a learner](new-worker-replays-the-scheduler.md).
+**Cost.** A starting host computes the rate of every saved step, and each worker and the coordinator keep 4 bytes for each step. When it gets its layers [near the table's end](table-s-end-stalls-the-run.md) or beyond, a worker with an `lr_scheduler` first steps its miniature through all earlier steps. That holds the run up for about 25 s for each million steps, unless the worker [is a learner](new-worker-replays-the-scheduler.md).

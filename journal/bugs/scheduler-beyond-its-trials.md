@@ -6,15 +6,18 @@ Severity: wrong answer. Status: open.
 
 **Found by.** Its author, while fixing [the shared list of milestones](schedulers-share-their-milestones.md).
 
-**Cause.** The trials end after about 10 s, which is some 100,000 steps or more. Beyond them:
+**Cause.** The trials end after about 10 s, which is some 100,000 steps or more. Beyond them, a change to something shared was not seen, and the positions of groups were compared only at samples 1% apart.
+Nor was a resume tried after step 256, so a global that first matters later was lost.
 
-- A change to something shared is not seen, until a resume computes a longer table.
-- The positions of groups are compared only at samples 1% apart. Those miss a scheduler that acts at exactly one step. With many kinds of group the samples begin earlier.
+**Fix.** In part.
 
-Nor is a global variable restored that each scheduler has for itself, if it first matters after step 256.
+- Two schedulers skip ahead side by side: to each step that the job's code compares its count with, to each whole number that it can reach, and to samples 5% apart. If they differ, the table is computed as far as that step, and decides. So a jump cannot get a sound job refused.
+- The positions of groups are compared at those steps too.
+- While the table is computed, the second scheduler is resumed each time the step has doubled, and near the end.
 
-**Fix.** None yet. Trying every step would delay the start of a long job by minutes. Each worker could step the whole model's scheduler beside its own, but something shared would then change under both.
+What is left lies beyond the table: a global that a resume loses, a shared change after step 2^23, and a single step that none of the 32 largest such numbers tells. Trying every step would delay the start of a long job by minutes, on every host.
 
-**Test.** `tests/numerics/test_schedulers.py::test_a_closure_that_schedulers_change_beyond_the_table_is_refused` is expected to fail.
+**Test.** In `tests/numerics/test_schedulers.py`: `test_a_closure_that_schedulers_change_beyond_the_table_is_refused`, `test_a_global_that_a_resume_would_lose_is_refused`, and the case "spikes" of `test_layers_get_all_groups_only_if_a_rate_depends_on_them`.
+`test_a_closure_that_changes_at_a_step_that_no_number_tells_is_refused` is expected to fail.
 
-**Cost.** None.
+**Cost.** One more process for each kind of scheduler, if the table ends before the job does. After a false alarm the preflight runs twice, and computes the longer table.

@@ -475,8 +475,8 @@ UNLIKE_THE_TRIAL = {
 @pytest.mark.parametrize("cause", UNLIKE_THE_TRIAL)
 def test_rates_that_are_not_the_trial_s_have_the_hash_of_a_longer_table(cause: str) -> None:
     job = UNLIKE_THE_TRIAL[cause]
-    expected = [*map(rates_of(replace(job, steps=20)).after, range(1, 16))]
-    assert all(expected) and voted_rates(job, rates_of(job), range(1, 16), held=True) == expected
+    expected = [*map(rates_of(longer := replace(job, steps=20)).after, range(1, 16))]
+    assert all(expected) and voted_rates(longer, rates_of(job), range(1, 16), held=True) == expected
 
 
 def test_a_worker_that_starts_beyond_the_table_catches_up_with_the_schedule() -> None:
@@ -491,6 +491,22 @@ def test_a_worker_that_starts_beyond_the_table_catches_up_with_the_schedule() ->
     for step in (15, 16, 12):
         share = RateShare(whole.after(step - 1), (trial_settings(model, "0", step),))
         assert carried_hash(step, [share], 0) == whole.after(step)
+
+
+@pytest.mark.parametrize("table", [100, 110], ids=["within the job", "with the job"])
+def test_no_step_waits_for_the_scheduler_where_the_table_ends(table: int) -> None:
+    asked = list[int]()
+    scheduler = partial(torch.optim.lr_scheduler.LambdaLR, lr_lambda=lambda n: asked.append(n) or 1 / (1 + n))
+    job = replace(JOB, learning_rate=None, lr_scheduler=scheduler, steps=110)
+    model, counts = empty_model(job), []
+    model.rates = runner._hash_rates(model, inprocess.probe(replace(job, steps=table)), 1)
+    model.build(0, at_start=True)
+    for number in range(1, 111):
+        asked.clear()
+        (bucket := Bucket([*model.layer_states.values()], 1, model.device)).settle(bucket.local_amaxes())
+        Step(model, [bucket], number).stats()
+        counts.append(len(asked))
+    assert max(counts) <= 10
 
 
 def test_slow_rates_are_no_hang(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -1,26 +1,36 @@
 """What an update changes in the objects that an optimizer, its hooks or its parameters hold comes back in place."""
 
-from contextlib import suppress
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 
 from tests.checkpoint.test_optimizer_state import checkpoint, hashes, restored
-from tests.support.inprocess import load, planned
+from tests.support.harness import sets, unbroken
+from tests.support.inprocess import load, path, planned, probe
+from tests.support.preflight import outcomes
+from unbroken.agent.preflight_runner.late_trials import LateTrials
+from unbroken.checkpoint import shards
+from unbroken.checkpoint.manifest import Manifest, decode_manifest, manifest_path
+from unbroken.checkpoint.store import open_store
 from unbroken.errors import Refused
 from unbroken.numerics import optimizer_attributes, reference
 from unbroken.numerics.digests import NOTES
 from unbroken.numerics.layer_state import ties_as_built
-from unbroken.numerics.model import empty_model
+from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.optimizer_attributes import FAR
+from unbroken.numerics.planned_optimizer import with_plan
 from unbroken.numerics.state import State, flatten, read_json, write_json
+from unbroken.preflight.checks import late_updates
 from unbroken.preflight.checks.layers import state_hashes
 
 SAVED = [
     *("DiLoCo", "Phases", "Averaged", "Views", "LateViews", "Rebinding", "OnParameters", "Freezing"),
     *("callable", "method", "partial", "default", "meter", "late method", "history", "late log"),
+    *("one record twice", "late records"),
 ]
 
 
@@ -39,10 +49,18 @@ def test_a_copy_of_the_weights_that_cannot_be_saved_is_refused(optimizer: str) -
         planned(load("held", optimizer=optimizer))
 
 
-@pytest.mark.xfail(reason="It is a known issue: journal/bugs/optimizer-state-in-a-global.md.", strict=True)
-def test_a_copy_of_the_weights_in_a_global_is_refused() -> None:
-    with pytest.raises(Refused):
-        planned(load("held", optimizer="SharedAndActsOnce"))
+def test_a_copy_of_the_weights_in_a_global_is_refused_if_it_acts() -> None:
+    acting = [("SharedAndActsOnce", 122), ("SharedSnapshot", 300)]
+    sound = [("SharedAndActsOnce", 115), ("SharedLog", 300), ("SharedCache", 300)]
+    cases = {f"{name} {steps}": {"optimizer": name, "steps": steps} for name, steps in acting + sound}
+    found = list(outcomes(path("held"), cases).values())
+    assert all(status == 2 and "it acts on state that a checkpoint would lose" in text for status, text in found[:2])
+    assert found[2:] == [(0, "")] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/optimizer-state-in-a-global.md")
+def test_a_copy_in_a_global_that_acts_on_rare_gradients_is_refused() -> None:
+    assert outcomes(path("held"), {"": {"optimizer": "SharedAndActsByChance"}})[""][0] == 2
 
 
 def test_a_layer_s_weights_say_which_are_frozen_even_if_it_is_built_around_a_tied_one() -> None:
@@ -81,13 +99,68 @@ def test_what_the_earlier_version_did_not_save_is_not_in_the_fingerprint(optimiz
     assert not [name for name in state_hashes(model) if ".attributes" in name]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/earlier-checkpoint-lacks-state.md")
-def test_an_earlier_checkpoint_of_a_job_that_freezes_is_resumed_rightly_or_refused(tmp_path: Path) -> None:
-    hashes(model := empty_model(job := planned(load("held", optimizer="Freezing"))), 0, 6)
+def whole(optimizer: str) -> Model:
+    reference.build_whole(model := empty_model(planned(load("held", optimizer=optimizer))))
+    return model
+
+
+@pytest.mark.parametrize(
+    ("optimizer", "step", "is_lost"),
+    [
+        *(("Freezing", 6, True), ("Freezing", 2, False), ("warming", 115, True), ("warming", 121, False)),
+        ("late method", 115, True),
+        *(("meter", 115, False), ("ratio", 115, False), ("logged average", 115, False), ("SharedLog", 1, False)),
+        pytest.param(
+            *("warming by chance", 115, True),
+            marks=pytest.mark.xfail(strict=True, reason="journal/bugs/earlier-checkpoint-lacks-state.md"),
+        ),
+    ],
+)
+def test_an_earlier_checkpoint_is_refused_if_it_lacks_state_that_acts(optimizer: str, step: int, is_lost: bool) -> None:
+    model = whole(optimizer)
+    with pytest.raises(Refused, match="written by an earlier version") if is_lost else nullcontext():
+        late_updates.check_earlier_checkpoint(model, step)
+
+
+def test_a_resume_is_refused_only_from_an_earlier_checkpoint_of_a_job_that_freezes(tmp_path: Path) -> None:
+    def run(steps: int, status: int) -> str:
+        job = path("held"), *sets(optimizer="Freezing", steps=steps)
+        return unbroken("run", *job, "--dir", tmp_path, "--workers", 1, status=status).errors
+
+    run(5, 0)
+    run(6, 0)
+    file = tmp_path / manifest_path(6)
+    file.write_bytes(msgspec.structs.replace(decode_manifest(file.read_bytes(), 6), run=msgspec.UNSET).encode())
+    assert "which parameters it had frozen" in run(7, 2)
+
+
+@pytest.mark.parametrize("is_earlier", [False, True])
+def test_an_earlier_checkpoint_is_known_by_its_notes(is_earlier: bool, tmp_path: Path, monkeypatch: Any) -> None:
+    hashes(model := empty_model(load("held", optimizer="meter")), 0, 1)
+    state, store = model.layer_states["0"].state(), open_store(str(tmp_path), make=True)
+    (data,) = shards.serialise({"0": as_the_earlier_version_saved("0", state) if is_earlier else state})
+    manifest = Manifest(1, {}, (shards.write_shard(store, "0.safetensors", *data),), {}, run="a run")
+    monkeypatch.setattr(shards, "read_manifest", lambda *_: manifest)
+    assert shards.lacks_held_state(store, 1) == is_earlier
+
+
+@pytest.mark.parametrize("optimizer", ["logged average", "average for spikes", "method", "rewind"])
+def test_an_earlier_checkpoint_may_lack_a_copy_that_is_only_logged(optimizer: str, tmp_path: Path) -> None:
+    job = planned(load("held", optimizer=optimizer))
+    job = with_plan(job, LateTrials(job, probe(job), 1, 1 << 31, 0).check_optimizers(int))
+    hashes(model := empty_model(job), 0, 115)
     saved = {name: as_the_earlier_version_saved(name, state) for name, state in checkpoint(model, tmp_path).items()}
-    saved = {name: {k: t for k, t in state.items() if ".@requires_grad" not in k} for name, state in saved.items()}
-    with suppress(Refused):
-        assert hashes(restored(empty_model(job), saved), 6, 7)[0]["0"].weights == hashes(model, 6, 7)[0]["0"].weights
+    with nullcontext() if optimizer == "logged average" else pytest.raises(Refused, match="by an earlier version"):
+        resumed = restored(empty_model(job), saved)
+        assert hashes(resumed, 115, 122)[-1]["0"].weights == hashes(model, 115, 122)[-1]["0"].weights
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/large-constant-in-a-hook-is-slow.md")
+def test_an_update_does_not_read_a_large_constant(monkeypatch: pytest.MonkeyPatch) -> None:
+    hashes(model := empty_model(load("held", optimizer="constant")), 0, 2)
+    monkeypatch.setattr(optimizer_attributes, "tensor_digest", hashed := Mock(wraps=optimizer_attributes.tensor_digest))
+    hashes(model, 2, 3)
+    assert all(call.args[0].numel() < 1_000_000 for call in hashed.call_args_list)
 
 
 def test_one_write_to_a_huge_tensor_through_data_is_saved(tmp_path: Path) -> None:
@@ -122,8 +195,3 @@ def test_a_writer_of_the_store_cannot_give_a_hook_a_path(forged: dict[str, Any],
 
 def test_an_alias_cannot_make_a_key_into_a_path(tmp_path: Path) -> None:
     assert resumed_with({"carrier": {"/home/.bashrc": 0}, "path": 0}, tmp_path, alias=True)["path"] == 0
-
-
-def test_a_record_that_would_come_back_as_two_stops_the_run() -> None:
-    with pytest.raises(Refused, match="which cannot be saved"):
-        hashes(empty_model(load("held", optimizer="one record twice")), 0, 111)

@@ -17,7 +17,7 @@ from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.planned_optimizer import plan_of
 from unbroken.numerics.scheduler_state import SchedulerState
 from unbroken.numerics.state import State
-from unbroken.preflight.checks import all_rates, whole_scheduler
+from unbroken.preflight.checks import whole_scheduler
 
 SCHEDULED = path("scheduled")
 SOUND = [
@@ -105,7 +105,13 @@ def test_a_scheduler_may_go_by_the_positions_of_the_whole_model_s_groups() -> No
 
 @pytest.mark.parametrize(
     ("scheduler", "at", "needs_all"),
-    [("freezing", 270, True), ("freezing", 900, True), ("freezing", 1000, False), ("a deque", 270, False)],
+    [
+        ("freezing", 270, True),
+        ("freezing", 900, True),
+        ("freezing", 1000, False),
+        ("a deque", 270, False),
+        ("spikes", 907, True),
+    ],
 )
 def test_layers_get_all_groups_only_if_a_rate_depends_on_them(
     monkeypatch: pytest.MonkeyPatch, scheduler: str, at: int, needs_all: bool
@@ -121,11 +127,25 @@ def test_positions_among_too_many_groups_are_refused(monkeypatch: pytest.MonkeyP
         planned(load("scheduled", scheduler="freezing", optimizer="a group each", at=270, steps=600))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/scheduler-beyond-its-trials.md")
-def test_a_closure_that_schedulers_change_beyond_the_table_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(all_rates, "_MAX_STEPS", 256)
-    with pytest.raises(Refused):
-        planned(load("scheduled", scheduler="a shared closure", at=270, steps=300))
+def beyond_the_table(*schedulers: str) -> list[tuple[int, str]]:
+    cases = {name: {"scheduler": name, "at": 270, "steps": 300, "table": 256} for name in schedulers}
+    return list(outcomes(SCHEDULED, cases).values())
+
+
+def test_a_closure_that_schedulers_change_beyond_the_table_is_refused() -> None:
+    found = beyond_the_table("a shared closure", "a closure, once", "a shared phase", "a shared list")
+    assert all(status == 2 and "a second one beside it gave other rates" in text for status, text in found[:2])
+    assert found[2:] == [(0, "")] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/scheduler-beyond-its-trials.md")
+def test_a_closure_that_changes_at_a_step_that_no_number_tells_is_refused() -> None:
+    assert beyond_the_table("a closure, by the digits")[0][0] == 2
+
+
+def test_a_global_that_a_resume_would_lose_is_refused() -> None:
+    with pytest.raises(Refused, match="such as a global"):
+        planned(load("scheduled", scheduler="a flag in a global", at=270, steps=900))
 
 
 def test_what_is_refused_and_what_is_not() -> None:

@@ -103,22 +103,33 @@ def test_an_ordinary_optimizer_needs_no_real_parameters(kind: Any, monkeypatch: 
     planned(dataclasses.replace(load("recipes", schedule="scheduler", tied=True), optimizer=kind))
 
 
-@pytest.mark.parametrize(("optimizer", "warns"), [("scales wide ones", True), ("draws the weights", False)])
+@pytest.mark.parametrize(("optimizer", "warns"), [("scales wide ones at random", True), ("draws the weights", False)])
 def test_a_comparison_that_cannot_be_made_is_announced(
     optimizer: str, warns: bool, monkeypatch: Any, capsys: Any
 ) -> None:
     monkeypatch.setattr(real_parameters, "_MAX_ELEMENTS", 100)
-    monkeypatch.setattr(whole_optimizer, "_MAX_UNCUT", 100)
     planned(load("recipes", optimizer=optimizer, width=64))
     assert ("could not be compared" in capsys.readouterr().err) == warns
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/large-model-s-optimizer-is-not-compared.md")
-def test_a_large_model_whose_optimizer_scales_by_size_trains_rightly_or_is_refused(monkeypatch: Any) -> None:
+@pytest.mark.parametrize(
+    "optimizer",
+    [
+        *("scales one wide layer", "scales wide ones by place", "scales wide ones out of place"),
+        pytest.param(
+            "scales wide ones by their values",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bugs/large-model-s-optimizer-is-not-compared.md"
+            ),
+        ),
+    ],
+)
+def test_a_large_model_whose_optimizer_scales_by_size_trains_rightly_or_is_refused(
+    optimizer: str, monkeypatch: Any
+) -> None:
     monkeypatch.setattr(real_parameters, "_MAX_ELEMENTS", 100)
-    monkeypatch.setattr(whole_optimizer, "_MAX_UNCUT", 100)
     with suppress(Refused):
-        assert_plain(load("recipes", optimizer="scales wide ones", width=64))
+        assert_plain(load("recipes", optimizer=optimizer, width=64))
 
 
 def test_a_large_model_s_layers_are_compared_at_their_real_sizes(monkeypatch: Any) -> None:

@@ -19,6 +19,7 @@ from unbroken.agent.fork_client import Answer, DataNotReproducible, Role
 from unbroken.agent.job_processes import ignore_sigterm, let_forks_be_terminated
 from unbroken.agent.linux import fork_for, read_whole
 from unbroken.agent.preflight_runner.data_check import check_inputs
+from unbroken.agent.preflight_runner.late_trials import earlier_step
 from unbroken.agent.preflight_runner.runner import open_profiled, preflight
 from unbroken.agent.relay import relay_for_others
 from unbroken.agent.spot_checks.checker import check_samples
@@ -107,7 +108,9 @@ def run_role(role: Role, agent: socket.socket, descriptors: list[int]) -> None:
         case fork_client.PreflightRole(settings, saved_step):
             try:
                 loading = noting_whereabouts(descriptors[1], f"loading {settings.job.path}")
-                result = Answer(preflight(settings.job, _call_timeout(settings), settings.memory, saved_step, loading))
+                earlier = partial(earlier_step, settings, saved_step)
+                timeout = _call_timeout(settings)
+                result = Answer(preflight(settings.job, timeout, settings.memory, saved_step, loading, earlier))
             except UnbrokenError as error:
                 result = Answer(error=(error.status, str(error)))
             with open(descriptors[0], "wb") as answer:

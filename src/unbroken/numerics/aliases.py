@@ -13,6 +13,7 @@ import torch
 from torch import Tensor
 
 from unbroken.device.host import overwrite
+from unbroken.numerics.containers import is_record
 from unbroken.numerics.state import SCALARS
 from unbroken.numerics.tensors import is_block
 
@@ -80,7 +81,7 @@ class Aliases:
                     wanted = _filled(self._originals[tuple(source)], present, in_place=kind == "original")
                 else:
                     wanted = fixed[source[0]] if source[0] in fixed else _at(roots, source)
-                    if source[0] not in fixed and not isinstance(wanted, _MUTABLE):
+                    if source[0] not in fixed and not _can_change(wanted):
                         continue  # A forged alias could make a dictionary's key, which may be a path, into a value.
                 if kind == "view":
                     wanted = wanted.detach().as_strided(*layout)
@@ -105,15 +106,24 @@ def contents(value: Any) -> Sequence[Any]:
     return value if isinstance(value, list | tuple) else list(value) if isinstance(value, deque) else ()
 
 
+def _can_change(value: object) -> bool:
+    return isinstance(value, _MUTABLE) or (not isinstance(value, tuple) and is_record(value))
+
+
+def _inside(value: Any) -> Sequence[Any]:
+    """Like `contents`, and a record counts as the dictionary of its attributes."""
+    return contents(value if isinstance(value, (*_MUTABLE, tuple)) or not is_record(value) else vars(value))
+
+
 def _walk(roots: Mapping[str, object], fixed: Mapping[str, object]) -> Iterator[tuple[Path, Any, Path]]:
     """Each path to an object that can change, the object, and the first path to it."""
 
     def visit(path: Path, found: object) -> Iterator[tuple[Path, Any, Path]]:
-        if isinstance(found, _MUTABLE) or id(found) in firsts:
+        if id(found) in firsts or _can_change(found):
             yield path, found, (first := firsts.setdefault(id(found), path))
             if first != path:
                 return
-        if len(path) < _MAX_DEPTH and not set(map(type, items := contents(found))) <= SCALARS:
+        if len(path) < _MAX_DEPTH and not set(map(type, items := _inside(found))) <= SCALARS:
             for position, item in enumerate(items):
                 yield from () if type(item) in SCALARS else visit((*path, position), item)
 
@@ -129,7 +139,7 @@ def _fills_its_memory(found: Any) -> bool:
 def _at(roots: Mapping[str, Any], path: Path) -> Any:
     found = roots[path[0]]
     for position in path[1:]:
-        found = contents(found)[position]
+        found = _inside(found)[position]
     return found
 
 
@@ -137,7 +147,7 @@ def _replaced(container: Any, positions: Path, wanted: object) -> Any:
     """Only a tuple is made anew."""
     if not positions:
         return wanted
-    items = list(contents(container))
+    items = list(_inside(container))
     inner = _replaced(items[positions[0]], positions[1:], wanted)
     if inner is items[positions[0]]:
         return container
@@ -147,7 +157,7 @@ def _replaced(container: Any, positions: Path, wanted: object) -> Any:
         made = kind(items) if hasattr(kind, "n_sequence_fields") else tuple.__new__(kind, items)
         getattr(made, "__dict__", {}).update(getattr(container, "__dict__", {}))
         return made
-    _refill(container, items)
+    _refill(vars(container) if is_record(container) else container, items)
     return container
 
 
@@ -162,6 +172,8 @@ def _filled(original: Any, copy: Any, in_place: bool) -> Any:
             original.data = copy
         elif not any(stride == 0 and size > 1 for stride, size in zip(original.stride(), original.shape, strict=True)):
             overwrite(original.detach(), copy)
+    elif type(original) is type(copy) and not isinstance(original, _MUTABLE):  # Records.
+        _refill(vars(original), _inside(copy))
     elif not any(isinstance(original, kind) and isinstance(copy, kind) for kind in _MUTABLE):
         return copy
     elif original is not copy:

@@ -72,18 +72,16 @@ def to_plain(value: Any, stand_ins: Mapping[int, object], depth: int = 0) -> Any
     return value
 
 
-def with_records(plain: Any, may_copy: Callable[[object], bool]) -> Any:
-    """Goes on from `to_plain`. It replaces each record for which, and for whose tensors, `may_copy` holds."""
+def with_records(plain: Any) -> Any:
+    """Goes on from `to_plain`, and replaces each record. aliases.py joins the copies of one that is held twice."""
     match plain:
         case list() | tuple():
-            return type(plain)(with_records(item, may_copy) for item in plain)
+            return type(plain)(map(with_records, plain))
         case dict():
-            return {key: with_records(item, may_copy) for key, item in plain.items()}
+            return {key: with_records(item) for key, item in plain.items()}
         case _ if is_record(plain):
-            tensors = [one for one in vars(plain).values() if isinstance(one, Tensor)]
-            if all(map(may_copy, [plain, *tensors])):
-                names = {"name": _full_name(type(plain)), "base": type(plain).__mro__[-2].__name__}
-                return {_KIND: "record", "of": to_plain(vars(plain), {}), **names}
+            names = {"name": _full_name(type(plain)), "base": type(plain).__mro__[-2].__name__}
+            return {_KIND: "record", "of": to_plain(vars(plain), {}), **names}
     return plain
 
 

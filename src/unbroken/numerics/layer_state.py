@@ -14,8 +14,9 @@ from torch.optim import Optimizer
 from unbroken.device.host import overwrite
 from unbroken.device.interface import Device, default_device
 from unbroken.numerics import fixed_point
-from unbroken.numerics.digests import SCHEDULER_NOTES, Digests, combine, state_hash
+from unbroken.numerics.digests import NOTES, SCHEDULER_NOTES, Digests, combine, state_hash
 from unbroken.numerics.extra_state import ExtraState
+from unbroken.numerics.optimizer_attributes import FAR
 from unbroken.numerics.optimizer_state import OptimizerState, optimizers_within
 from unbroken.numerics.scheduler_state import SchedulerState
 from unbroken.numerics.state import EXTRA, State, read_json, storable, write_json
@@ -189,6 +190,17 @@ class LayerState:
 
     def _weights(self) -> State:
         return {name: storable(tensor, name) for name, tensor in (*self.parameters.items(), *self.buffers().items())}
+
+
+def without_held_state(name: str, state: State) -> State:
+    """What earlier versions of Unbroken saved of a layer state: no far attribute, and not which weights are frozen."""
+    kept = {key: tensor for key, tensor in state.items() if FAR not in key and not key.endswith(_SWITCHED)}
+    if NOTES + name in state:
+        notes = read_json(state[NOTES + name])
+        kept[NOTES + name] = write_json(
+            [one for one in notes["attributes"] if f"{one[0]}.{one[1]}" not in notes["far"]]
+        )
+    return kept
 
 
 @contextmanager

@@ -13,6 +13,8 @@ from unbroken.numerics.model import Model
 from unbroken.numerics.rate_hashes import settings_hash
 
 MINIATURE_SIZE = 4
+_PACE = 8
+"""Towards the end of the table of rates, a miniature's scheduler makes this many steps in each of the run's."""
 
 
 def corners(state: LayerState, infix: str = ".") -> list[Trainable]:
@@ -32,6 +34,13 @@ def corner_values(state: LayerState) -> tuple[bytes, ...]:
 def with_new_optimizer(model: Model, name: str, trainables: list[Trainable], scheduled: bool = False) -> LayerState:
     named = [(trainable.name, trainable.parameter) for trainable in trainables]
     return model.layer_state_of(name, dict(named), trainables, model.make_optimizer(name, named), scheduled)
+
+
+def trial_steps_due(model: Model, step: int) -> int:
+    """How far `trial_settings` should have got at this step, so that no step waits for it at the table's end."""
+    if not (end := model.rates.end) or end >= max(model.job.steps, step):  # Nothing is left to carry the hash to.
+        return 0
+    return min(step, max(end - _PACE * (end - step), 0))
 
 
 def trial_settings(model: Model, name: str, step: int) -> int | None:

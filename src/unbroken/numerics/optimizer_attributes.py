@@ -16,10 +16,10 @@ notes are written.
 import os
 import random
 import re
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping, MutableMapping, Sequence
 from contextlib import contextmanager
-from functools import cache, partial
+from functools import partial
 from types import CellType, FunctionType
 from typing import Any
 
@@ -175,6 +175,8 @@ class OptimizerAttributes:
         self._far: dict[Key, Any] = {}
         stand_ins, shared = self._stand_ins() if keys else {}, dict[str, dict[int, object]]()
         for alias, one in found if keys else ():
+            if is_record(one) and id(one) not in stand_ins:
+                continue  # Each place gets a copy, since the first may be in a log that cannot be saved.
             if alias.kind == "view" or (alias.kind == "same" and alias.source[0] != alias.path[0]):
                 shared.setdefault(alias.path[0], {})[id(one)] = stand_ins.get(id(one), f"@{alias.path}")
         for key in keys:
@@ -188,32 +190,20 @@ class OptimizerAttributes:
         found = self._aliases.find(self._roots(self._others) | logs, self._fixed()) if logs else []
         return [one for one, _ in found if one.path[0] in logs or (one.kind == "view" and one.source[0] in logs)]
 
-    def _references(self) -> Counter[int]:
-        """How often the state holds each object, or a tensor's memory. A record is saved only if that is once."""
-        counts, seen = Counter[int](), set(self._stand_ins()) - set(map(id, self._state_roots().values()))
-        values = [value for key, value in self._values(self._watched).items() if not self._data_sets(key, value)]
-        values += [*self._logs.values(), *self._state_roots().values(), *self._parameters]
-        for one in values:
-            counts[memory_address(one) or id(one)] += 1
-            if type(one) not in SCALARS and id(one) not in seen:
-                seen.add(id(one))
-                values += vars(one).values() if is_record(one) else contents(one)
-        return counts
-
     def record(self, name: str, tensors: State, owner: str, logs: bool) -> tuple[list[Any] | None, dict[str, Any]]:
         """The counts, if it has updated, and the notes, as JSON. Tensors go into `tensors`. `owner` is for messages.
 
         Without `logs` the notes are incomplete, which does for a hash.
         """
         keys, record, small = [k for k in self.saved() if logs or k not in self._logs], list[Any](), dict[str, Any]()
-        stand_ins, references = self._stand_ins() if keys else {}, cache(self._references)
+        stand_ins = self._stand_ins() if keys else {}
         for key in keys:
             held = [self.namespace(key)[key[1]]] if key[1] in self.namespace(key) else []  # It may have been deleted.
             plain, own = self._far[key] if key in self._far else to_plain(held, stand_ins), State()
             if self._replaces_path(key, held):
                 continue
-            if key[0] >= self._near and not can_flatten(plain):
-                plain = with_records(plain, lambda one: references()[memory_address(one) or id(one)] == 1)
+            if not can_flatten(plain):
+                plain = with_records(plain)
             try:
                 flat = flatten(_without_path(plain), f"{name}{FAR * (key in self._far)}.{key[0]}.{key[1]}", own)
             except Refused:

@@ -67,6 +67,10 @@ class SchedulerState:
     def runs_job_code(self) -> bool:
         return not self.is_stock or any(_holds_function(value) for one in self.members for value in vars(one).values())
 
+    @property
+    def has_hidden_changes(self) -> bool:
+        return bool(self._changed())
+
     def step(self) -> None:
         self.members[0].step()
         self._steps += 1

@@ -23,7 +23,7 @@ from unbroken.numerics.accumulator import Bucket, ParameterView, UnexpectedlySpa
 from unbroken.numerics.batches import Batch, load_batch
 from unbroken.numerics.both_ways import both_ways
 from unbroken.numerics.digests import keyed
-from unbroken.numerics.miniatures import trial_settings
+from unbroken.numerics.miniatures import trial_settings, trial_steps_due
 from unbroken.numerics.model import Model, describe_state
 from unbroken.numerics.outputs import checked_loss, checked_outputs, sum_unless_finite
 from unbroken.numerics.rate_hashes import RateShare, rate_hash
@@ -238,9 +238,11 @@ class Step:
 
     def _rate_share(self) -> RateShare | None:
         model, known = self._model, self._model.rates
+        if not (due := trial_steps_due(model, self.number)):
+            return None
+        scheduled = tuple(trial_settings(model, name, due) for name in known.owners)
         if not known.has_ended(self.number):
             return None
-        scheduled = tuple(trial_settings(model, name, self.number) for name in known.owners)
         terms = scheduled if self._rate is None else (rate_hash(self._rate),)
         return RateShare(model.carried_rates.before(known, self.number), terms)
 

@@ -15,7 +15,7 @@ from unbroken.comm import messages as m
 from unbroken.comm.transport import Message, Transport
 from unbroken.errors import UnbrokenError
 from unbroken.numerics.layer_state import ties_as_built
-from unbroken.numerics.miniatures import trial_settings
+from unbroken.numerics.miniatures import trial_settings, trial_steps_due
 from unbroken.numerics.step import Step
 from unbroken.numerics.step_result import StepResult
 from unbroken.worker import snapshots
@@ -92,11 +92,11 @@ def become_learner(command: m.Learn, replica: Replica, transport: Transport) -> 
         if index not in model.layers:
             with model.device.lasting_memory(), ties_as_built(model.layer_states.values()):
                 model.build(index, at_start=False)
-    if model.rates.has_ended(command.step):  # Or everyone would wait for these in the learner's first vote.
-        for step in range(1, command.step + 1, _TRIAL_STEPS):
-            transport.check(command.seq.generation)
-            for name in model.rates.owners:
-                trial_settings(model, name, step)
+    # Or everyone would wait for these in the learner's first vote.
+    for step in range(1, trial_steps_due(model, command.step) + 1, _TRIAL_STEPS):
+        transport.check(command.seq.generation)
+        for name in model.rates.owners:
+            trial_settings(model, name, step)
     # On a virtual machine the first use of a page is so slow that the learner's first step would hold up everyone.
     blocks = []
     for _ in range(command.activations // _BLOCK_BYTES):

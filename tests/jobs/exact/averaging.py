@@ -41,6 +41,36 @@ class LateAverage(Average):
             self.updates += 1
 
 
+class LoggedAverage(Average):
+    @torch.no_grad()
+    def __call__(self, *_: object) -> None:
+        self.updates += 1
+        for shadow, parameter in zip(self.shadow, self.parameters, strict=True):
+            shadow.lerp_(parameter, 0.1)
+            if self.updates % 1000 == 0:
+                print((shadow - parameter).norm())
+
+    def roll_back(self, *_: object) -> None:
+        self()
+        for shadow, parameter in zip(self.shadow, self.parameters, strict=True):
+            parameter.data.copy_(shadow if parameter.grad.norm() > 1000 else parameter)
+
+
+class Warming:
+    """Its count acts, and it keeps no tensor."""
+
+    def __init__(self, parameters: list[torch.Tensor]) -> None:
+        self.weight, self.updates = parameters[0], 0
+
+    def __call__(self, *_: object) -> None:
+        self.updates += 1
+        self.weight.data.mul_(0.9 if self.updates == 120 else 1)
+
+    def after_spikes(self, *_: object) -> None:
+        self.updates += bool(self.weight.grad.min() < 0)
+        self.weight.data.mul_(1 - self.updates / 1000)
+
+
 class Ratio:
     """Logs the size of each update, from a copy that it makes just before."""
 
@@ -109,3 +139,21 @@ class LateLog:
             self.meters["norm"].total += self.parameters[0].grad.norm().clamp(max=1)
             self.latest = self.meters["norm"] if self.twice else Stats(self.updates)
             self.parameters[0].mul_(1 - 1e-4 * self.meters["norm"].total)
+
+
+class LateRecords:
+    """From update 110 on, three places hold one record, and another holds the tensor within it."""
+
+    def __init__(self, parameters: list[torch.Tensor]) -> None:
+        self.parameters, self.updates, self.log = parameters, 0, []
+
+    @torch.no_grad()
+    def __call__(self, optimizer: Any, *_: object) -> None:
+        self.updates += 1
+        if self.updates == 110:
+            self.best = optimizer.best = Stats(torch.zeros(()))
+            self.log, self.total = [*map(Stats, range(101)), self.best], self.best.total
+        if self.updates >= 110:
+            self.total += 1
+            self.best.seen, self.log[-1].count = self.updates, getattr(optimizer.best, "seen", 0) + 1
+            self.parameters[0].mul_(1 - 1e-5 * (self.log[-1].total + optimizer.best.count))

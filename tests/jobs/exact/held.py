@@ -7,7 +7,19 @@ from typing import Any
 
 import recipes
 import torch
-from averaging import Average, History, LateAverage, LateLog, Meter, Ratio, Rewind, tally
+from averaging import (
+    Average,
+    History,
+    LateAverage,
+    LateLog,
+    LateRecords,
+    LoggedAverage,
+    Meter,
+    Ratio,
+    Rewind,
+    Warming,
+    tally,
+)
 from torch import Tensor, nn, optim
 
 from unbroken import Job
@@ -135,6 +147,41 @@ class SharedAndActsOnce(Base):
             weight.copy_(shadow if self.updates == 121 else weight)
 
 
+class SharedSnapshot(Base):
+    """Goes back to a snapshot, at a count that it computes."""
+
+    def act(self) -> None:
+        for weight in self.weights:
+            if self.updates == 110:
+                SHARED[weight] = weight.clone()
+            elif self.updates == len(bytes(119)) + 100 * (len(self.weights) > 0):
+                weight.copy_(SHARED.get(weight, weight))
+
+
+class SharedLog(Base):
+    def act(self) -> None:
+        for weight in self.weights:
+            shadow = SHARED.setdefault(weight, weight.detach().clone()).lerp_(weight, 0.1)
+            self.distance = (shadow - weight).norm().item() if self.updates % 121 == 0 else 0.0
+
+
+class SharedCache(Base):
+    """Skipping from update 110 to 250 leaves its cache stale."""
+
+    def act(self) -> None:
+        for weight in self.weights:
+            if weight not in SHARED or self.updates % 110 == 0:
+                SHARED[weight] = torch.full_like(weight, 1 - self.updates // 110 * 1e-3)
+            weight.mul_(SHARED[weight] if self.updates != 250 else 1)
+
+
+class SharedAndActsByChance(Base):
+    def act(self) -> None:
+        for weight in self.weights:
+            shadow = SHARED.setdefault(weight, weight.detach().clone()).lerp_(weight, 0.1)
+            weight.copy_(shadow if weight.grad.max() < -0.01 else weight)
+
+
 class LateHelper(Base):
     def act(self) -> None:
         if self.updates == 1:
@@ -178,6 +225,12 @@ OPTIMIZERS: dict[str, Callable[[Weights], optim.Optimizer]] = {
     "table": partial(hooked, lambda weights: partial(tally, weight=weights[0], table=torch.zeros(2_000_000))),
     "late log": partial(hooked, LateLog),
     "one record twice": partial(hooked, partial(LateLog, twice=True)),
+    "late records": partial(hooked, LateRecords),
+    "logged average": partial(hooked, LoggedAverage),
+    "average for spikes": partial(hooked, lambda weights: LoggedAverage(weights).roll_back),
+    "warming": partial(hooked, Warming),
+    "warming by chance": partial(hooked, lambda weights: Warming(weights).after_spikes),
+    "constant": partial(hooked, lambda _: partial(lambda *_, table: None, table=torch.zeros(2_000_000))),
     "meter": partial(hooked, lambda _: Meter().add),
 }
 

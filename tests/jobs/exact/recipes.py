@@ -368,6 +368,13 @@ def hook(parameter: nn.Parameter, factor: float) -> None:
     parameter.register_hook(lambda gradient: gradient * factor)
 
 
+def scaled(named: Named, factor: Callable[[str, int], float]) -> optim.Optimizer:
+    for place, (name, parameter) in enumerate(named):
+        if len(parameter) == 64:
+            parameter.data.mul_(factor(name, place))
+    return optim.SGD(unnamed(named), lr=0.01)
+
+
 def hooks_if_first(named: Named) -> optim.Optimizer:
     return by_height(named, lambda p, _: hook(p, 0.5) if depth(named[0][0]) == 1 else None)
 
@@ -441,6 +448,14 @@ OPTIMIZERS: dict[str, Callable[[Named], optim.Optimizer]] = {
         named, lambda p, _: p.data.div_(max(max(other.shape) for _, other in named))
     ),
     "scales wide ones": partial(by_height, act=lambda p, decay: p.data.mul_(decay) if len(p) == 64 else None),
+    "scales wide ones out of place": partial(
+        by_height, act=lambda p, decay: setattr(p, "data", p.data * decay) if len(p) == 64 else None
+    ),
+    "scales one wide layer": lambda named: scaled(named, lambda name, _: 1 / len(named) if depth(name) == 1 else 1),
+    "scales wide ones by place": lambda named: scaled(named, lambda _, place: 1 / (1 + place)),
+    "scales wide ones by their values": partial(
+        by_height, act=lambda p, decay: p.data.mul_(decay) if p.abs().max() > 0 and len(p) == 64 else None
+    ),
     "scales wide ones at random": partial(
         by_height, act=lambda p, _: p.data.mul_(1 + torch.rand(()).item() / 99) if len(p) == 64 else None
     ),

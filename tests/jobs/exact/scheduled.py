@@ -14,6 +14,7 @@ from torch.optim import Optimizer
 from torch.optim import lr_scheduler as schedulers
 
 from unbroken import Job
+from unbroken.preflight.checks import all_rates
 
 Named = list[tuple[str, nn.Parameter]]
 
@@ -77,7 +78,36 @@ def late(at: int) -> dict[str, Callable[[Optimizer], Any]]:
     def pops(step: int) -> float:
         return popped.pop() / at / 2 if popped and step >= at else 1
 
+    def pops_once(step: int) -> float:
+        return popped.pop() / at / 2 if popped and step == at + 1 else 1
+
+    def pops_by_digits(step: int) -> float:
+        return popped.pop() / at / 2 if popped and str(step) == f"{at + 5}" else 1
+
+    phases = [0]
+
+    def by_phase(step: int) -> float:
+        """Sound, but only if it is not asked two phases ahead."""
+        phases[0] = min(phases[0] + 1, len(str(step)) + step // 3)
+        return 1 / phases[0]
+
+    def remembers(optimizer: Optimizer) -> schedulers.LRScheduler:
+        def factor(step: int) -> float:
+            SEEN[optimizer] = SEEN.get(optimizer, False) or step == at
+            return 0.5 if SEEN[optimizer] else 1
+
+        return schedulers.LambdaLR(optimizer, factor)
+
+    def spikes(optimizer: Optimizer) -> schedulers.LRScheduler:
+        groups = range(len(optimizer.param_groups))
+        return schedulers.LambdaLR(optimizer, [lambda step, i=i: 1 + (step == at * (i + 1)) for i in groups])
+
     return {
+        "a closure, once": lambda o: schedulers.MultiplicativeLR(o, pops_once),
+        "a closure, by the digits": lambda o: schedulers.MultiplicativeLR(o, pops_by_digits),
+        "a shared phase": lambda o: schedulers.LambdaLR(o, by_phase),
+        "a flag in a global": remembers,
+        "spikes": spikes,
         "freezing": partial(freezing, at=at),
         "a shared list": lambda o: Drops(o, shared),
         "a deque": lambda o: Drops(o, deque(shared)),
@@ -92,6 +122,7 @@ def counting(optimizer: Optimizer) -> schedulers.LRScheduler:
 
 
 COUNTERS: list[Any] = []
+SEEN: dict[Optimizer, bool] = {}
 
 
 def counting_in_a_global(optimizer: Optimizer) -> schedulers.LRScheduler:
@@ -154,8 +185,15 @@ OPTIMIZERS: dict[str, Callable[[Named], Optimizer]] = {
 
 
 def job(
-    scheduler: str = "", optimizer: str = "two groups", learning_rate: bool = False, steps: int = 12, at: int = 2
+    scheduler: str = "",
+    optimizer: str = "two groups",
+    learning_rate: bool = False,
+    steps: int = 12,
+    at: int = 2,
+    table: int = 0,
 ) -> Job:
+    if table:
+        all_rates._MAX_STEPS = table
     rows = torch.randn(9, 2, 3, generator=torch.Generator().manual_seed(0))
     return Job(
         layers=seeded([partial(nn.Linear, 3, 3), nn.Tanh, partial(nn.LayerNorm, 3), partial(nn.Linear, 3, 3)]),

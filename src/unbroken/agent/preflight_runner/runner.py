@@ -20,6 +20,7 @@ import psutil
 from unbroken.agent.fork_client import DataNotReproducible
 from unbroken.agent.preflight_runner.code_pages import BLOCK, Block, map_code, resident_code
 from unbroken.agent.preflight_runner.confinement import confine
+from unbroken.agent.preflight_runner.late_trials import LateTrials
 from unbroken.agent.preflight_runner.plain_loop_check import PlainLoopCheck
 from unbroken.agent.preflight_runner.subprocesses import CallLog, NoAnswer, in_child, limit_growth
 from unbroken.checkpoint.shards import check_round_trip
@@ -70,16 +71,22 @@ def preflight(
     memory: int,
     saved_step: int = 0,
     while_loading: AbstractContextManager[None] | None = None,
+    earlier_step: Callable[[], int] = int,
 ) -> PreflightResult:
-    """Profiles and checks a job. `call_timeout` is in seconds, and `memory` is one worker's limit in bytes."""
+    """Profiles and checks a job. `call_timeout` is in seconds, and `memory` is one worker's limit in bytes.
+
+    `earlier_step` gives the step that the run resumes from if its checkpoint `lacks_held_state`, or else 0.
+    """
     with while_loading or nullcontext():
         began, job = time.monotonic(), open_job(file, threads=False)
     loading = {STARTING: CallTimes(0.0, time.monotonic() - began)}
-    result = _preflight(job, file, call_timeout, memory, saved_step)
+    result = _preflight(job, file, call_timeout, memory, saved_step, earlier_step)
     return msgspec.structs.replace(result, call_times=result.call_times | loading)
 
 
-def _preflight(job: Job, file: JobFile, call_timeout: float, memory: int, saved_step: int) -> PreflightResult:
+def _preflight(
+    job: Job, file: JobFile, call_timeout: float, memory: int, saved_step: int, earlier_step: Callable[[], int]
+) -> PreflightResult:
     log, threads = CallLog(), file.arithmetic.threads
     model = empty_model(job, log.announce)
     model.saved_step = saved_step
@@ -108,7 +115,8 @@ def _preflight(job: Job, file: JobFile, call_timeout: float, memory: int, saved_
     whole_model = plan_of(job).whole_model or _check_whole_optimizer(job, probes, threads, call_timeout)
     if whole_model != plan_of(job).whole_model:  # The probes had other optimizers than the run will have.
         log.close()
-        return _preflight(with_plan(job, OptimizerPlan(whole_model)), file, call_timeout, memory, saved_step)
+        planned = with_plan(job, OptimizerPlan(whole_model))
+        return _preflight(planned, file, call_timeout, memory, saved_step, earlier_step)
     (kernels,) = in_child(lambda: "PyTorch", lambda: [model.device.probe_kernels()], Any, threads, call_timeout, log)
     examples = _hash_examples(model, threads, log)
     plain = loop_check.compare(layer_groups(model.job, probes, room))
@@ -116,6 +124,8 @@ def _preflight(job: Job, file: JobFile, call_timeout: float, memory: int, saved_
     plan = OptimizerPlan(whole_model, probes[-1].unsaved_attributes)
     for index, before in counting.items():
         _try_counters(with_plan(job, plan), probes[: index + 1], before, threads, memory)
+    late = LateTrials(with_plan(job, plan), probes, threads, 2 * memory + _RESERVED_BYTES, saved_step)
+    plan = late.check_optimizers(earlier_step)
     compared = {index for result in plain for index in result.kinds}
     inexact = _try_held_out(job, compared, threads, call_timeout, memory) or any(p.inexact_evaluations for p in probes)
     check_learning_rate(model, rates := learning_rates(model))
@@ -127,6 +137,9 @@ def _preflight(job: Job, file: JobFile, call_timeout: float, memory: int, saved_
         profiled.profile, allowed_uses=allowed_uses(probes, plain), inexact_evaluations=inexact
     )
     hashes = _hash_rates(model, probes, threads)
+    if (suspect := late.suspect_step(hashes)) > saved_step:  # A table that goes so far will tell.
+        log.close()
+        return _preflight(job, file, call_timeout, memory, suspect + 1, earlier_step)
     profiled = msgspec.structs.replace(profiled, may_have_fallen_back=any(probe.eager_differs for probe in probes))
     return msgspec.structs.replace(
         profiled, profile=profile, code=code, call_times=log.close(), rates=hashes, optimizers=plan

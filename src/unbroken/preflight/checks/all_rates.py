@@ -86,12 +86,16 @@ def _kind(state: LayerState) -> str:
 
 
 def scheduler_hashes(model: Model, state: LayerState) -> bytes:
-    """The hash of each step's settings. A second scheduler is stepped beside the first, as another layer's would be."""
+    """The hash of each step's settings.
+
+    A second scheduler is stepped beside the first, as another layer's would be, and is resumed now and then.
+    """
     trial, hashes = miniature(model, state, scheduled=True), list[int]()
     if trial.optimizer is None or trial.scheduler is None:
         return b""
     twin = miniature(model, state, scheduled=True) if trial.scheduler.runs_job_code else None
     was_random, done, differing = model.has_random_rates, 0, list[int]()
+    resume_at = _BLOCK // 2
     for steps in _blocks(model):
         # PyTorch warns that no update was made.
         with warnings.catch_warnings(action="ignore"), _block(model, "the trial of lr_scheduler"):
@@ -110,11 +114,23 @@ def scheduler_hashes(model: Model, state: LayerState) -> bytes:
             raise Refused(
                 f"The lr_scheduler of {describe_state(state.name)} cannot be made exact: a second one beside it gave "
                 f"other rates at step {differing[0]}. Each layer has a scheduler of its own, and they change something "
-                "that they share. Compute the rate from the step, or keep the state in the scheduler's own attributes."
+                "that they share, or that a checkpoint would lose, such as a global. "
+                "Compute the rate from the step, or keep the state in the scheduler's own attributes."
             )
         if done < steps.stop:
             break
+        if twin and (done >= resume_at or done < model.job.steps <= done + _BLOCK):
+            twin, resume_at = _resumed(model, state, twin), 2 * done
     return numpy.array(hashes, _HASH).tobytes()
+
+
+def _resumed(model: Model, state: LayerState, trial: LayerState) -> LayerState:
+    """A new miniature with the trial's state, unless a restore would have to step it through all earlier steps."""
+    with suppress(JobFailed):
+        if trial.scheduler and not trial.scheduler.has_hidden_changes:
+            (new := miniature(model, state, scheduled=True)).load(trial.state())
+            return new
+    return trial
 
 
 def _differ(*groups: list[dict[str, object]]) -> bool:

@@ -247,7 +247,15 @@ def _telling_values(counter: _Number, increment: float, run: Callable[[], object
     return [type(counter.value)(value) for value in dict.fromkeys(values) if math.isfinite(value)]
 
 
-def _integers_in_reach(run: Callable[[], object]) -> set[int]:
+def telling_counts(run: Callable[[Callable[[int], Any]], object], last: int) -> list[int]:
+    """The counts up to `last` at which the job's code may act. `run` calls it, with each count through the function."""
+    operands: set[float] = set()
+    in_reach = _integers_in_reach(partial(run, partial(_spy, operands=operands)), last)
+    compared = {math.ceil(one) for one in operands if 2 < one <= last}
+    return sorted([*sorted(compared, reverse=True), *sorted(in_reach - compared, reverse=True)][: 2 * _MOST_OPERANDS])
+
+
+def _integers_in_reach(run: Callable[[], object], most: int = _ROUND - 1) -> set[int]:
     """The whole numbers in the job's code that `run` calls, and in the variables of that code."""
     roots: list[object] = []
 
@@ -268,7 +276,7 @@ def _integers_in_reach(run: Callable[[], object]) -> set[int]:
         for holder in (roots, *reachable_state(roots, filled=True)):
             found += holder if holder is roots else itertools.chain.from_iterable(items_of(holder))
     found += [item for one in found if type(one) in (tuple, frozenset) for item in cast(Any, one)]
-    return {one for one in found if type(one) is int and 2 < one < _ROUND}
+    return {one for one in found if type(one) is int and 2 < one <= most}
 
 
 def _spy(value: float, operands: set[float]) -> float:

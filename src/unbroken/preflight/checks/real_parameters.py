@@ -6,6 +6,7 @@ It may read a parameter's values or look it up in a table, and it may freeze it,
 import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -14,6 +15,7 @@ from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
 
 from unbroken.errors import JobFailed
+from unbroken.numerics.digests import digest
 from unbroken.numerics.model import Model
 from unbroken.numerics.optimizer_plan import ParameterSpec
 from unbroken.numerics.split_backward import backward
@@ -25,6 +27,9 @@ EFFECTS = TRAINED, _HOOKED, _VALUES, NORM
 _FIRST_SUM = "unbroken_first_sum"
 _MAX_ELEMENTS, _CUT_SIZE = 1 << 23, 32
 """No process may hold a large model, so its parameters are cut to about this size. All hosts must decide alike."""
+_PIECE, _CORNER = 1 << 20, 2048
+"""A large parameter is read in pieces of this many elements, or only in a corner of this size, to save memory."""
+_HISTORY = "unbroken_history"
 
 
 class WriteWatcher(TorchFunctionMode):
@@ -37,12 +42,48 @@ class WriteWatcher(TorchFunctionMode):
 
     def __torch_function__(self, func: Callable[..., Any], types: Any, args: Any = (), kwargs: Any = None) -> Any:
         name, kwargs = getattr(func, "__name__", ""), kwargs or {}
-        in_place = name.endswith("_") and not name.endswith("__")
-        if in_place or name.startswith(("register", "__set", "__i")) or "out" in kwargs:
+        if _is_in_place(name) or name.startswith(("register", "__set", "__i")) or "out" in kwargs:
             leaves = [leaf for leaf in tree_leaves((args, kwargs)) if isinstance(leaf, Tensor | int | float)]
             if any(isinstance(leaf, Tensor) and leaf.is_meta for leaf in leaves):
                 self.writes.add(repr([name, *(leaf.shape if isinstance(leaf, Tensor) else leaf for leaf in leaves)]))
         return func(*args, **kwargs)
+
+
+class Historian(TorchFunctionMode):
+    """Gives the memory of each stand-in a hash of the calls that made its values, which `effects` then reports.
+
+    Equal hashes suggest equal values. Others need not mean other values: two factors may cancel, for example.
+    """
+
+    def __torch_function__(self, func: Callable[..., Any], types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        name, leaves = getattr(func, "__name__", ""), tree_leaves((args, kwargs or {}))
+        known, given = _storages(leaves), [_described(leaf) for leaf in leaves]
+        result = func(*args, **(kwargs or {}))
+        changed = [one for one in _storages(tree_leaves(result)) if not any(one is other for other in known)]
+        if _is_in_place(name) or name.startswith(("__setitem", "__i")):
+            changed = _storages(tree_leaves(args[:1] or leaves))
+        changed += _storages(tree_leaves((kwargs or {}).get("out")))
+        is_idle = name in ("mul_", "div_", "__imul__", "__itruediv__") and given[1:] == [1]
+        for storage in changed if known and not is_idle else ():
+            setattr(storage, _HISTORY, digest(repr((name, given)).encode()))
+        return result
+
+
+def _is_in_place(name: str) -> bool:
+    return name.endswith("_") and not name.endswith("__")
+
+
+def _storages(leaves: Sequence[object]) -> list[torch.UntypedStorage]:
+    tensors = [one for one in leaves if isinstance(one, Tensor) and one.is_meta and one.layout == torch.strided]
+    return [tensor.untyped_storage() for tensor in tensors]
+
+
+def _described(leaf: object) -> object:
+    if not isinstance(leaf, Tensor):
+        return leaf if isinstance(leaf, int | float | slice) else None
+    if leaf.is_meta:
+        return leaf.shape, [getattr(storage, _HISTORY, "") for storage in _storages([leaf])]
+    return leaf.item() if leaf.numel() == 1 else leaf.shape
 
 
 class RealParameters:
@@ -64,8 +105,8 @@ class RealParameters:
             own = [one.name for one in self.specs if one.layer_state == index]
             for name in own if spec.layer_state.isdigit() else [place]:
                 self._unused[name] = parameter = built[name]
-                if self.are_cut:
-                    parameter.data = parameter.data[tuple(map(slice, self._cut_shape(parameter.shape)))].clone()
+                if (shape := self._cut_shape(parameter.shape)) != parameter.shape:
+                    parameter.data = parameter.data[tuple(map(slice, shape))].clone()
                 vars(parameter)[_FIRST_SUM] = _sum(parameter)
         return self._unused.pop(place)
 
@@ -85,7 +126,8 @@ def effects(model: Model, parameter: nn.Parameter) -> dict[str, str]:
         factor = "1"
         with suppress(JobFailed), model.calls("a gradient hook", "at step 1", "hook"):  # It may need the real shape.
             factor = f"{through_hooks(parameter, torch.ones((1,) * parameter.ndim)).item():.5g}"
-        return {TRAINED: str(parameter.requires_grad), _HOOKED: factor}
+        history = getattr(parameter.untyped_storage(), _HISTORY, "1")
+        return {TRAINED: str(parameter.requires_grad), _HOOKED: factor, _VALUES: history}
     gradient: Tensor | None = None
     if parameter.requires_grad and has_hook(parameter):
         # A hook may take only the kind of gradient that its layer gives, such as sparse.
@@ -96,13 +138,14 @@ def effects(model: Model, parameter: nn.Parameter) -> dict[str, str]:
         TRAINED: str(parameter.requires_grad),
         _HOOKED: "1" if gradient is None else _factor(_sum(gradient), _sum(torch.ones_like(parameter))),
         _VALUES: _factor(_sum(parameter), vars(parameter)[_FIRST_SUM]),
-        NORM: f"{parameter.detach().abs().double().norm().item():.5g}",
+        NORM: f"{math.hypot(*(piece.abs().double().norm().item() for piece in _pieces(parameter))):.5g}",
     }
 
 
 def norm_spread(parameter: Tensor) -> float:
     """The standard deviation of a random parameter's norm, as a share of it. A mask may hit whole rows."""
-    squares = parameter.detach().abs().double().square()
+    corner = (slice(_CORNER),) * parameter.ndim if parameter.numel() > _MAX_ELEMENTS else ()
+    squares = parameter.detach()[corner].abs().double().square()
     if not (total := squares.sum().item()):
         return 0.0
     lines = [squares.movedim(dim, 0).reshape(size, -1).sum(1) for dim, size in enumerate(squares.shape)]
@@ -111,8 +154,12 @@ def norm_spread(parameter: Tensor) -> float:
 
 def _sum(tensor: Tensor) -> float:
     """Each element has a weight of its own."""
-    weights = torch.rand(tensor.shape, generator=torch.Generator().manual_seed(0), dtype=torch.float64) + 0.5
-    return float((tensor.detach().to_dense().real.cpu() * weights).sum())
+    draw = partial(torch.rand, generator=torch.Generator().manual_seed(0), dtype=torch.float64)
+    return sum(float((piece.real.cpu() * (draw(piece.shape) + 0.5)).sum()) for piece in _pieces(tensor))
+
+
+def _pieces(tensor: Tensor) -> Sequence[Tensor]:
+    return torch.split(tensor.detach().to_dense().reshape(-1), _PIECE)
 
 
 def _factor(after: float, before: float) -> str:

@@ -33,6 +33,7 @@ from unbroken.preflight.checks.real_parameters import (
     EFFECTS,
     NORM,
     TRAINED,
+    Historian,
     RealParameters,
     WriteWatcher,
     effects,
@@ -51,8 +52,6 @@ _TRIALS = ((1.0, trials.LONG_TRIAL_STEPS), (trials.HUGE / 10, 5), (1e-6, 5))
 _NOISE, _NOISE_FACTOR, _LEAST_DIFFERENCE = 1e-4, 10, 0.02
 """Updating tensors together may round differently. So a difference counts only if it is `_NOISE_FACTOR` times that
 which changing the gradients by the share `_NOISE` makes, and more than `_LEAST_DIFFERENCE` of the distance moved."""
-_MAX_UNCUT = 1 << 24
-"""The elements of the largest parameter that is compared at its real size. That takes some 400 MB."""
 _ABOUT, _DRAWS = "about", 16
 _NOT_COMPARED = (
     "Warning: `optimizer` could not be compared with one for the whole model, which is too large for one process. "
@@ -65,6 +64,7 @@ class _Comparison(NamedTuple):
     """None if the job has no optimizer for the whole model."""
     difference: str | None = None
     is_by_layer: bool = False
+    has_written: bool = False
     writes_differ: bool = False
     """Whether `optimizer` made other calls on the whole model's stand-ins than on the layers'."""
 
@@ -139,7 +139,7 @@ def _on_stand_ins(model: Model, specs: Specs) -> tuple[_Comparison, bool]:
     if has_written and not difference:  # Only stand-ins have the real sizes of a large model.
         own, every = _settings(model, parts, with_effects=True), _whole_settings(model, specs, stand_in, True) or whole
         difference = None if _is_by_layer(model, specs, stand_in, own, every) else _first_difference(own, every)
-    return _Comparison(whole, difference, writes_differ=in_parts.writes != in_whole.writes), is_conclusive
+    return _Comparison(whole, difference, False, has_written, in_parts.writes != in_whole.writes), is_conclusive
 
 
 def _on_real_parameters(model: Model, specs: Specs, on_stand_ins: _Comparison) -> _Comparison:
@@ -160,30 +160,43 @@ def _on_real_parameters(model: Model, specs: Specs, on_stand_ins: _Comparison) -
     if not on_stand_ins.difference and any(_is_by_layer(model, specs, real, *view) for view in views):
         return _Comparison(whole, is_by_layer=True)
     difference = on_stand_ins.difference or _first_difference(own, whole)
-    if real.are_cut and on_stand_ins.writes_differ and not difference:  # It may write only to large parameters.
-        if difference := _at_real_sizes(model, specs):
-            return _Comparison(whole, difference)
-        print(_NOT_COMPARED, file=sys.stderr, flush=True)
+    is_open = real.are_cut and on_stand_ins.has_written and not difference  # It may write only to large parameters.
+    if is_open and (difference := _at_real_sizes(model, specs, on_stand_ins.writes_differ)):
+        return _Comparison(whole, difference)
     if difference and model.device.revision >= 2 and not _plan_gives(whole, model, real):
         raise _cannot_be_planned(difference)
     return _Comparison(whole, difference)
 
 
-def _at_real_sizes(model: Model, specs: Specs) -> str | None:
-    """Compares up to three layer states, one at a time, with themselves among stand-ins for the others."""
-    too_large = {spec.layer_state for spec in specs if math.prod(spec.shape) > _MAX_UNCUT}
-    names = [name for name in dict.fromkeys(spec.layer_state for spec in specs) if name not in too_large]
-    for name in dict.fromkeys(names[place] for place in (len(names) // 2, 0, -1) if names):
+def _at_real_sizes(model: Model, specs: Specs, writes_differ: bool) -> str | None:
+    """Compares layer states, one at a time, with themselves among stand-ins for the others. Warns if in doubt."""
+    suspects, is_by_layer = _with_other_histories(model, specs)
+    names = list(dict.fromkeys(spec.layer_state for spec in specs)) if writes_differ else []
+    samples = [names[place] for place in (len(names) // 2, 0, -1) if names]
+    for name in dict.fromkeys([*samples, *suspects]):
         own = [spec for spec in specs if spec.layer_state == name]
-        real = RealParameters(model, own, cut_to=_MAX_UNCUT)
+        real = RealParameters(model, own, cut_to=sys.maxsize)
         with suppress(JobFailed):
             alone = _settings(model, [_state(model, "0", own, real)], with_effects=True)  # With the same seed.
             # If it differs only when others come first, `optimizer` may choose by layer.
-            orders = specs, [*own, *(spec for spec in specs if spec.layer_state != name)]
+            orders = [specs, [*own, *(spec for spec in specs if spec.layer_state != name)]]
+            orders = orders[:1] if name in suspects and not is_by_layer else orders
             among = [_whole_settings(_planned(model, order), own, real, with_effects=True) or {} for order in orders]
             if all(differences := [_first_difference(alone, settings) for settings in among]):
                 return differences[0]
+    if writes_differ:
+        print(_NOT_COMPARED, file=sys.stderr, flush=True)
     return None
+
+
+def _with_other_histories(model: Model, specs: Specs) -> tuple[list[str], bool]:
+    """The layer states whose stand-ins get their values by other calls when alone, and whether that goes by layer."""
+    with suppress(JobFailed), Historian():
+        own = _settings(model, _parts(model, specs, stand_in), with_effects=True)
+        if whole := _whole_settings(model, specs, stand_in, with_effects=True):
+            suspects = [spec.layer_state for spec in specs if _first_difference(own, {spec.name: whole[spec.name]})]
+            return suspects, bool(suspects) and _is_by_layer(model, specs, stand_in, own, whole)
+    return [], False
 
 
 def _plan_gives(whole: _Settings, model: Model, real: RealParameters) -> bool:

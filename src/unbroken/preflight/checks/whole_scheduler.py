@@ -11,6 +11,7 @@ from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.miniatures import with_new_optimizer
 from unbroken.numerics.model import Model, describe_state
 from unbroken.numerics.rate_hashes import scheduled_settings
+from unbroken.preflight.checks.late_rates import telling_steps
 
 _BUDGET, _GROUPS_PER_CALL = 1 << 22, 4
 """How many rates of a group are computed, and how many of them cost as much as one call of a scheduler's `step`.
@@ -41,9 +42,12 @@ def scheduled_difference(model: Model, whole: LayerState, states: Sequence[Layer
             first = kinds.setdefault(repr(scheduled_settings(_groups(part.state))), _Part(part.state, []))
             first.places.extend(part.places)
         dense = _BUDGET // (len(_groups(whole)) + _GROUPS_PER_CALL * (1 + len(kinds)))
-        if parts and _first_difference(model, whole, list(kinds.values()), dense):
+        has_samples = bool(parts) and dense < model.job.steps
+        telling = telling_steps(model, _scheduled(model, whole)) if has_samples else []
+        blocks = list(_blocks(model.job.steps, dense, telling)) if parts else []
+        if parts and _first_difference(model, whole, list(kinds.values()), blocks, dense):
             parts = [part._replace(state=_scheduled(part_model, part.state)) for part in parts]
-            return _first_difference(model, _scheduled(model, whole), parts, dense)
+            return _first_difference(model, _scheduled(model, whole), parts, blocks, dense)
     return ""
 
 
@@ -89,8 +93,10 @@ def _is_built_alike(part: _Part, whole: LayerState) -> bool:
     return all(are_alike(value, other.get(key)) for own, other in both for key, value in own.items())
 
 
-def _first_difference(model: Model, whole: LayerState, parts: Sequence[_Part], dense: int) -> str:
-    for steps in _blocks(model.job.steps, dense):
+def _first_difference(
+    model: Model, whole: LayerState, parts: Sequence[_Part], blocks: Sequence[Sequence[int]], dense: int
+) -> str:
+    for steps in blocks:
         expected = _settings(model, whole, steps, dense)
         for part in parts:
             for step, own, right in zip(steps, _settings(model, part.state, steps, dense), expected, strict=True):
@@ -102,9 +108,9 @@ def _first_difference(model: Model, whole: LayerState, parts: Sequence[_Part], d
     return ""
 
 
-def _blocks(steps: int, dense: int) -> Iterator[Sequence[int]]:
+def _blocks(steps: int, dense: int, telling: Sequence[int]) -> Iterator[Sequence[int]]:
     yield from (range(start, min(start + _BLOCK, steps, dense)) for start in range(0, min(steps, dense), _BLOCK))
-    samples = {int(dense * 1.01**i) for i in range(2000)} | {steps - 1}
+    samples = {int(dense * 1.01**i) for i in range(2000)} | {steps - 1, *telling}
     yield from ([step] for step in sorted(samples) if dense <= step < steps)
 
 
