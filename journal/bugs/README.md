@@ -44,6 +44,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [After an outage of the store, a new coordinator hung, and a stop then saved nothing](failover-after-an-outage-stalls.md) | fixed |
 | [After going back to the oldest checkpoint, a failed spot check left none to go back to](finding-after-going-back-costs-every-checkpoint.md) | fixed |
 | [After going back, a woken process could replace a manifest with the abandoned one](stale-manifest-replaces-a-later-timelines.md) | fixed |
+| [An earlier run stopped if its hook kept an average of the weights that it only logged](logged-copy-stops-an-earlier-run.md) | fixed |
 | [An earlier run with a hook that only logs could not be resumed](logging-hook-ends-an-earlier-run.md) | fixed |
 | [No checkpoint could be resumed if the optimizer's state held a named tuple](named-tuple-cannot-be-resumed.md) | fixed |
 | [One host that is alone in its stage and loses the store stops all checkpoints, or a restore](stage-without-the-store.md) | fixed |
@@ -70,7 +71,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An earlier version's checkpoint resumes without what its optimizer had frozen, or kept in a small helper](earlier-checkpoint-lacks-state.md) | **open** |
 | [An edit of a large data set goes unnoticed on a host that trains alone](large-data-set-on-a-host-alone.md) | **open** |
 | [Beyond the table of rates, hosts with different schedules can still take turns unnoticed](schedules-take-turns-beyond-the-table.md) | **open** |
-| [In a large model, an `optimizer` that rewrites weights by their size and by other layers only gets a warning](large-model-s-optimizer-is-not-compared.md) | **open** |
+| [In a large model, an `optimizer` that reads weights and rewrites the wide ones is not compared](large-model-s-optimizer-is-not-compared.md) | **open** |
 | [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | **cannot be fixed** |
 | [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | **cannot be fixed** |
 | [A layer that acts on the clock or on a changing file, rarely or only later, is not exact and may go unnoticed](layer-reads-the-clock.md) | **cannot be fixed** |
@@ -233,6 +234,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Saving one large tensor got its healthy worker evicted, again and again](large-tensor-evicts-its-writer.md) | fixed |
 | [Some bad input gave a traceback and status 1, or a run that only paused](bad-input-gives-a-traceback.md) | fixed |
 | [The preflight never ended if a layer's inputs took a sixteenth of `--memory`](preflight-loops-on-large-inputs.md) | fixed |
+| [The run waited at the end of its table of rates](table-s-end-stalls-the-run.md) | fixed |
 | [The wait after five kills lasted six times an earlier pause](wait-after-kills-counts-a-pause.md) | fixed |
 | [Two passing ties pause a run in which every host is alive and sound](two-ties-pause-a-whole-cluster.md) | fixed |
 | [Two transient wrong sums in one step can fail a sound job](two-wrong-sums-fail-the-job.md) | fixed |
@@ -250,6 +252,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [`status` calls a run dead that was killed just after `finished`](finished-run-is-called-dead.md) | **open** |
 | [`verify` misses a changed digit in the records of the job](job-records-have-no-checksum.md) | **open** |
 | [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | **cannot be fixed** |
+| [A large constant in a hook slows every step](large-constant-in-a-hook-is-slow.md) | **cannot be fixed** |
 | [An export lacks sparse buffers, and extra state that is not one tensor](export-needs-strict-false.md) | **cannot be fixed** |
 | [An older run that multiplied its injected mean loss by a fixed count is refused](mean-weighted-on-purpose-is-refused.md) | **cannot be fixed** |
 | [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **cannot be fixed** |
@@ -273,6 +276,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A host that joined a live run with --from-save reported a going back that never happened](joining-host-reports-a-false-going-back.md) | fixed |
 | [A host that woke during a failover put off other workers' evictions](frozen-host-s-roster-delays-an-eviction.md) | fixed |
 | [A job that sends large tensors between stages was refused with a `--memory` that it would keep to](plan-far-above-the-peak.md) | fixed |
+| [A late dataclass that two places referred to stopped the run](record-held-twice-stops-the-run.md) | fixed |
 | [A layer whose spot checks always raised got no warning if another stage on its host passed](layer-that-always-raises-in-checks.md) | fixed |
 | [A new coordinator evicts an awaited worker at once in a large run, or before a restore](awaited-worker-evicted-at-once.md) | fixed |
 | [A pause of the coordinator that was too short for a failover delayed an eviction](pause-of-the-coordinator-delays-an-eviction.md) | fixed |

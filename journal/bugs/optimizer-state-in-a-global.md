@@ -16,4 +16,4 @@ No trial reaches every branch, and refusing every job that writes to a global wo
 
 **Test.** `tests/checkpoint/test_held_state.py::test_a_copy_of_the_weights_in_a_global_is_refused_if_it_acts`. `test_a_copy_in_a_global_that_acts_on_rare_gradients_is_refused` is expected to fail.
 
-**Cost.** For an optimizer of the user's, one more process for each of the first three layers of a kind, and about ten small updates for each number. They cannot change files.
+**Cost.** For an optimizer of the user's, one more process for each of the first three layers of a kind, and about ten small updates for each number. They cannot change files or use the network.

@@ -1,7 +1,10 @@
 """What an update changes in the objects that an optimizer, its hooks or its parameters hold comes back in place."""
 
+import select
+import socket
 from contextlib import nullcontext
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any
 from unittest.mock import Mock
 
@@ -61,6 +64,14 @@ def test_a_copy_of_the_weights_in_a_global_is_refused_if_it_acts() -> None:
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/optimizer-state-in-a-global.md")
 def test_a_copy_in_a_global_that_acts_on_rare_gradients_is_refused() -> None:
     assert outcomes(path("held"), {"": {"optimizer": "SharedAndActsByChance"}})[""][0] == 2
+
+
+def test_a_trial_at_a_late_count_reaches_no_file_and_no_tracker(monkeypatch: pytest.MonkeyPatch) -> None:
+    with TemporaryDirectory() as folder, socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as tracker:
+        monkeypatch.setenv("REPORTS", folder)
+        tracker.bind(f"{folder}/tracker")
+        assert outcomes(path("held"), {"": {"optimizer": "reporter"}})[""] == (0, "")
+        assert not Path(folder, "file").exists() and not select.select([tracker], [], [], 0)[0]
 
 
 def test_a_layer_s_weights_say_which_are_frozen_even_if_it_is_built_around_a_tied_one() -> None:

@@ -1,8 +1,11 @@
 """A helper of held.py's, in a file of its own."""
 
+import os
+import socket
 import time
 from collections import defaultdict
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 import numpy
@@ -54,6 +57,20 @@ class LoggedAverage(Average):
         self()
         for shadow, parameter in zip(self.shadow, self.parameters, strict=True):
             parameter.data.copy_(shadow if parameter.grad.norm() > 1000 else parameter)
+
+
+class Reporter:
+    """Sends a message, and writes a file, at update 121."""
+
+    def __init__(self, _: object) -> None:
+        self.updates = 0
+
+    def __call__(self, *_: object) -> None:
+        self.updates += 1
+        if self.updates == 121:
+            Path(os.environ["REPORTS"], "file").write_text("")
+            with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as tracker:
+                tracker.sendto(b"121", f"{os.environ['REPORTS']}/tracker")
 
 
 class Warming:

@@ -16,6 +16,7 @@ from averaging import (
     LoggedAverage,
     Meter,
     Ratio,
+    Reporter,
     Rewind,
     Warming,
     tally,
@@ -231,6 +232,7 @@ OPTIMIZERS: dict[str, Callable[[Weights], optim.Optimizer]] = {
     "warming": partial(hooked, Warming),
     "warming by chance": partial(hooked, lambda weights: Warming(weights).after_spikes),
     "constant": partial(hooked, lambda _: partial(lambda *_, table: None, table=torch.zeros(2_000_000))),
+    "reporter": partial(hooked, Reporter),
     "meter": partial(hooked, lambda _: Meter().add),
 }
 

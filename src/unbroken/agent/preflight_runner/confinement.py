@@ -19,6 +19,7 @@ _OPENING = {2: 1, 257: 2}
 """The x86-64 numbers of open and openat, each with the position of its flags."""
 _CHANGING = (62, 76, 82, 83, 84, 85, 86, 87, 88, 258, 263, 264, 265, 266, 316, 437)
 """Those of kill, truncate, rename, mkdir, rmdir, creat, link, unlink and symlink, and of their variants."""
+_SOCKET = 41
 _EVENTS = {f"os.{name}" for name in ("kill", "killpg", "link", "mkdir", "remove", "rename", "rmdir", "truncate")}
 _EVENTS |= {"os.symlink", "os.system", "os.posix_spawn", "subprocess.Popen"}
 """Python's audit events for the same, and for starting a program that could do it."""
@@ -55,6 +56,18 @@ def confine() -> None:
     # Fewer counts can be judged this way, since no file can be opened at all. But none is harmed.
     resource.setrlimit(resource.RLIMIT_NOFILE, (0, 0))
     sys.addaudithook(_deny_changes)
+
+
+def disconnect() -> None:
+    """For trials that need no data. A hook could upload a miniature, or tell a tracker of a step that has not come."""
+    null = os.open(os.devnull, os.O_RDWR)
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with suppress(OSError):
+            if stat.S_ISSOCK(os.fstat(descriptor).st_mode):
+                os.dup2(null, descriptor)
+    if platform.machine() == "x86_64":
+        with suppress(OSError):  # If not, `confine` lets no socket be opened.
+            deny_system_calls([_SOCKET], {}, 0)
 
 
 def _deny_changes(event: str, _: object) -> None:

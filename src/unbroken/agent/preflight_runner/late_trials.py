@@ -11,7 +11,7 @@ from typing import Any
 
 import msgspec
 
-from unbroken.agent.preflight_runner.confinement import confine
+from unbroken.agent.preflight_runner.confinement import confine, disconnect
 from unbroken.agent.preflight_runner.subprocesses import CallLog, in_child, limit_growth
 from unbroken.checkpoint.shards import lacks_held_state
 from unbroken.checkpoint.store import StoreError, open_store
@@ -70,6 +70,7 @@ class LateTrials:
             model = empty_model(self.job, log.announce)
             model.sparse_dims, model.saved_step = self.probes[index].sparse_dims, self.saved_step
             build_layer(model, index)
+            disconnect()
             confine()
             with suppress(JobFailed, MemoryError):
                 yield check(model)
