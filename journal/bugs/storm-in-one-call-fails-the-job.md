@@ -15,4 +15,4 @@ If the call is made while a layout is loaded, they wait before that. Neither the
 **Test.** `tests/agent/test_loops.py::test_kills_from_outside_do_not_fail_the_job_even_if_all_strike_one_call`, `tests/agent/test_loops.py::test_kills_in_one_call_do_not_fail_the_job_if_waiting_workers_die_too`,
 `tests/agent/test_loops.py::test_a_storm_that_ends_during_the_wait_does_not_fail_the_job` and `tests/agent/test_loops.py::test_a_layer_whose_building_ends_every_worker_fails_the_job`.
 
-**Cost.** A job that is killed every time fails later, by that wait. A killer that strikes only once the call is made, or spares the workers for just that wait, acts as a memory limit does, and is taken for one. `Setback` has `seconds`.
+**Cost.** A job that is killed every time fails later, by that wait. A killer that strikes only once the call is made, or spares the workers for just that wait, [is taken for a memory limit](killer-that-acts-as-a-memory-limit.md). `Setback` has `seconds`.

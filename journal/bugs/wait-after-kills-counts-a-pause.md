@@ -8,7 +8,8 @@ Severity: crash or hang. Status: fixed.
 
 **Cause.** An attempt was timed from the last `layout` event or step, and a load comes before both.
 
-**Fix.** It is timed from when the host first saw the worker in that generation, and only the kills in the suspected call count.
+**Fix.** It is timed from when the worker began to load the layout, which it counts in its watchdog's page. Only the kills in the suspected call count.
+A first fix went by the worker's generation, and did nothing: a pause and the load that ends it share one.
 
 **Test.** `tests/agent/test_loops.py::test_a_pause_before_a_layout_is_no_part_of_the_attempt_that_ends_in_a_kill`.
 

@@ -181,7 +181,10 @@ def test_a_worker_s_death_is_put_down_to_memory_only_if_the_kernel_s_count_has_r
 def test_a_pause_before_a_layout_is_no_part_of_the_attempt_that_ends_in_a_kill(workers: WorkerProcesses) -> None:
     (child,), (slot,) = workers.children, workers._slots
     slot.watchdog.tick(0, 0)
+    slot.watchdog.write(3, "")  # A pause and the load that ends it have the same generation.
+    workers.tend(1.0)
     workers.tend(3600.0)
+    slot.watchdog.count_load()
     slot.watchdog.write(3, "a builder")
     child.status = child.poll.return_value = -signal.SIGKILL
     workers.tend(3601.0)
@@ -329,6 +332,11 @@ def test_forty_kills_of_two_workers_in_one_call_do_not_fail_the_job(tmp_path: Pa
         steps = len(host.all("step"))
         eventually(lambda: storm(also_waiting=False) and len(host.all("step")) > steps + 1, "steps after the storm")
         trial.finish(host)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/killer-that-acts-as-a-memory-limit.md")
+def test_kills_from_outside_do_not_fail_the_job_even_if_they_spare_every_waiting_worker() -> None:
+    assert verdict(kills(100, hosts=9), storm=math.inf) is None
 
 
 BUG_IN_THE_COORDINATOR = """

@@ -127,7 +127,6 @@ def test_another_run_on_the_same_port_is_no_sign_of_life(
         eventually(lambda: status(str(tmp_path)).state == "dead", "the state", 30)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/finished-run-is-called-dead.md")
 def test_a_run_that_was_killed_before_its_last_status_is_finished_all_the_same(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import time
 from collections.abc import Callable, Iterator
@@ -332,8 +333,19 @@ def test_a_state_for_which_only_a_rejected_update_vouches_fails(honest: Path, re
     assert bool(findings) != restored and all("after step 8, only an update" in text for text in findings)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/job-records-have-no-checksum.md")
 def test_a_changed_digit_in_the_record_of_the_arithmetic_fails(honest: Path, tmp_path: Path) -> None:
     record = shutil.copytree(honest / "run", tmp_path / "copy") / "arithmetic.json"
     record.write_text(record.read_text().replace(torch.__version__[:4], "2.03"))
     assert not verify(str(record.parent)).ok
+
+
+def test_a_changed_digit_in_any_record_of_the_job_fails(honest: Path, tmp_path: Path) -> None:
+    copy = shutil.copytree(honest / "run", tmp_path / "copy")
+    records = [copy / "run.json", *(copy / "fingerprints").glob("[hrs]*.json")]
+    assert len(records) >= 4
+    for record in records:
+        sound = record.read_text()
+        record.write_text(re.sub("[2-9]", "1", sound, count=1))
+        assert "does not match its checksum" in str(verify(str(copy)).findings)
+        record.write_text(sound)
+    assert verify(str(copy)).ok

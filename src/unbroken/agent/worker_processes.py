@@ -39,8 +39,8 @@ class _Slot:
     watchdog: CallWatchdog | None = None
     starts: int = 0
     started: float = 0.0
-    generation: int = 0  # The one that the worker was last seen in.
-    generation_began: float = 0.0  # When the worker was last seen in an earlier one.
+    loads: int = 0  # How many layouts the worker had begun to load at the last check.
+    load_began: float = 0.0  # The last check before the latest of those.
     seen: float = 0.0
     due: float = 0.0
     backoff: float = _FIRST_BACKOFF
@@ -116,7 +116,7 @@ class WorkerProcesses:
     def _start(self, slot: _Slot, now: float) -> None:
         slot.watchdog = CallWatchdog()
         slot.child = self._fork_client.start(self._role(f"{slot.name}-{slot.starts}"), slot.watchdog.descriptor)
-        slot.starts, slot.started = slot.starts + 1, now
+        slot.starts, slot.started, slot.loads = slot.starts + 1, now, 0
         if self._route:
             slot.child.tell(encode(self._route))
 
@@ -126,7 +126,7 @@ class WorkerProcesses:
         lacked_memory = child.status == -signal.SIGKILL and self.setbacks.memory_kills.has_risen()
         if call.generation and child.status in _EXTERNAL_EXITS:
             kind: Literal["memory", "killed"] = "memory" if lacked_memory else "killed"
-            seconds = max(now - max(slot.started, slot.generation_began, self.setbacks.attempt_began), 0.0)
+            seconds = max(now - max(slot.started, slot.load_began, self.setbacks.attempt_began), 0.0)
             self.setbacks.note(Setback(kind, slot.name, call.name, step, call.generation, seconds=seconds))
         elif not call.generation and (cause := self.setbacks.cause_of_death(child)):
             error = child.error or JobFailed(f"While it was loading the job, {cause}.")
@@ -134,8 +134,8 @@ class WorkerProcesses:
 
     def _watch(self, slot: _Slot, child: Child, watchdog: CallWatchdog, now: float) -> list[Incident]:
         status, call = child.poll(), watchdog.read()
-        if call.generation != slot.generation:
-            slot.generation, slot.generation_began = call.generation, slot.seen
+        if (loads := watchdog.loads) != slot.loads:
+            slot.loads, slot.load_began = loads, slot.seen
         slot.seen = now
         if status == DataNotReproducible.worker_status and slot.starts == 1 and not call.name:
             raise DataNotReproducible

@@ -11,6 +11,7 @@ import msgspec
 import psutil
 
 from unbroken.checkpoint.catalog import saved_steps
+from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import last_evidence_segments, read_backwards
 from unbroken.checkpoint.records.run import RunState, Status, read_status
 from unbroken.checkpoint.store import Store
@@ -60,6 +61,10 @@ def status(directory: str) -> StatusReport:
         latest = msgspec.structs.replace(latest, step=saved, saved=saved)
     step, loss = _progress(store, latest, dead)
     evaluations = (event for event in _results_backwards(store) if isinstance(event, Evaluated))
+    evaluated = next(evaluations, None) if run.job.held_out else None
+    is_evaluated = not run.job.held_out or (evaluated and evaluated.step == saved)
+    if dead and not unknown and 0 < saved == latest.steps and is_evaluated and not in_doubt.marked(store):
+        latest, dead = msgspec.structs.replace(latest, state="finished", detail=""), False  # Killed at the very end.
     return StatusReport(
         state="unknown" if unknown else "dead" if dead else latest.state,
         live=unknown or (latest.live and not dead),
@@ -72,7 +77,7 @@ def status(directory: str) -> StatusReport:
         slow=latest.slow,
         missing=latest.missing,
         etcd=latest.etcd,
-        evaluated=next(evaluations, None) if run.job.held_out else None,
+        evaluated=evaluated,
         relays=latest.relays,
     )
 

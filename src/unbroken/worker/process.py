@@ -44,7 +44,7 @@ from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.worker.call_timer import CallTimer
 from unbroken.worker.coordinator_connection import CoordinatorConnection
 from unbroken.worker.loading import CheckpointReader
-from unbroken.worker.protocol import Apply, Task, WorkerProtocol
+from unbroken.worker.protocol import Apply, Load, Task, WorkerProtocol
 from unbroken.worker.replica import Numerics, Replica
 from unbroken.worker.spot_checks import SpotChecks
 from unbroken.worker.stall_timer import StallTimer
@@ -129,6 +129,8 @@ class _TrainingThread:
             self._watchdog.step = trainer.replica.state_hashes.step
             if isinstance(task, Apply):
                 self._timer.begin_update()
+            elif isinstance(task, Load):
+                self._watchdog.count_load()
             if self.stand_in.begin(task):
                 inbox.post(partial(protocol.finished, task, trainer.perform(task)))
 

@@ -14,10 +14,13 @@ _TICK = struct.Struct("QQQ")
 """Written by the network thread: a counter, a call's serial, and how many of its timeouts that call has lasted."""
 _STEP = struct.Struct("Q")
 """Written by the training thread."""
+_LOADS = struct.Struct("Q")
+"""Written by the training thread: a counter."""
 _POLLS = struct.Struct("Q")
 """Written by the agent: a counter."""
 _STEP_AT = _TICK.size + _CALL.size
-_SIZE = _STEP_AT + _STEP.size + _POLLS.size
+_LOADS_AT = _STEP_AT + _STEP.size
+_SIZE = _LOADS_AT + _LOADS.size + _POLLS.size
 _OVERRUN = 0.97
 """The fraction of `Call.may_block` at which a call that holds the GIL is reported."""
 
@@ -84,6 +87,14 @@ class CallWatchdog:
     @step.setter
     def step(self, step: int) -> None:
         _STEP.pack_into(self._page, _STEP_AT, step)
+
+    @property
+    def loads(self) -> int:
+        """How many layouts the worker has begun to load."""
+        return int(_LOADS.unpack_from(self._page, _LOADS_AT)[0])
+
+    def count_load(self) -> None:
+        _LOADS.pack_into(self._page, _LOADS_AT, self.loads + 1)
 
     def restart_clock(self) -> None:
         self._seen = (0, 0)

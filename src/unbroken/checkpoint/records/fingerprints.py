@@ -1,20 +1,16 @@
 """What the run's first hosts found of its data and its rates, ahead of training. Later hosts must find the same."""
 
 from collections.abc import Iterator
-from typing import TypeVar
 
 import msgspec
 
-from unbroken.checkpoint.records.logs import decoding
+from unbroken.checkpoint.records import checked_json
 from unbroken.checkpoint.store import Store
 from unbroken.numerics.data_order import Hashed
 from unbroken.numerics.rate_hashes import RateHashes
 
-T = TypeVar("T")
-
 FOLDER = "fingerprints"
 _HASHING, _RATES = f"{FOLDER}/hashing.json", f"{FOLDER}/rates.json"
-_LARGEST = 64 << 20
 
 
 class Hashing(msgspec.Struct, frozen=True):
@@ -29,22 +25,26 @@ class Hashing(msgspec.Struct, frozen=True):
     """See `Constants.of_run`."""
 
 
+class _Hashes(msgspec.Struct, frozen=True):
+    hashes: list[int]
+
+
 def read_hashing(store: Store) -> Hashing | None:
-    return _read(store, _HASHING, Hashing)
+    return checked_json.read(store, _HASHING, Hashing)
 
 
 def agree_on_hashing(store: Store, proposed: Hashing) -> Hashing:
     """The first host's proposal wins."""
-    store.create(_HASHING, msgspec.json.encode(proposed))
+    store.create(_HASHING, checked_json.encode(proposed))
     return read_hashing(store) or proposed
 
 
 def read_rates(store: Store) -> RateHashes | None:
-    return _read(store, _RATES, RateHashes)
+    return checked_json.read(store, _RATES, RateHashes)
 
 
 def write_rates(store: Store, rates: RateHashes) -> None:
-    store.put(_RATES, msgspec.json.encode(rates))
+    store.put(_RATES, checked_json.encode(rates))
 
 
 def check_readable(store: Store) -> None:
@@ -66,7 +66,7 @@ class HashList:
 
     def extend(self, start: int, hashes: list[int]) -> None:
         """`start` is the length of the list when it was read."""
-        self._store.create(self._path(start), msgspec.json.encode(hashes))
+        self._store.create(self._path(start), checked_json.encode(_Hashes(hashes)))
 
     def forget_from(self, index: int) -> None:
         """Deletes the piece that has `index`, and all later ones."""
@@ -77,12 +77,12 @@ class HashList:
     def claim_mend(self, failed_at: float, number: int, hashed: int) -> bool:
         """Whether this is the first change after that failure, or the same change as the first."""
         path = f"{FOLDER}/mended-{self._name}-{failed_at:.3f}.json"
-        self._store.create(path, msgspec.json.encode([number, hashed]))
-        return _read(self._store, path, list[int]) == [number, hashed]
+        self._store.create(path, checked_json.encode(_Hashes([number, hashed])))
+        return _read_hashes(self._store, path) == [number, hashed]
 
     def _pieces(self) -> Iterator[tuple[int, list[int]]]:
         start = 0
-        while piece := _read(self._store, self._path(start), list[int]):
+        while piece := _read_hashes(self._store, self._path(start)):
             yield start, piece
             start += len(piece)
 
@@ -90,7 +90,7 @@ class HashList:
         return f"{FOLDER}/{self._name}-{start:09}.json"
 
 
-def _read(store: Store, path: str, kind: type[T]) -> T | None:
-    data = store.get(path, _LARGEST)
-    with decoding(path):
-        return None if data is None else msgspec.json.decode(data, type=kind)
+def _read_hashes(store: Store, path: str) -> list[int] | None:
+    """An earlier version wrote a bare list."""
+    found: _Hashes | list[int] | None = checked_json.read(store, path, _Hashes | list[int])  # type: ignore[arg-type]
+    return found.hashes if isinstance(found, _Hashes) else found

@@ -9,7 +9,7 @@ import msgspec
 
 from unbroken.checkpoint import timelines
 from unbroken.checkpoint.catalog import LARGEST_RECORD, RUN_RECORD, saved_steps
-from unbroken.checkpoint.records.logs import decoding
+from unbroken.checkpoint.records import checked_json
 from unbroken.checkpoint.store import Owner, Store, open_store
 from unbroken.comm.messages import timeline_of
 from unbroken.device.arithmetic import EARLY_REVISIONS
@@ -134,7 +134,7 @@ def open_registered(location: str, run: str) -> Store:
 
 
 def read_run(store: Store) -> RunRecord | None:
-    return _read(store, _RUN, RunRecord)
+    return checked_json.read(store, _RUN, RunRecord)
 
 
 def stored_run(store: Store) -> str | None:
@@ -143,7 +143,7 @@ def stored_run(store: Store) -> str | None:
 
 
 def read_bits(store: Store) -> BitsIdentity | None:
-    return _read(store, _BITS, BitsIdentity)
+    return checked_json.read(store, _BITS, BitsIdentity)
 
 
 def read_status(store: Store) -> Status | None:
@@ -187,7 +187,7 @@ def _later_status(store: Store) -> Status | None:
 
 def _read_status(store: Store, path: str) -> Status | None:
     try:
-        return _read(store, path, Status)
+        return checked_json.read(store, path, Status)
     except Damaged:
         return None
 
@@ -200,7 +200,7 @@ def write_status(store: Store, status: Status) -> None:
 
 def _write_once(store: Store, path: str, proposed: T) -> T:
     """Writes `proposed` unless the file exists, and returns what the file holds: the first host's record wins."""
-    while (found := _read(store, path, type(proposed))) is None:
+    while (found := checked_json.read(store, path, type(proposed))) is None:
         if saved_steps(store) and store.get(path, _LARGEST) is None:
             raise Damaged(f"The run's record is damaged: {path} is missing. Put it back, or use a new --dir.")
         store.create(path, _encode(proposed))
@@ -224,10 +224,4 @@ def _refuse(differences: list[str]) -> None:
 
 
 def _encode(record: object) -> bytes:
-    return msgspec.json.format(msgspec.json.encode(record), indent=1) + b"\n"
-
-
-def _read(store: Store, path: str, kind: type[T]) -> T | None:
-    data = store.get(path, _LARGEST)
-    with decoding(path):
-        return None if data is None else msgspec.json.decode(data, type=kind)
+    return checked_json.encode(record, indent=1)
