@@ -13,7 +13,16 @@
 #SBATCH --open-mode=append
 #SBATCH --signal=TERM@120
 
-export UNBROKEN_TOKEN=${UNBROKEN_TOKEN:-$(openssl rand -hex 32)}
+# A job that is requeued or submitted again must have the same token, so it is kept in a file that only you can read.
+if [[ -z $UNBROKEN_TOKEN ]]; then
+    file=${XDG_STATE_HOME:-$HOME/.local/state}/unbroken/slurm-token
+    if [[ ! -s $file ]] && mkdir -p "${file%/*}" && draft=$(mktemp "$file.XXXXXX"); then
+        openssl rand -hex 32 >"$draft" && ln "$draft" "$file" 2>/dev/null
+        rm "$draft"
+    fi
+    UNBROKEN_TOKEN=$(cat "$file" || openssl rand -hex 32)
+fi
+export UNBROKEN_TOKEN
 
 # Unless you set ETCD=A:PORT,B:PORT, etcd runs on this node. Slurm ends the job anyway if this node fails.
 if [[ -z $ETCD ]]; then

@@ -36,6 +36,7 @@ from unbroken.comm.sockets import Connection, Keys, Network, Socket, drain, enco
 from unbroken.comm.transport import Transport
 from unbroken.coordinator.binding import Binding
 from unbroken.coordinator.election import Claim, Election
+from unbroken.coordinator.registration import Registered
 
 SMALL = {"blocks": 2, "width": 16, "heads": 2, "sequence": 8, "batch": 8, "micro_batch": 2}
 ENDLESS = sets(steps=100_000, **SMALL)
@@ -306,6 +307,8 @@ def test_a_wrong_token_is_refused_while_the_run_is_between_two_coordinators(tmp_
         forget = refused.errors.split()[-1].rstrip(".")
         with Command(*line, "--forget-run", forget, env={"UNBROKEN_TOKEN": "new"}) as changed:
             changed.wait_for("step")
+            assert not Registered(stored_run(store) or "").is_forgotten(forget, None)  # As with a late mount.
+            assert Binding(etcd, stored_run(store) or "", Keys("third", "")).name_of_change() != forget
             changed.process.send_signal(signal.SIGTERM)
             changed.wait(128 + signal.SIGTERM)
         with Command(*line, env={"UNBROKEN_TOKEN": "after a stop, any"}) as resumed:

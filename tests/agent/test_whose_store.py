@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import socket
+import subprocess
 import time
 from contextlib import ExitStack, chdir, nullcontext
 from pathlib import Path
@@ -16,7 +17,7 @@ from msgspec.structs import replace
 from tests.checkpoint.test_timelines import save
 from tests.support.checkpoint_runs import JOB, last, run, start, step_on
 from tests.support.fault_trial import Trial, settled
-from tests.support.harness import PATIENCE, Command, sets, unbroken
+from tests.support.harness import PATIENCE, ROOT, Command, sets, unbroken
 from tests.support.servers import EtcdCluster, eventually
 from unbroken.agent.startup_checks import claim_directory, register, require_registered_run
 from unbroken.checkpoint import catalog
@@ -64,6 +65,26 @@ def test_a_run_that_has_ended_may_be_deleted_along_with_etcd_s_data(tmp_path: Pa
         else:
             mount.unlink()
             assert "is mounted" in run(*line, "--deadline", 0.1, command="join", status=2, steps=2).errors
+
+
+def test_a_late_mount_is_waited_for_with_a_new_etcd_too(tmp_path: Path) -> None:
+    """As in each job of Slurm."""
+    (mount := tmp_path / "mount").symlink_to(disk := tmp_path / "disk")
+    disk.mkdir()
+    with EtcdCluster(tmp_path / "first", size=1) as first, EtcdCluster(tmp_path / "second", size=1) as second:
+        run(mount / "run", "--etcd", first.endpoints, command="join", steps=2)
+        mount.unlink()
+        refused = run(mount / "run", "--etcd", second.endpoints, "--deadline", 0.1, command="join", status=2, steps=2)
+        assert "is mounted" in refused.errors
+
+
+def test_the_script_for_slurm_gives_each_job_the_same_secret_token(tmp_path: Path) -> None:
+    for name, text in (("scontrol", "echo node"), ("srun", "echo $UNBROKEN_TOKEN")):
+        (tmp_path / name).write_text(f"#!/bin/sh\n{text}\n")
+        (tmp_path / name).chmod(0o755)
+    env = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "HOME": str(tmp_path), "ETCD": "unused"}
+    (token,) = {subprocess.check_output(["bash", ROOT / "deploy/slurm.sh"], env=env) for _ in range(2)}
+    assert len(token) > 64 and (tmp_path / ".local/state/unbroken/slurm-token").stat().st_mode & 0o077 == 0
 
 
 def test_if_etcd_was_emptied_too_the_run_of_a_host_without_its_mount_gives_way(tmp_path: Path) -> None:

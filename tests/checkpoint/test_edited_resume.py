@@ -2,18 +2,24 @@
 
 import shutil
 from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from tests.support.checkpoint_runs import start
 from tests.support.harness import JOBS, Command, sets, unbroken
+from tests.support.servers import EtcdCluster
 from unbroken import events
 from unbroken.checkpoint.catalog import KEPT, go_back, reinstate, saved_steps
 from unbroken.checkpoint.manifest import folder
 from unbroken.checkpoint.records import logs
 from unbroken.checkpoint.records.results import binding_results
 from unbroken.checkpoint.store import open_store
+from unbroken.errors import Refused
+from unbroken.numerics.data_order import DataOrder
+from unbroken.observe.export import export
 from unbroken.observe.verify import verify
 
 STEPS = 12
@@ -149,3 +155,59 @@ def test_steps_that_were_in_doubt_may_come_out_differently_once() -> None:
     history = [*steps(1, 2, 3, 4), events.Evaluated(0, 4, 1.0, 1), events.Failed(0, "", 1, in_doubt=(3, 4)), *steps(3)]
     found = binding_results(history)
     assert sorted(found.steps) == [1, 2, 3] and not found.evaluations
+
+
+BAD_LABEL = """
+import os, torch, unbroken
+
+def job():
+    order = unbroken.numerics.data_order.DataOrder(100, 4, 2, seed=0, shuffle=True)
+    labels = torch.zeros(100, dtype=torch.long)
+    for position, label in eval(os.environ["LABELS"]).items():
+        labels[order.example(position)] = label
+    return unbroken.Job(
+        layers=[lambda: torch.nn.Linear(2, 3)], dataset=list(zip(torch.randn(100, 2), labels)),
+        loss=lambda output, target: (torch.nn.functional.cross_entropy(output, target, reduction="sum"), len(target)),
+        optimizer=lambda named: torch.optim.Adam([p for _, p in named]), global_batch=4, micro_batch=2, steps=25,
+    )
+"""
+
+
+def test_a_bad_example_may_be_mended_although_the_fingerprint_has_sampled_it(tmp_path: Path) -> None:
+    (job := tmp_path / "job.py").write_text(BAD_LABEL)
+
+    def train_on(labels: dict[int, int], status: int) -> Command:
+        flags = "--dir", tmp_path / "run", "--json", "--save-every", 5
+        return unbroken("run", job, *flags, env={"LABELS": repr(labels)}, status=status)
+
+    assert max(train_on({80: 99}, 1).bits()) == 20
+    assert "the data set differs" in train_on({79: 1, 80: 1}, 2).errors  # The run has trained on that one.
+    assert max(train_on({80: 1}, 0).bits()) == 25
+    assert "the data set differs" in train_on({80: 99}, 2).errors
+
+
+@pytest.mark.parametrize("size", [1, 2, 5, 64, 1000])
+def test_the_position_of_an_example_can_be_found(size: int) -> None:
+    for order in (DataOrder(size, 1, 1, seed=3, shuffle=shuffle) for shuffle in (False, True)):
+        assert [order.first_position(order.example(position)) for position in range(size)] == list(range(size))
+
+
+def test_a_host_that_is_refused_leaves_the_run_s_record_alone(tmp_path: Path) -> None:
+    with EtcdCluster(tmp_path, size=1) as etcd:
+        line = tmp_path / "run", "--etcd", etcd.endpoints, "--stages", 2
+        with start(*line, command="join", steps=3) as live, ExitStack() as stack:
+            live.wait_for("paused")
+            record = (tmp_path / "run" / "run.json").read_bytes()
+            assert "steps is 3" in stack.enter_context(start(*line, command="join", steps=400)).wait(2).errors
+            assert (tmp_path / "run" / "run.json").read_bytes() == record
+
+
+def test_an_export_replaces_an_earlier_one_only_of_its_own_run(original: Path, tmp_path: Path) -> None:
+    out, other = tmp_path / "out", shutil.copytree(original / "run", tmp_path / "other")
+    export(str(other), str(out))
+    train(other, steps=STEPS + 1)
+    assert export(str(other), str(out)) == STEPS + 1
+    before = files(out)
+    with pytest.raises(Refused, match="exported from another run"):
+        export(str(original / "run"), str(out))
+    assert files(out) == before

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.checkpoint_runs import JOB, start
-from tests.support.harness import ROOT, sets, unbroken
+from tests.support.harness import JOBS, ROOT, sets, unbroken
 from tests.support.servers import S3Server, eventually
 from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.store import open_store
@@ -111,3 +111,11 @@ def test_a_resume_does_not_make_a_forged_job_path_trusted(tmp_path: Path) -> Non
     record.chmod(0o666)
     unbroken(*words, *sets(steps=3))
     assert "as recorded" in unbroken("replay", run, "--step", 3).output
+
+
+def test_no_worker_is_blamed_if_the_data_has_changed_since(tmp_path: Path) -> None:
+    unbroken("run", JOBS / "edited.py", "--dir", tmp_path, "--deadline", 60)
+    words = "replay", tmp_path, "--step", 6, "--job", JOBS / "edited.py"
+    refused = unbroken(*words, env={"EDIT": "data 5"}, status=2)
+    assert "the batch of step 5 is not the one" in refused.errors and "DIFFERS" not in refused.output
+    assert "DIFFERS" in unbroken(*words, env={"EDIT": "layer 5"}, status=1).output

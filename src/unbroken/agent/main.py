@@ -40,6 +40,7 @@ from unbroken.checkpoint.records.run import (
     open_registered,
     read_bits,
     read_status,
+    record_later_rates,
     register_run,
     stored_run,
     turn_away_older_hosts,
@@ -172,6 +173,7 @@ def run_agent(
         # Only a host that has passed every check may close the run to older versions, or take it back.
         if not local:
             retry(lambda: turn_away_older_hosts(store, run))
+        retry(lambda: record_later_rates(store, preflight))
         go_back = partial(going_back.go_back, store, replace(started, retract=settings.retract), settings.timeline)
         start = None if settings.from_save is None else retry(go_back)
         settings = replace(settings, from_save=None)

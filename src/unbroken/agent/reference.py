@@ -24,7 +24,7 @@ from unbroken.checkpoint.records.logs import (
     read_recorded_results,
 )
 from unbroken.checkpoint.records.results import unbound
-from unbroken.checkpoint.records.run import open_registered, register_run, with_run_revision
+from unbroken.checkpoint.records.run import open_registered, record_later_rates, register_run, with_run_revision
 from unbroken.checkpoint.shards import serialise, write_shard
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.comm.messages import first_generation
@@ -55,6 +55,7 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
         store = open_registered(directory, run.id)
         if catalog.newest_step(store) > job.steps:
             raise Refused(f"{directory} holds a checkpoint beyond the job's {job.steps} steps. Use another --dir.")
+        record_later_rates(store, preflight)
         recorded = read_recorded_results(store, 0, lambda message: show(events.Warned(time.time(), unbound(message))))
         generation = first_generation(highest_term(store) + 1, 0)
         history, evidence = history_log(store, generation), evidence_log(store, f"reference-{generation}")

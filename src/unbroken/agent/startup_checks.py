@@ -39,6 +39,7 @@ _STARTUP_DEADLINES = 12  # How many deadlines a starting agent waits for etcd or
 _STATUS_SECONDS = 3.0  # A live coordinator rewrites its status within this time.
 _EXPIRY_SECONDS = 1.5  # How long etcd may take to remove an entry whose lease has expired.
 _FAILOVER_SECONDS = 10.0  # How long a host with other flags waits for a run that seems live to show that it is.
+_MOUNTS = HostNotes("mounts")
 
 
 def memory_share(workers: int) -> int:
@@ -175,7 +176,8 @@ def register(store: Store, registration: Registration, own: Registered, settings
     if _gives_way(registered, store, registration, settings):
         registered = registration.register(own, forget=registered.run)
     _compare(store, registered, settings)
-    registration.note(Registered(own.run, *last_confirmed(store)))
+    registration.note(seen := Registered(own.run, *last_confirmed(store)))
+    _note_mount(settings.directory, seen)
     registration.note_return()
 
 
@@ -198,7 +200,24 @@ def _noted(store: Store, registration: Registration, settings: Settings) -> Regi
     """None also if the run had ended here, and is now gone from the very same mount. It was deleted, then."""
     if (noted := registration.noted()) and noted.run != stored_run(store):
         return None if registration.has_left(noted.run, mount_of(settings.directory)) else noted
-    return noted
+    return noted or _noted_on_another_mount(settings.directory)
+
+
+def _noted_on_another_mount(directory: str) -> Registered | None:
+    """The run that this machine last saw in --dir with any token and etcd, if that path now leads to another place."""
+    with suppress(msgspec.DecodeError):
+        mount, noted = msgspec.json.decode(_MOUNTS.get(_path_on_this_machine(directory)), type=tuple[str, Registered])
+        return noted if mount != mount_of(directory) else None
+    return None
+
+
+def _note_mount(directory: str, own: Registered) -> None:
+    if not directory.startswith("s3://"):  # A bucket is never mounted late.
+        _MOUNTS.write(_path_on_this_machine(directory), msgspec.json.encode((mount_of(directory), own)))
+
+
+def _path_on_this_machine(directory: str) -> str:
+    return digest(os.fsencode(f"{socket.gethostname()} {os.path.abspath(directory)}"))
 
 
 def mount_of(directory: str) -> str:
@@ -258,10 +277,13 @@ def bind(store: Store, binding: Binding, settings: Settings) -> str:
     notes, name = _salt_notes(settings), digest(os.fsencode(socket.gethostname()))  # Two clusters may share a home.
     run, _, noted = notes.get(name).decode(errors="replace").partition(" ")
     while (found := binding.look())[0] is None:
-        if found[1] and settings.forget_run != binding.run and (status := read_status(store)) and status.live:
+        change = binding.name_of_change()
+        if found[1] and settings.forget_run != change and (status := read_status(store)) and status.live:
+            if binding.look() != found:  # Another host has just changed the token.
+                continue
             raise Refused(
                 "UNBROKEN_TOKEN is not the token of this run, which has not been stopped: use the one that its other "
-                f"hosts have. If they are all gone, and you mean to change the token, add --forget-run {binding.run}."
+                f"hosts have. If they are all gone, and you mean to change the token, add --forget-run {change}."
             )
         unmarked.deliver_if_agreed(binding.unverified_notes(), store, settings.from_save)
         binding.take(noted if run == binding.run else new_salt(), found[1])

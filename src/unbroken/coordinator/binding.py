@@ -16,6 +16,7 @@ from contextlib import suppress
 
 from unbroken.comm.etcd import Etcd, EtcdAway
 from unbroken.comm.sockets import Keys
+from unbroken.numerics.digests import digest
 
 _ROOT = "/unbroken/directories/runs/"
 _SIGNATURE_BYTES = 64
@@ -37,6 +38,11 @@ class Binding:
             return None, 0
         salt = _verified(self._keys, b"salt", entry.value)
         return None if salt is None else salt.decode(), entry.revision
+
+    def name_of_change(self) -> str:
+        """What --forget-run must say to give the entry to another token. That works once, and forgets no run."""
+        entry = self._etcd.get(self._key)
+        return f"token-{digest(entry.value if entry else b'')[:16]}"
 
     def take(self, salt: str, revision: int) -> bool:
         return self._etcd.swap(self._key, revision, _signed(self._keys, b"salt", salt.encode()))

@@ -17,9 +17,11 @@ from unbroken.checkpoint.catalog import is_committed, newest_checkpoint
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import unmarked
 from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
+from unbroken.checkpoint.records.logs import read_backwards
 from unbroken.checkpoint.records.run import RunRecord
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Damaged, Refused, UnbrokenError
+from unbroken.events import Stepped
 from unbroken.numerics import extra_state
 from unbroken.numerics.state import EXTRA, State
 from unbroken.observe.checked_tensors import read_checked
@@ -76,7 +78,7 @@ def _unexportable(manifest: Manifest) -> list[str]:
 def earlier_export(out: Path) -> list[Path]:
     """The weights that an export to `out` replaces. Refuses if any are not from an export, but another model's."""
     files = [path for path in (out / _SINGLE, *sorted(out.glob("model-*-of-*.safetensors"))) if os.path.lexists(path)]
-    foreign = [path for path in files if not _is_exported(path)]
+    foreign = [path for path in files if not _exported_state(path)]
     if os.path.lexists(out / _INDEX) and not _is_index_of(out / _INDEX, files):
         foreign.append(out / _INDEX)
     if foreign:
@@ -97,10 +99,24 @@ def sync(*paths: Path) -> None:
             os.close(descriptor)
 
 
-def _is_exported(path: Path) -> bool:
-    with suppress(OSError, safetensors.SafetensorError), safetensors.safe_open(path, "pt") as file:
-        return {"step", "hash"} <= (file.metadata() or {}).keys()
-    return False
+def _exported_state(path: Path) -> tuple[str, str] | None:
+    """The step and the hash of the weights, if `export` wrote them."""
+    with suppress(OSError, safetensors.SafetensorError, KeyError), safetensors.safe_open(path, "pt") as file:
+        metadata = file.metadata() or {}
+        return metadata["step"], metadata["hash"]
+    return None
+
+
+def _refuse_another_run_s(files: list[Path], store: Store, manifest: Manifest) -> None:
+    """An export may be all that is left of a run, or this run's initial weights."""
+    unknown = {_exported_state(path) for path in files} - {(str(manifest.step), manifest.hash)}
+    for event in read_backwards(store, lambda _: None) if unknown else ():
+        if isinstance(event, Stepped):
+            unknown.discard((str(event.step), event.hash))
+        if not unknown:
+            return
+    if unknown:
+        raise Refused(f"{files[0]} was exported from another run, and would be lost. Move it, or export elsewhere.")
 
 
 def _is_index_of(index: Path, files: list[Path]) -> bool:
@@ -116,7 +132,7 @@ def _write(store: Store, run: RunRecord, manifest: Manifest, out: Path, rename: 
     created = [folder for folder in (out, *out.parents) if not folder.exists()]
     out.mkdir(parents=True, exist_ok=True)
     sync(*(folder.parent for folder in created))
-    earlier_export(out)  # Refuses before all the reading.
+    _refuse_another_run_s(earlier_export(out), store, manifest)  # Before all the reading.
     with tempfile.TemporaryDirectory(dir=out, prefix=".export-") as staging:
         file_of: dict[str, int] = {}
         count = size = 0

@@ -1,9 +1,12 @@
 """`unbroken replay`: recomputes past steps in one process and compares them with the history. It writes nothing."""
 
 import dataclasses
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 
+from unbroken.agent.preflight_runner.batch_reader import BatchReader
+from unbroken.agent.preflight_runner.data_check import InputCheck
 from unbroken.agent.reference import preflight_in_child
 from unbroken.checkpoint.catalog import check_checkpoint_exists, is_committed, read_manifest, saved_steps
 from unbroken.checkpoint.manifest import damaged, manifest_path
@@ -19,6 +22,7 @@ from unbroken.numerics.digests import Digests, model_hash
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, describe_state, empty_model
 from unbroken.numerics.planned_optimizer import with_plan
+from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.numerics.reference import build_whole, train
 from unbroken.numerics.step import Step
 from unbroken.observe import history_checks
@@ -36,7 +40,7 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sh
     once_saved = any(isinstance(event, Saved) and event.step < number for term in terms for event in term)
     start = _choose_start(saved_steps(store), number, from_save, once_saved)
     try:
-        model = _load_model(store, run, file, number, start)
+        model, rates = _load_model(store, run, file, number, start)
     except Damaged:
         if not start or is_committed(store, start):
             raise
@@ -55,6 +59,8 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sh
         found = list(_contradictions(step, after, evidence[new.step]))
         if differing := history_checks.differences(new, reports.get(new.step, new)):
             found.insert(0, f"replay and history: {differing}")
+        if found and new.step in reports:
+            _refuse_other_inputs(store, model, rates, reports[new.step])
         outcome = "DIFFERS" if found else "as recorded" if new.step in reports else "not in the history"
         show(f"step {new.step}  loss {new.loss:.4f}  grad_norm {new.grad_norm:.4f}  hash {new.hash}  {outcome}")
         matches = matches and not found
@@ -81,7 +87,7 @@ def _choose_start(checkpoints: list[int], number: int, from_save: int | None, on
     return start
 
 
-def _load_model(store: Store, run: RunRecord, file: JobFile, last: int, start: int) -> Model:
+def _load_model(store: Store, run: RunRecord, file: JobFile, last: int, start: int) -> tuple[Model, RateHashes]:
     """Loads the model as of step `start`. Refuses a changed job or processor, which would look like corruption."""
     preflight, bits = preflight_in_child(file), read_bits(store)
     file, preflight = with_early_revision(file, preflight, bits, preflight_in_child)
@@ -100,7 +106,18 @@ def _load_model(store: Store, run: RunRecord, file: JobFile, last: int, start: i
             model.layer_states[name].load(state, start)
         if model.digests() != manifest.layer_states:
             raise damaged(manifest_path(start), "lists hashes that do not match its tensors")
-    return model
+    return model, preflight.rates
+
+
+def _refuse_other_inputs(store: Store, model: Model, rates: RateHashes, report: Stepped) -> None:
+    """They too would look like corruption."""
+    try:
+        InputCheck(store, None, lambda _: None).check_step(BatchReader(model.job, math.inf), rates, report)
+    except Refused as error:
+        raise Refused(
+            f"Step {report.step} cannot be replayed here: {error}. If this machine's files are the right ones, the run "
+            "has read wrong ones."
+        ) from None
 
 
 def _contradictions(step: Step, after: Mapping[str, Digests], evidence: list[Evidence]) -> Iterator[str]:

@@ -4,8 +4,10 @@ The history has hashes of what each step used. checkpoint/records/fingerprints.p
 data loads quickly enough. Whatever cannot be compared gets a warning.
 """
 
+import math
 import os
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from itertools import repeat
@@ -87,19 +89,24 @@ class InputCheck:
 
     def check_rates(self, rates: RateHashes, live: bool) -> None:
         """The rates of recorded steps must not change. Later ones may, unless the run is `live`."""
-
-        def is_comparable(event: Stepped) -> bool:
-            return bool(event.rates and rates.after(event.step) and (event.rates_from or not rates.is_random))
-
         last = next(self._earlier_steps(), None)
         for event in ([last] if last else []) + self._recomputed:
-            if is_comparable(event) and rates.after(event.step) != event.rates:
+            if _is_comparable(rates, event) and rates.after(event.step) != event.rates:
                 raise Refused(f"the learning rates up to step {event.step} are not those that the run trained with")
         if live and (theirs := fingerprints.read_rates(self.store)) and (step := rates.first_difference(theirs)):
             raise Refused(f"the learning rate of step {step} is not the one that the run's other hosts have")
-        compared = last.step if last and is_comparable(last) else 0
+        compared = last.step if last and _is_comparable(rates, last) else 0
         if self._start > max(compared, _SAMPLED_STEPS) and rates.constant is None:
             self.warn(f"Only samples of the learning rates up to step {self._start} could be compared with the run's.")
+
+    def check_step(self, reader: BatchReader, rates: RateHashes, event: Stepped) -> None:
+        """Compares the inputs of one recorded step, as far as it can. It writes nothing."""
+        if _is_comparable(rates, event) and rates.after(event.step) != event.rates:
+            raise Refused(f"the learning rates up to step {event.step} are not those that the run trained with")
+        if (hashing := fingerprints.read_hashing(self.store)) and hashing.hashed != Hashed.NOTHING:
+            self._use(hashing, reader)
+            with suppress(Unreadable):
+                self._check_recorded_step(reader, event, math.inf)
 
     def record_rates(self, rates: RateHashes, live: bool) -> None:
         theirs = fingerprints.read_rates(self.store)
@@ -109,8 +116,7 @@ class InputCheck:
     def check_data(self, reader: BatchReader, is_new: bool) -> None:
         """`is_new` says that this host has just begun the run, so that it has no other's data to match."""
         hashing = fingerprints.read_hashing(self.store) or self._choose_hashing(reader)
-        self._hashing, reader.hasher.hashed, reader.hasher.notes = hashing, hashing.hashed, hashing.notes
-        reader.hasher.constants = Constants(hashing.constants)
+        self._use(hashing, reader)
         if hashing.notes:
             self.warn(
                 f"Not compared between hosts or at a resume: {', '.join(hashing.notes)}. Like a process id or a time, "
@@ -143,6 +149,10 @@ class InputCheck:
             )
         elif not is_new and not held_out_known:
             self.warn("Only samples of this host's held-out set could be compared with the run's.")
+
+    def _use(self, hashing: Hashing, reader: BatchReader) -> None:
+        self._hashing, reader.hasher.hashed, reader.hasher.notes = hashing, hashing.hashed, hashing.notes
+        reader.hasher.constants = Constants(hashing.constants)
 
     def _choose_hashing(self, reader: BatchReader) -> Hashing:
         reader.hasher.notes, constants = reader.find_notes_and_constants()
@@ -256,6 +266,10 @@ class InputCheck:
         # A copy that has the same batch for the step that failed has mended nothing, and may be a stale one.
         mends = name == "held-out" or number == self._trained + 1 or not all(known[self._trained : self._trained + 1])
         return mends and failure.status == JobFailed.status
+
+
+def _is_comparable(rates: RateHashes, event: Stepped) -> bool:
+    return bool(event.rates and rates.after(event.step) and (event.rates_from or not rates.is_random))
 
 
 def _hash_if_quick(reader: BatchReader, hash_of: Callable[..., int], numbers: range) -> list[int]:

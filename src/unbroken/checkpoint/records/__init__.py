@@ -7,6 +7,7 @@ in_doubt     the steps that a failed spot check has put in doubt
 markers      the files that record failed spot checks, and which of them still count
 unmarked     failed spot checks that wait in notes until the store can be told
 checked_json the checksum of the small JSON files
+mends        sampled examples that the user has changed after a failure
 footprints   the memory that PyTorch and the job take, which all of a run's coordinators plan with
 traces       the timelines that `--trace` records
 """

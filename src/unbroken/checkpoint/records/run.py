@@ -10,6 +10,7 @@ import msgspec
 from unbroken.checkpoint import timelines
 from unbroken.checkpoint.catalog import LARGEST_RECORD, RUN_RECORD, saved_steps
 from unbroken.checkpoint.records import checked_json
+from unbroken.checkpoint.records.mends import Mend
 from unbroken.checkpoint.store import Owner, Store, open_store
 from unbroken.comm.messages import timeline_of
 from unbroken.device.arithmetic import EARLY_REVISIONS
@@ -79,7 +80,7 @@ class Status(msgspec.Struct, frozen=True):
 
 
 def register_run(
-    store: Store, preflight: PreflightResult, computes: bool, changed_inputs: Callable[[bool], str] = lambda _: ""
+    store: Store, preflight: PreflightResult, computes: bool, changed_inputs: Callable[[bool], str] | None = None
 ) -> RunRecord:
     """Records a new run, or refuses a job that differs from the recorded one.
 
@@ -90,15 +91,26 @@ def register_run(
     run = _write_once(store, _RUN, proposed)
     _refuse(_explained(list(job_differences(run.job, preflight.job)), preflight))
     if computes:
-        bits = _write_once(store, _BITS, preflight.bits)
-        _refuse(_explained(list(bits_differences(bits, preflight.bits)), preflight))
-        if difference := changed_inputs(run.id == proposed.id):
+        bits, here = _write_once(store, _BITS, preflight.bits), preflight.bits
+        mend = Mend.of(store, run.job.order, bits, here) if changed_inputs else None
+        if not mend:
+            _refuse(_explained(list(bits_differences(bits, here)), preflight))
+        if changed_inputs and (difference := changed_inputs(run.id == proposed.id)):
             _refuse([difference])
-    if not preflight.job.rates.keys() <= run.job.rates.keys():  # `steps` was raised.
+        if mend and not mend.claim():
+            _refuse(list(bits_differences(bits, here)))
+        if mend:
+            store.put(_BITS, _encode(msgspec.structs.replace(bits, examples=here.examples)))
+    return run
+
+
+def record_later_rates(store: Store, preflight: PreflightResult) -> None:
+    """For a host that has passed every check, in case it has raised `steps`."""
+    if (run := read_run(store)) and not preflight.job.rates.keys() <= run.job.rates.keys():
+        _refuse(list(job_differences(run.job, preflight.job)))
         job = msgspec.structs.replace(run.job, rates=run.job.rates | preflight.job.rates)
         # `replay` trusts a record that this user wrote, so do not copy a path that someone else may have planted.
         store.put(_RUN, _encode(msgspec.structs.replace(run, job=job, file=preflight.file)))
-    return run
 
 
 def turn_away_older_hosts(store: Store, run: RunRecord) -> None:
