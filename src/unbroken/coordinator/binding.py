@@ -42,7 +42,7 @@ class Binding:
     def name_of_change(self) -> str:
         """What --forget-run must say to give the entry to another token. That works once, and forgets no run."""
         entry = self._etcd.get(self._key)
-        return f"token-{digest(entry.value if entry else b'')[:16]}"
+        return digest(entry.value if entry else b"")[:16]
 
     def take(self, salt: str, revision: int) -> bool:
         return self._etcd.swap(self._key, revision, _signed(self._keys, b"salt", salt.encode()))
