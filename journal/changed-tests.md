@@ -1210,3 +1210,8 @@ Not yet checked by a second reader.
 | `test_rates_that_are_not_the_trial_s_have_the_hash_of_a_longer_table` | It trained a job of 10 steps for 15. The job now has 20 steps, with the same table and assertions. |
 | `test_a_comparison_that_cannot_be_made_is_announced` | `_MAX_UNCUT` is gone, and its job now trains rightly. The warning is required of a job with random factors. |
 | The expected failures for a global, an earlier checkpoint, a late closure and a large model | Each job is now refused or trains rightly, in a test of the preflight, which is where the fix is. A harder job takes over each mark. |
+
+## `status` of a run that is saved to its end
+
+Three tests of `tests/observe/test_status.py` make a dead run by rewriting the status of one that has finished. [Such a run is now called finished](bugs/finished-run-is-called-dead.md), so the
+rewritten status says that one more step is to come. `test_a_pause_before_a_layout_is_no_part_of_the_attempt_that_ends_in_a_kill` now has its pause and its load in one generation, as a real run does.

@@ -927,3 +927,15 @@ def test_a_data_set_may_mark_the_objects_that_it_has_read_before() -> None:
     job = replace(JOB, dataset=Hooked(partial(hook, {})), collate=lambda b: (*zip(*b, strict=True),))
     reader = BatchReader(job, 0)
     assert len({reader.step(1) for _ in range(3)}) == 1
+
+
+def test_the_steps_behind_a_detour_to_an_earlier_checkpoint_are_compared(store: Store) -> None:
+    train(store, JOB, 40)
+    train(store, JOB, 6)
+    with pytest.raises(Refused, match="the batch of step 21 is not the one that the run trained on"):
+        start(store, replace(JOB, dataset=edited(400)), from_save=40)
+
+
+def test_a_step_that_the_history_lacks_gets_a_warning(store: Store) -> None:
+    train(store, JOB, 6)
+    assert any("The history lacks step 10" in warning for warning in start(store, JOB, from_save=10))

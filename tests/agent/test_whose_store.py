@@ -280,3 +280,28 @@ def test_a_host_that_slept_while_steps_was_raised_exits_2_and_reports_no_finish(
             (tmp_path / name).rename(trial.directory / name)
         assert "steps can only rise" in old.wait(2).errors
         assert old.all("finished") == old.all("failed") == []
+
+
+def test_checkpoints_go_on_if_the_coordinator_s_host_loses_its_mount_and_another_has_its_name(tmp_path: Path) -> None:
+    (tmp_path / "disk").mkdir()
+    with EtcdCluster(tmp_path, size=1) as etcd, ExitStack() as stack:
+
+        def join(host: str) -> Command:
+            (tmp_path / host).mkdir()
+            (tmp_path / host / "mount").symlink_to(tmp_path / "disk")
+            flags = "--etcd", etcd.endpoints, "--save-every", 5, "--workers", 1, "--max-stages", 1
+            with chdir(tmp_path / host):
+                return stack.enter_context(start("/proc/self/cwd/mount/run", *flags, command="join"))
+
+        join("first").wait_for("saved")
+        settled(second := join("second"), 2)
+        (tmp_path / "first" / "mount").unlink()
+        lost_at = second.wait_for("warning", lambda event: "delayed" in event["message"])["time"]
+        second.wait_for("saved", lambda event: event["time"] > lost_at)
+
+
+def test_no_run_begins_under_an_s3_prefix_that_may_not_be_listed(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("unbroken.agent.startup_checks.open_store", lambda *_, **__: None)
+    monkeypatch.setattr("unbroken.agent.startup_checks.read_run", lambda _: None)
+    with pytest.raises(Refused, match="backslash"):
+        claim_directory(open_store("/"), "s3://bucket/a\\b", ExitStack(), alone=False)

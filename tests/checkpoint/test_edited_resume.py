@@ -211,3 +211,10 @@ def test_an_export_replaces_an_earlier_one_only_of_its_own_run(original: Path, t
     with pytest.raises(Refused, match="exported from another run"):
         export(str(original / "run"), str(out))
     assert files(out) == before
+
+
+def test_a_run_that_was_killed_as_it_returned_to_a_checkpoint_can_be_exported(original: Path, tmp_path: Path) -> None:
+    store = open_store(str(directory := shutil.copytree(original / "run", tmp_path / "run")))
+    for timeline, step in ((1, 8), (2, STEPS)):
+        assert go_back(store, events.Started(0, "", step, None, STEPS, True, timeline))
+    assert export(str(directory), str(tmp_path / "out")) == STEPS

@@ -8,7 +8,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from tests.support.checkpoint_runs import run
+from tests.support.checkpoint_runs import run, start
 from tests.support.harness import PATIENCE
 from tests.support.servers import eventually
 from unbroken.agent.etcd_server import EtcdServer
@@ -53,7 +53,7 @@ def test_a_run_is_live_if_only_its_coordinator_cannot_write(tmp_path: Path, monk
     store = open_store(str(tmp_path))
     written = read_status(store)
     assert written is not None and written.layout is not None
-    write_status(store, replace(written, state="training", host="the coordinator's own host"))
+    write_status(store, replace(written, state="training", steps=3, host="the coordinator's own host"))
     monkeypatch.setattr("unbroken.observe.status._WAIT_SECONDS", 0.2)
     monkeypatch.setattr("unbroken.observe.status._EVIDENCE_WAIT_SECONDS", 1.0)
     assert status(str(tmp_path)).state == "dead"
@@ -95,7 +95,7 @@ def test_a_successor_that_never_reached_the_store_is_found_in_etcd(
     monkeypatch.setattr("unbroken.observe.status._WAIT_SECONDS", 0.2)
     with ExitStack() as stack:
         stack.callback((server := EtcdServer()).stop)
-        write_status(store, replace(written, state="training", coordinator="", etcd=server.endpoint))
+        write_status(store, replace(written, state="training", steps=3, coordinator="", etcd=server.endpoint))
         election = Election(etcd := Etcd(server.endpoint, PATIENCE), run_id, Keys("token", run_id))
         lease = retry_until_available(lambda: etcd.grant(600), PATIENCE, print)
         assert election.reserve(600) and status(str(tmp_path)).state == "dead"
@@ -115,7 +115,7 @@ def test_another_run_on_the_same_port_is_no_sign_of_life(
     monkeypatch.setattr("unbroken.observe.status._WAIT_SECONDS", 0.2)
     with ExitStack() as stack:
         address = f"127.0.0.1:{stack.enter_context(socket.create_server(('127.0.0.1', 0))).getsockname()[1]}"
-        written = replace(written, state="training", coordinator=address)
+        written = replace(written, state="training", steps=3, coordinator=address)
         if seen == "in etcd":
             stack.callback((server := EtcdServer()).stop)
             election = Election(Etcd(server.endpoint, PATIENCE), "other", Keys("token", "other"))
@@ -136,3 +136,15 @@ def test_a_run_that_was_killed_before_its_last_status_is_finished_all_the_same(
         write_status(store, replace(written, state="training", coordinator="", etcd=""))
     monkeypatch.setattr("unbroken.observe.status._WAIT_SECONDS", 0.2)
     assert status(str(tmp_path)).state == "finished"
+
+
+def test_a_dead_run_shows_no_step_of_a_detour_that_it_has_returned_from(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    run(tmp_path, "--save-every", 100, steps=9)
+    run(tmp_path, "--from-save", 0, steps=2)
+    with start(tmp_path, "--from-save", 9, "--stages", 2, "--workers", 1, steps=20) as returned:
+        returned.wait_for("paused")
+        eventually(lambda: (found := read_status(open_store(str(tmp_path)))) and found.live, "a status")
+    monkeypatch.setattr("unbroken.observe.status._WAIT_SECONDS", 0.2)
+    assert status(str(tmp_path)).step == 9

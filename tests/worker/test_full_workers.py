@@ -17,7 +17,7 @@ from tests.support.servers import EtcdCluster, eventually
 from tests.worker.test_memory import MIB, peak
 from unbroken.agent.etcd_server import etcd_binary
 from unbroken.chaos.network import VirtualNetwork, why_no_cuts
-from unbroken.checkpoint.records.footprints import agree_on_footprint
+from unbroken.checkpoint.records.footprints import agree_on_footprint, read_footprints
 from unbroken.checkpoint.store import open_store
 
 WITH_BALLAST = """
@@ -177,7 +177,7 @@ def test_a_host_that_measures_a_little_more_leads_and_joins_full_workers(directo
         (first := join(0, "--workers", 0)).wait_for("started")
         first.process.send_signal(signal.SIGTERM)
         first.wait(143)
-        (footprint,) = json.loads((directory / "fingerprints/footprints-000000000.json").read_text())
+        (footprint,) = read_footprints(open_store(str(directory)))
         (leader := join(8, "--workers", 0)).wait_for("started")
         join(8, "--workers", 1, "--memory", f"{(footprint >> 20) + 2}MiB").wait_for("started")
         trains_on(leader, 1)

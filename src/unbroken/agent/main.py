@@ -194,6 +194,7 @@ def run_agent(
         candidacy = replace(candidacy, timeline=timeline, stopped=last.generation if last and not last.live else 0)
         role = partial(WorkerRole, settings, credentials, preflight)
         workers = WorkerProcesses(settings, fork_client, role, feed.warn)
+        candidacy = replace(candidacy, agent=workers.name)
         start_relay = partial(RelayProcess, fork_client, RelayRole(settings, credentials))
         connections = AgentConnections(workers.name, random.random(), network, settings, feed.warn, start_relay)
         client = CoordinatorClient(connections, election, fork_client, candidacy, feed.warn)

@@ -103,6 +103,8 @@ def claim_directory(store: Store, directory: str, stack: ExitStack, alone: bool)
     """Creates the run directory if needed. With `alone` (`run` and `reference`), refuses one that is in use."""
     try:
         for_host(store).ask("make", directory, lambda: open_store(directory, make=True))
+        if directory.startswith("s3://") and "\\" in directory and read_run(store) is None:
+            raise Refused("Choose an S3 prefix without a backslash, since some servers cannot list one.")
         if alone:
             _lock(directory, stack)
             _refuse_if_live(store, directory)

@@ -347,8 +347,8 @@ class Checkpointing:
         others_write = attempt.longest_streak(others) > _KEPT_WRITING * self._deadline
         return waits_for_coordinator and (others_write or _may_fare_better(others, attempt))
 
-    def hosts_that_wrote(self, seconds: float) -> set[str]:
-        """The hosts whose workers wrote to the store well within the last `seconds`."""
-        now, live = self._membership.now, self._membership.live
+    def workers_that_wrote(self, seconds: float) -> set[str]:
+        """Those that wrote to the store well within the last `seconds`."""
+        now = self._membership.now
         first, last = now - seconds + _OUTAGE_START * self._deadline, now - _OUTAGE_END * self._deadline
-        return {live[w].peer.host for w, time in self._wrote_at.items() if w in live and first < time < last}
+        return {worker for worker, time in self._wrote_at.items() if first < time < last}

@@ -29,3 +29,5 @@ class CoordinatorConfig:
     """The run's id, for its manifests."""
     stop_timeout: float = 60.0
     """That of the coordinator's own host, in seconds."""
+    agent: str = ""
+    """The name of that host's agent, as `host_of` gives it."""

@@ -134,8 +134,7 @@ class Coordinator:
 
     def another_host_would_save(self) -> bool:
         """Whether the run is stopping, and would be saved without this host and without etcd: see stop_election.py."""
-        state, live = self.commit.state, self.membership.live
-        others = {worker: report for worker, report in live.items() if report.peer.host != self.config.process.host}
+        state, others = self.commit.state, self._on_other_hosts()
         writers = others.keys() - self.checkpointing.unable
         held = {name for worker in writers for name in up_to_date(others[worker].state_hashes, state)}
         would_stand = not self.membership.leaving.isdisjoint(writers)
@@ -446,7 +445,7 @@ class Coordinator:
         if self.commit.finding:
             return
         self.out.warn(topic, f"Checkpoints and restores are delayed. {error}")
-        others = {w: r for w, r in self.membership.live.items() if r.peer.host != self.config.process.host}
+        others = self._on_other_hosts()
         delays_checkpoint = self.checkpointing.store_failed(others)
         # No worker writes before a restore, so only a successor can find out whether other hosts reach the store.
         delays_restore = self.recovery.restore.store_failed(self.membership.now) > self.config.deadline and others
@@ -456,7 +455,7 @@ class Coordinator:
     def store_silent(self, error: UnbrokenError, silence: float) -> None:
         """The coordinator's requests have hung for `silence` seconds. It resigns if another host wrote meanwhile."""
         self.store_failed(error, "store silent")
-        if self.checkpointing.hosts_that_wrote(silence) - {self.config.process.host}:
+        if self.checkpointing.workers_that_wrote(silence) & self._on_other_hosts().keys():
             self._resign_as_unfit()
 
     def went_back(self) -> None:
@@ -472,10 +471,14 @@ class Coordinator:
         if lender := self._next_on_another_host():
             self.out.request(BorrowStore(lender))
 
+    def _on_other_hosts(self) -> dict[str, m.Report]:
+        """The live workers of other agents. Two containers can have one host name, and not the same mounts."""
+        name, agent, live = self.config.process.host, self.config.agent, self.membership.live
+        return {w: r for w, r in live.items() if r.peer.host != name or (agent and m.host_of(w) != agent)}
+
     def _next_on_another_host(self) -> str | None:
         """The workers of other hosts that report no trouble with the store take turns."""
-        live, own, unable = self.membership.live, self.config.process.host, self.checkpointing.unable
-        workers = sorted(w for w in live.keys() - unable - self.membership.suspected if live[w].peer.host != own)
+        workers = sorted(self._on_other_hosts().keys() - self.checkpointing.unable - self.membership.suspected)
         self._turns += 1
         return workers[self._turns % len(workers)] if workers else None
 

@@ -52,6 +52,8 @@ class Candidacy(msgspec.Struct, frozen=True):
     """Set if etcd is away, and the candidate is only to save for a stop. The generation of the lost coordinator."""
     challenged: int = 0
     """The generation of a live coordinator that the host has set out to replace."""
+    agent: str = ""
+    """The host's name in the run, as `host_of` gives it."""
     was_member: bool = False
     """Whether the host has been part of a run with workers, which will need some time to find this candidate."""
     stopped: int = 0

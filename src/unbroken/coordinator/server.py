@@ -149,6 +149,7 @@ def _config(candidacy: Candidacy, generation: int, store: Store) -> CoordinatorC
         speeds=last.speeds if last and last.live else {},
         run=candidacy.credentials.run,
         stop_timeout=s.stop_timeout,
+        agent=candidacy.agent,
     )
 
 

@@ -13,7 +13,7 @@ import safetensors
 import safetensors.torch
 from torch import Tensor
 
-from unbroken.checkpoint.catalog import is_committed, newest_checkpoint
+from unbroken.checkpoint.catalog import is_committed, newest_checkpoint, newest_step, set_aside
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import unmarked
 from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
@@ -46,7 +46,7 @@ def export(
     unmarked.refuse_if_noted(unmarked.on_this_host(run.id, directory), store)
     unmarked.refuse_if_noted(unmarked.NotesOfOtherPaths(run.id, directory, store), store)
     overtaken = 0
-    while manifest := newest_checkpoint(store):
+    while manifest := _newest(store):
         try:
             _write(store, run, manifest, Path(out), rename)
             if names := _unexportable(manifest):
@@ -67,6 +67,16 @@ def export(
         except (OSError, safetensors.SafetensorError) as error:
             raise UnbrokenError(f"Cannot write to {out}: {error}. Choose another folder.") from None
     raise Refused(f"{directory} has no checkpoint yet. Wait for one, or stop the run, which writes one.")
+
+
+def _newest(store: Store) -> Manifest | None:
+    try:
+        return newest_checkpoint(store)
+    except Damaged:  # A host may have been killed as it returned to a checkpoint that was set aside.
+        for manifest in set_aside(store):
+            if manifest.step == newest_step(store):
+                return manifest
+        raise
 
 
 def _unexportable(manifest: Manifest) -> list[str]:

@@ -1,5 +1,6 @@
 """`unbroken status`: reads a run's current state. A dead run neither writes to its store nor has a coordinator."""
 
+import math
 import socket
 import time
 from collections.abc import Iterator
@@ -59,7 +60,7 @@ def status(directory: str) -> StatusReport:
     saved = max(saved_steps(store), default=0)
     if not latest.step:  # A coordinator that has just started writes a status before it has found the checkpoints.
         latest = msgspec.structs.replace(latest, step=saved, saved=saved)
-    step, loss = _progress(store, latest, dead)
+    step, loss = _progress(store, latest, saved, dead)
     evaluations = (event for event in _results_backwards(store) if isinstance(event, Evaluated))
     evaluated = next(evaluations, None) if run.job.held_out else None
     is_evaluated = not run.job.held_out or (evaluated and evaluated.step == saved)
@@ -140,7 +141,7 @@ def _wait_for_change(store: Store, first: Status, seconds: float) -> tuple[Statu
     return latest, latest.live and latest.time == first.time
 
 
-def _progress(store: Store, latest: Status, dead: bool) -> tuple[int, float | None]:
+def _progress(store: Store, latest: Status, saved: int, dead: bool) -> tuple[int, float | None]:
     """The latest step whose loss is known, and that loss.
 
     After a failover or a restore the status has a step but no loss, so the history is searched. The history may lag
@@ -149,7 +150,8 @@ def _progress(store: Store, latest: Status, dead: bool) -> tuple[int, float | No
     if not dead and (latest.loss is not None or not latest.step):
         return latest.step, latest.loss
     reported = (event for event in _results_backwards(store) if isinstance(event, Stepped))
-    last = next((e for e in reported if dead or min(latest.saved, latest.step) <= e.step <= latest.step), None)
+    lowest, highest = (saved, math.inf) if dead else (min(latest.saved, latest.step), latest.step)
+    last = next((event for event in reported if lowest <= event.step <= highest), None)
     return (last.step, last.loss) if last else (0 if latest.loss is None else latest.step, latest.loss)
 
 

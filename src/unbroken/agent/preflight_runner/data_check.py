@@ -13,6 +13,7 @@ from functools import partial
 from itertools import repeat
 
 import msgspec
+from msgspec.structs import replace
 
 from unbroken.agent.fork_client import DataCheckRole, DataFinding
 from unbroken.agent.preflight_runner.batch_reader import BatchReader, Unreadable
@@ -164,12 +165,17 @@ class InputCheck:
 
     def _earlier_steps(self) -> Iterator[Stepped]:
         """The recorded steps that will not be computed again, newest first."""
-        below = self._start + 1
-        for event in read_backwards(self.store, self._damaged) if self._start else ():
-            if isinstance(event, Stepped) and event.step < below:
-                yield event
-                if (below := event.step) == 1:
+        due, early = self._start, dict[int, Stepped]()  # A run that went back and returned has lower steps later.
+        for event in read_backwards(self.store, self._damaged) if due else ():
+            if isinstance(event, Stepped) and event.step <= due:
+                early.setdefault(event.step, replace(event, examples=None))
+            while due in early:
+                yield early.pop(due)
+                if not (due := due - 1):
                     return
+        if due:
+            self.warn(f"The history lacks step {due}, so this host's data and rates cannot be compared with it.")
+        yield from (early[step] for step in sorted(early, reverse=True))
 
     def _check_recorded_steps(self, reader: BatchReader, listed: bool) -> str:
         """Goes on until it has seen every example. If it cannot, returns a sentence that says where it stopped."""
