@@ -29,8 +29,10 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A new coordinator finished the run on a manifest that was never synced](unsynced-manifest-is-trusted.md) | fixed |
 | [A paused run that held every layer was stopped without a checkpoint](stop-in-a-pause-saves-nothing.md) | fixed |
 | [A quiesce while full workers traded layers sent the run back to its checkpoint, though no worker had died](quiesce-in-a-move-loses-the-state.md) | fixed |
+| [A requeued job of Slurm did not wait for a late mount, or was locked out](slurm-token-changes-at-each-requeue.md) | fixed |
 | [A resume believed a listing that lacked the newest checkpoint](short-listing-restores-an-older-save.md) | fixed |
 | [A run from before commit eed2d49 was refused by later versions](runs-of-early-commits.md) | fixed |
+| [A run that failed on a bad example could not go on, if the fingerprint had sampled that example](mended-example-is-refused.md) | fixed |
 | [A spent --retract was obeyed again after a refused going back](spent-retract-acts-again.md) | fixed |
 | [A spot check that failed late left no checkpoint to go back to, or named one that was in doubt](late-finding-has-no-checkpoint.md) | fixed |
 | [A stop saved nothing if one forward or backward pass outlasted --stop-timeout](stop-in-a-long-pass-saves-nothing.md) | fixed |
@@ -47,14 +49,17 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An earlier run stopped if its hook kept an average of the weights that it only logged](logged-copy-stops-an-earlier-run.md) | fixed |
 | [An earlier run with a hook that only logs could not be resumed](logging-hook-ends-an-earlier-run.md) | fixed |
 | [No checkpoint could be resumed if the optimizer's state held a named tuple](named-tuple-cannot-be-resumed.md) | fixed |
+| [Nothing was saved if the coordinator's host lost its mount, and the other host had the same name](one-host-name-stops-all-checkpoints.md) | fixed |
 | [One host that is alone in its stage and loses the store stops all checkpoints, or a restore](stage-without-the-store.md) | fixed |
 | [One miscalculated step in the history kept a run from ever resuming](wrong-history-blocks-every-resume.md) | fixed |
 | [SIGHUP ended a host with no checkpoint](hang-up-saves-nothing.md) | fixed |
+| [The flag for a change of token switched off the wait for a late mount](token-change-flag-begins-a-second-run.md) | fixed |
 | [The other side of a split trained on after a failed spot check, and deleted the checkpoint to go back to](split-deletes-the-safe-checkpoint.md) | fixed |
 | [With a clock that was a minute ahead, `run` trained in a live cluster's directory](clock-ahead-starts-a-second-run.md) | fixed |
 | [`--forget-run` on a host with a missing mount threw a live run out](forget-run-takes-a-live-run.md) | fixed |
 | [`export` deleted the earlier export and reported success before anything was on the disk](export-is-not-durable.md) | fixed |
 | [`export` deleted the files of another model in OUT](export-deletes-another-model.md) | fixed |
+| [`export` replaced another run's export in silence](export-replaces-another-run-s.md) | fixed |
 | [`reference` reported `saved` for a checkpoint that had lost a shard](damaged-save-reported-as-saved.md) | fixed |
 | [`reference`, given a run's directory, deleted that run's checkpoints](reference-prunes-a-run.md) | fixed |
 | [`run` deleted any of the user's folders in TMPDIR whose name began with `unbroken-etcd-`](run-deletes-folders-named-like-its-own.md) | fixed |
@@ -153,6 +158,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [With many compiled layers, a run's bits depended on its layout](compiler-limit-changes-the-bits.md) | fixed |
 | [`learning_rate` did not reach optimizers that another one held](learning-rate-misses-held-optimizers.md) | fixed |
 | [`reference` and `replay` exited 0 in mid-run if the job's code ended its process with status 0](reference-exits-0-unfinished.md) | fixed |
+| [`replay` blamed a sound worker if its own copy of the data differed](replay-blames-a-worker-for-edited-data.md) | fixed |
 | [`replay` on a live run called a checkpoint damaged that the run had merely cleaned up](replay-calls-a-cleaned-up-checkpoint-damaged.md) | fixed |
 | [`run` and `export` accepted a manifest that listed no state](manifest-without-state-is-accepted.md) | fixed |
 | [`torch.linalg.lstsq` gave other bits from call to call](lstsq-not-repeatable.md) | fixed |
@@ -249,9 +255,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A new host that wins while the others lack etcd can evict their healthy workers](winner-evicts-hosts-that-lacked-etcd.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
 | [An eviction is late if the coordinator fails just before it, and no election fits in the rest of the deadline](election-outlasts-the-rest-of-a-deadline.md) | **open** |
-| [`status` calls a run dead that was killed just after `finished`](finished-run-is-called-dead.md) | **open** |
-| [`verify` misses a changed digit in the records of the job](job-records-have-no-checksum.md) | **open** |
 | [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | **cannot be fixed** |
+| [A killer that strikes only within one call is taken for a memory limit](killer-that-acts-as-a-memory-limit.md) | **cannot be fixed** |
 | [A large constant in a hook slows every step](large-constant-in-a-hook-is-slow.md) | **cannot be fixed** |
 | [An export lacks sparse buffers, and extra state that is not one tensor](export-needs-strict-false.md) | **cannot be fixed** |
 | [An older run that multiplied its injected mean loss by a fixed count is refused](mean-weighted-on-purpose-is-refused.md) | **cannot be fixed** |
@@ -274,6 +279,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A hook that is a bound method stopped a sound run when it first changed its copy of the weights](method-hook-stops-the-run.md) | fixed |
 | [A hook that only logs made each step slower than the last](logging-hook-slows-every-step.md) | fixed |
 | [A host that joined a live run with --from-save reported a going back that never happened](joining-host-reports-a-false-going-back.md) | fixed |
+| [A host that was refused had already bound the run to its later rates](refused-host-rewrites-the-record.md) | fixed |
 | [A host that woke during a failover put off other workers' evictions](frozen-host-s-roster-delays-an-eviction.md) | fixed |
 | [A job that sends large tensors between stages was refused with a `--memory` that it would keep to](plan-far-above-the-peak.md) | fixed |
 | [A late dataclass that two places referred to stopped the run](record-held-twice-stops-the-run.md) | fixed |
@@ -303,6 +309,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [After a clean stop, status could say that the run was killed](clean-stop-reported-as-killed.md) | fixed |
 | [After a coordinator's crash, a worker was evicted for under a second of silence](healthy-worker-evicted-after-a-crash.md) | fixed |
 | [After a refused --from-save, `status` said that a finished run was at step 0](status-after-a-refused-going-back.md) | fixed |
+| [After a return to a checkpoint that was set aside, the steps in between were not read](detour-hides-recorded-steps.md) | fixed |
 | [An `optimizer` that gives each matrix a random sparse mask was refused by chance](random-mask-refused.md) | fixed |
 | [An `optimizer` that zeroes whole parameters at random was refused by chance](random-zeroing-refused-by-chance.md) | fixed |
 | [An error that every host had counted towards the eviction of one of them](shared-error-counts-against-one-host.md) | fixed |
@@ -324,15 +331,19 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [The coordinator stepped down if the whole store vanished while it wrote a manifest](needless-failover-during-a-commit.md) | fixed |
 | [The documented alert never fired for a run that had never saved](no-alert-before-the-first-save.md) | fixed |
 | [The export of a model with `checkpoint_wrapper` did not load into that model](export-of-wrapped-layers.md) | fixed |
+| [Under an S3 prefix with a backslash, a run seemed to have no history](s3-prefix-with-a-backslash.md) | fixed |
 | [What a data set put into its own objects in only some loads was taken for a cache](attribute-taken-for-a-cache.md) | fixed |
 | [What a layer cached in a data set's objects was taken for other data](cache-in-a-data-set-s-object.md) | fixed |
 | [While the only worker of another machine was left out, the same layout was made again at every step](idle-worker-halts-every-step.md) | fixed |
 | [With --exchange torch, a worker's port stayed open for a moment after its link was in use](port-sealed-after-its-link-was-in-use.md) | fixed |
 | [With no fault, a worker used more memory than `plan` said, and than `--memory` allowed](worker-exceeds-the-plan.md) | fixed |
 | [`chaos` passed a late eviction, and looked for no false one](chaos-passes-a-late-eviction.md) | fixed |
+| [`export` called a sound checkpoint damaged, if a return to it had been cut short](export-during-a-return.md) | fixed |
 | [`status` called a killed run live if another run had the same --ports](another-run-on-the-same-port.md) | fixed |
+| [`status` calls a run dead that was killed just after `finished`](finished-run-is-called-dead.md) | fixed |
 | [`status` said `dead` of a run that trained while no host reached the store](status-calls-a-training-run-dead.md) | fixed |
 | [`verify` failed a sound run that had restored one of its retracted steps](retracted-restore-fails-verify.md) | fixed |
+| [`verify` misses a changed digit in the records of the job](job-records-have-no-checksum.md) | fixed |
 | [`verify` reported a lost checkpoint if the run went back while it read](verify-during-a-going-back.md) | fixed |
 | [--forget-run uses up the timeline that --timeline names](backup-uses-up-the-named-timeline.md) | **not a bug** |
 | [--retract refuses other learning rates in the steps that it discards](retract-still-checks-rates.md) | **not a bug** |

@@ -3,6 +3,7 @@
 import shutil
 from collections.abc import Iterator
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -160,15 +161,16 @@ def test_steps_that_were_in_doubt_may_come_out_differently_once() -> None:
 BAD_LABEL = """
 import os, torch, unbroken
 
-def job():
+def job(steps: int = 25):
     order = unbroken.numerics.data_order.DataOrder(100, 4, 2, seed=0, shuffle=True)
     labels = torch.zeros(100, dtype=torch.long)
-    for position, label in eval(os.environ["LABELS"]).items():
+    for position, label in eval(os.environ.get("LABELS", "{}")).items():
         labels[order.example(position)] = label
     return unbroken.Job(
         layers=[lambda: torch.nn.Linear(2, 3)], dataset=list(zip(torch.randn(100, 2), labels)),
         loss=lambda output, target: (torch.nn.functional.cross_entropy(output, target, reduction="sum"), len(target)),
-        optimizer=lambda named: torch.optim.Adam([p for _, p in named]), global_batch=4, micro_batch=2, steps=25,
+        optimizer=lambda named: torch.optim.Adam([p for _, p in named]), global_batch=4, micro_batch=2, steps=steps,
+        learning_rate=lambda step: 0.01,
     )
 """
 
@@ -193,12 +195,14 @@ def test_the_position_of_an_example_can_be_found(size: int) -> None:
 
 
 def test_a_host_that_is_refused_leaves_the_run_s_record_alone(tmp_path: Path) -> None:
+    (job := tmp_path / "job.py").write_text(BAD_LABEL)
     with EtcdCluster(tmp_path, size=1) as etcd:
-        line = tmp_path / "run", "--etcd", etcd.endpoints, "--stages", 2
-        with start(*line, command="join", steps=3) as live, ExitStack() as stack:
+        line = tmp_path / "run", "--etcd", etcd.endpoints
+        join = partial(start, *line, "--workers", 0, command="join", job=job)
+        with join(steps=3) as live, ExitStack() as stack:
             live.wait_for("paused")
             record = (tmp_path / "run" / "run.json").read_bytes()
-            assert "steps is 3" in stack.enter_context(start(*line, command="join", steps=400)).wait(2).errors
+            assert "steps is 3" in stack.enter_context(join(steps=400)).wait(2).errors
             assert (tmp_path / "run" / "run.json").read_bytes() == record
 
 
