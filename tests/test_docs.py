@@ -41,6 +41,7 @@ NOT_SOURCE = {
     "train.py",
     "DIR/chaos/",
     "claims/",
+    "next-save/",
     "train/",
     "eval/",
     "throughput/",

@@ -18,7 +18,7 @@ from unbroken.checkpoint.manifest import Manifest, decode_manifest, folder, mani
 from unbroken.checkpoint.records.logs import history_log
 from unbroken.checkpoint.records.open_checks import read_open_checks, write_open_checks
 from unbroken.checkpoint.store import NoRoom, StoreError, open_store, temp_files
-from unbroken.comm.messages import OpenChecks
+from unbroken.comm.messages import OpenChecks, first_generation, first_term
 from unbroken.comm.settings import KEPT
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint
 from unbroken.coordinator.storage_thread import StorageThread
@@ -77,6 +77,41 @@ def test_a_reported_checkpoint_is_found_by_name_or_is_missed(witness: str) -> No
         lose(files, gone)
         with pytest.raises(Damaged, match=f"{manifest_path(30)} is missing"):
             newest(files)
+
+
+@pytest.mark.parametrize("timeline", [0, 1])
+@pytest.mark.parametrize("late", [20, 30, 390])
+def test_the_newest_checkpoint_is_found_although_the_hint_was_set_back_and_listings_are_stale(
+    late: int, timeline: int
+) -> None:
+    """The simulation's seed 41000000245."""
+    save(files := Unreliable(), 10)
+    if timeline:
+        catalog.go_back(files, Started(0, "", 10, None, 999, from_save=True, timeline=1))
+    seq = OLD._replace(generation=first_generation(first_term(timeline) + 1, 0))
+    for step in range(20, 410, 10):
+        catalog.commit(files, written(files, step, seq))
+        catalog.clean(files)
+    files.put("newest-save.1.json" if timeline else _HINT, b"%d\n" % late)
+    files.hidden = "step-"
+    assert newest(files) == 400
+
+
+def test_the_late_end_of_an_overtaken_commit_does_not_hide_the_newer_checkpoint() -> None:
+    save(files := Unreliable(), 10)
+    catalog.commit(files, written(files, 30, NEW))
+    catalog._write_receipt(files, written(files, 20, OLD), ())  # Its coordinator had frozen just before this.
+    files.hidden = "step-"
+    assert newest(files) == 30
+
+
+@pytest.mark.parametrize("link", [b"", b"5\n", b"99\n"])
+def test_a_damaged_link_stops_neither_a_commit_nor_a_restore(link: bytes) -> None:
+    save(files := Files(), 10)
+    files.put("next-save/step-000000010", link)
+    assert newest(files) == 10
+    save(files, 20, 30)
+    assert newest(files) == 30
 
 
 def test_going_back_forgets_the_reported_checkpoints_but_not_its_own() -> None:

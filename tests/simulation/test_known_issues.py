@@ -14,7 +14,6 @@ from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.test_disputes import go_wrong_in_step_9
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
-from unbroken.checkpoint.catalog import newest_step
 from unbroken.comm import messages as m
 from unbroken.comm.settings import KEPT, Cadence
 from unbroken.coordinator.effects import Send
@@ -215,19 +214,6 @@ def test_a_mistake_that_a_whole_group_on_one_host_shares_is_noticed(seed: int, m
 
 
 # Checkpoints.
-
-
-def test_the_newest_checkpoint_is_found_although_the_hint_was_set_back_and_listings_are_stale(
-    seed: int, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """Seed 41000000245."""
-    script = training(seed, (1, 1))
-    files, listed = script.run.storage.files, script.run.storage.files.list
-    before = dict(files.data)
-    script.until_event(events.Saved)
-    files.put("newest-save.json", before["newest-save.json"])
-    monkeypatch.setattr(files, "list", lambda prefix: [p for p in listed(prefix) if p in before and "history" not in p])
-    expect(newest_step(files) == script.events(events.Saved)[-1].step, "an older checkpoint would be restored")
 
 
 def checkpoints_in_the_store(script: Script) -> int:

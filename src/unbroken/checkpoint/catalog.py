@@ -188,7 +188,7 @@ def commit(store: Store, manifest: Manifest) -> int:
     files = [manifest_path(step), *store.list("saves"), *store.list("receipts")]
     newest = max(_committed_steps(store, files), default=0)
     if newest == step:
-        _write_receipt(store, manifest, len(known))
+        _write_receipt(store, manifest, known)
     elif _receipt(store, step) is None:
         store.delete(manifest_path(step))
     return newest
@@ -299,7 +299,7 @@ def settle(store: Store) -> Timelines:
     if start >= max(steps, default=1) and _receipt_path(start, len(known)) not in files:
         reinstate(store, up_to=start)
         with suppress(Damaged):  # That is reported when it is loaded, and must not prevent going back further.
-            _write_receipt(store, read_manifest(store, start, known), len(known))
+            _write_receipt(store, read_manifest(store, start, known), known)
     if steps and manifest_path(steps[-1]) not in files and (copy := _receipt(store, steps[-1])):
         store.create(manifest_path(steps[-1]), copy)
     timelines.keep_copy(store, known)
@@ -315,9 +315,9 @@ def reinstate(store: Store, up_to: float = math.inf) -> None:
     """Makes the checkpoints that were set aside count again, on the current timeline."""
     for manifest in set_aside(store):
         if manifest.step <= up_to:
-            if timeline := timelines.current(store):
-                timelines.note_reinstated(store, timeline, manifest.timeline, manifest.step)
-                _write_receipt(store, manifest, timeline)  # First, or another host might move the manifest aside again.
+            if known := timelines.read(store):
+                timelines.note_reinstated(store, len(known), manifest.timeline, manifest.step)
+                _write_receipt(store, manifest, known)  # First, or another host might move the manifest aside again.
                 store.put(manifest_path(manifest.step), manifest.encode())
             else:
                 commit(store, manifest)
@@ -400,9 +400,33 @@ def _receipt_path(step: int, timeline: int) -> str:
     return f"receipts/step-{step:09}" + (f".{timeline}" if timeline else "")
 
 
-def _write_receipt(store: Store, manifest: Manifest, timeline: int) -> None:
-    store.put(_receipt_path(manifest.step, timeline), manifest.encode() if timeline else b"")
-    store.put(_hint_path(timeline), b"%d\n" % manifest.step)
+def _write_receipt(store: Store, manifest: Manifest, known: Timelines) -> None:
+    step, timeline = manifest.step, len(known)
+    store.put(_receipt_path(step, timeline), manifest.encode() if timeline else b"")
+    _link(store, known, step)
+    store.put(_hint_path(timeline), b"%d\n" % step)
+
+
+def _link(store: Store, known: Timelines, step: int) -> None:
+    """Call before `step` becomes the hint, so that links lead from every step that it has been to the newest.
+
+    A late write can set the hint back to any of those. It cannot change a link, which is written only once.
+    """
+    last = _follow_links(store, known, _hint(store, known))
+    while last != step and not store.create(_link_path(min(last, step), len(known)), b"%d\n" % max(last, step)):
+        if (further := _follow_links(store, known, last)) == last:
+            return
+        last = further
+
+
+def _follow_links(store: Store, known: Timelines, step: int) -> int:
+    while (later := _read_step(store, _link_path(step, len(known))) or 0) > step:
+        step = later
+    return step
+
+
+def _link_path(step: int, timeline: int) -> str:
+    return f"next-save/step-{step:09}" + (f".{timeline}" if timeline else "")
 
 
 def _hint_path(timeline: int) -> str:
@@ -411,10 +435,16 @@ def _hint_path(timeline: int) -> str:
 
 def _hint(store: Store, known: Timelines) -> int:
     """A step that the newest checkpoint has at least. Its file has a fixed name, so no stale listing can hide it."""
-    with suppress(Damaged):
-        if (data := (store.get(_hint_path(len(known)), 19) or b"").strip()).isdigit():
-            return int(data)
+    if (step := _read_step(store, _hint_path(len(known)))) is not None:
+        return step
     return known[-1].from_step if known else 0
+
+
+def _read_step(store: Store, path: str) -> int | None:
+    with suppress(Damaged):
+        if (data := (store.get(path, 19) or b"").strip()).isdigit():
+            return int(data)
+    return None
 
 
 def _read_run(store: Store) -> _Run | None:
@@ -471,7 +501,8 @@ def _committed_steps(store: Store, paths: Collection[str]) -> list[int]:
     known = timelines.read(store)  # After `paths` were listed, so that it knows the timelines of all the files.
     folders = {_step_of(path) for path in paths if path.startswith("saves/")}
     steps = {step for _, step, timeline in _receipts(paths) if not is_abandoned(known, timeline, step)}
-    unlisted = sorted({*folders, _hint(store, known)} - steps - {0})
+    hint = _hint(store, known)
+    unlisted = sorted({*folders, hint, _follow_links(store, known, hint)} - steps - {0})
     steps |= {step for step in unlisted if _receipt(store, step) is not None}
     unconfirmed = sorted((s for s in folders if s > max(steps, default=0) and manifest_path(s) in paths), reverse=True)
     own = (step for step in unconfirmed if _has_own_manifest(store, known, step) and not _is_foreign(store, step))
