@@ -1215,3 +1215,13 @@ Not yet checked by a second reader.
 
 Three tests of `tests/observe/test_status.py` make a dead run by rewriting the status of one that has finished. [Such a run is now called finished](bugs/finished-run-is-called-dead.md), so the
 rewritten status says that one more step is to come. `test_a_pause_before_a_layout_is_no_part_of_the_attempt_that_ends_in_a_kill` now has its pause and its load in one generation, as a real run does.
+## After the links between checkpoints
+
+[That fix](bugs/late-hint-and-a-stale-listing.md) moved the simulation's draws. No seed or limit was changed. Nobody else has checked these yet.
+
+| Test | Change |
+|---|---|
+| `EvictionCheck`, for seed 1000000051 | A deaf worker of a paused run was evicted after 3.5 s, came back, and was evicted again in time. A repeat has no event, and the worker was back between two of the check's ticks, so the check added up both waits. A `Probe` to a worker that the round does not wait for now ends its wait too. `test_the_deaf_workers_of_a_paused_run_are_evicted_each_time_that_they_return` fails with the old check. |
+| `PromiseCheck`, for seed 5000000040 | A worker woke from a hiccup, was heard, and had a second hiccup, all between two looks. The check took them for one stop. If a coordinator hears the worker after it woke, the second stop now has its own deadline, as it always had if a look fell between them. `test_a_worker_that_is_heard_between_two_stops_is_evicted_within_a_deadline_of_the_second` fails with the old check. |
+| `test_a_worker_that_was_left_out_as_slow_writes_the_last_checkpoint_if_nobody_else_can` | The script lost its trigger. Its worker slowed down within a step, was taken for 0.44 times as fast, and kept a place with no micro-batches. It now slows down as a step begins. That passes with 60 jitters, and fails without `Coordinator._find_writers`. |
+| `test_a_script_passes_only_with_its_fix`, where `unreported` must catch the bug | Two checks fall due at almost the same time, and the other one was first. It is now off while the bug is planted, as in `test_a_planted_bug_is_caught`. The run with the fix has all checks on. |

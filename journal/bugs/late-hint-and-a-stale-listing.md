@@ -10,6 +10,7 @@ Severity: lost work. Status: fixed.
 
 **Fix.** Before a commit writes the hint, it creates a link in `next-save/`, which is named after the previous checkpoint and holds the new step. A link is written only once, so no late write can change it. A reader follows the links by name from the hint.
 The step at their end counts only if it has a receipt, so a damaged link cannot stop a run. An earlier directory has no links, and gets its first with its next checkpoint.
+The extra requests moved the simulation's draws, and five of its tests then failed. The faults were [in those tests](../changed-tests.md#after-the-links-between-checkpoints).
 
 **Test.** `tests/checkpoint/test_counting.py::test_the_newest_checkpoint_is_found_although_the_hint_was_set_back_and_listings_are_stale`, `tests/checkpoint/test_counting.py::test_the_late_end_of_an_overtaken_commit_does_not_hide_the_newer_checkpoint`
 

@@ -167,6 +167,7 @@ def test_a_worker_that_was_left_out_as_slow_writes_the_last_checkpoint_if_nobody
     """Seed 5002001566."""
     script = training(seed, (0, 1, 1), step_seconds=0.03)
     script.declare("slow_worker", "lose_store")
+    script.until_command(m.Work)  # If it slowed down within a step, it might keep a place with no micro-batches.
     script.run.workers["h2-0-0"].speed = 0.05
     script.until(lambda: len(script.events(events.LaidOut)[-1].workers) == 1)
     script.cut(["h1"], ["store"])

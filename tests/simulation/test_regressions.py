@@ -11,6 +11,7 @@ import msgspec
 import pytest
 
 from tests.simulation.arithmetic import Shape
+from tests.simulation.checks.promise import PromiseCheck
 from tests.simulation.planted import BUGS, Bug
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.world import DEADLINE
@@ -244,6 +245,8 @@ def test_a_script_passes_only_with_its_fix(
     play(seed)
     bug = _WITHOUT_THE_FIX[play]
     bug.plant(monkeypatch.setattr)
+    if bug.caught_by == "unreported: ":
+        monkeypatch.setattr(PromiseCheck, "_judge", lambda *_: None)  # It might catch the bug first.
     with pytest.raises(AssertionError, match=bug.caught_by):
         play(seed)
 

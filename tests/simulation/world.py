@@ -88,7 +88,7 @@ class Process:
         self.held: list[tuple[Callable[..., None], tuple[Any, ...]]] = []
         self.skew = 0.0
         """The seconds by which its clock has jumped."""
-        self.stopped_at = 0.0
+        self.stopped_at = self.thawed_at = 0.0
         self._frozen_at = self._slept = 0.0
 
     @property
@@ -104,6 +104,7 @@ class Process:
     def thaw(self) -> None:
         if self.alive and not self.running:
             self.running, held, self.held = True, self.held, []
+            self.thawed_at = self.world.now
             self._slept += self.world.now - self._frozen_at
             for call, arguments in held:
                 self.world.after(0, self, call, *arguments)

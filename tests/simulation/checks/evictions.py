@@ -50,6 +50,7 @@ class EvictionCheck:
         known = self._heard.get(report.peer.id)
         if known is None or report.serial > known[0]:
             self._heard[report.peer.id] = (report.serial, self._leader.awake, self.lost_time)
+            self._leader.run.checks.promise.heard(report.peer.id)
             if known is None or report.coordinator_silence < DEADLINE / 10:
                 self._in_touch[report.peer.id] = self._leader.awake
                 self._fresh[report.peer.id] = self._leader.awake - age
@@ -61,6 +62,9 @@ class EvictionCheck:
     def sent(self, effect: Send) -> None:
         if isinstance(effect.message, m.Command):
             self._commanded |= dict.fromkeys(effect.workers, self._leader.awake)
+        if isinstance(effect.message, m.Probe):  # A repeated eviction has no event, and may end before the next tick.
+            evicted = set(effect.workers) - self._leader.machine.round.unanswered
+            self._lagging = {key: since for key, since in self._lagging.items() if key[0] not in evicted}
         if isinstance(effect.message, m.Resend):
             self._leader.run.world.note(self._leader.name, "voters called back")
         if isinstance(command := effect.message, m.Work) and command.decision and command.seq > self._decided:

@@ -77,6 +77,12 @@ class PromiseCheck:
         if not any(_separates(cut, worker, other) for cut in cuts for other in others):
             raise Violation("healthy", f"no fault touched {worker.name}, which was evicted: {event.reason}")
 
+    def heard(self, name: str) -> None:
+        """A worker that wakes, is heard and stops again has a new fault, even if all that falls between two looks."""
+        worker, owed = self._run.workers[name], self._owed.get(name)
+        if owed and owed.since < worker.thawed_at <= worker.stopped_at and not self._is_cut_off(worker):
+            owed.since = worker.stopped_at
+
     def _look(self) -> None:
         run, now, network = self._run, self._world.now, self._run.network
         self._world.after(_LOOK, None, self._look)
