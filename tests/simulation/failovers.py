@@ -80,6 +80,9 @@ class Failover:
                 self._freeze(leader)
             case "freeze_host":
                 self._freeze(leader, leader.home, *leader.home.workers)
+            case "pause":
+                leader.freeze()
+                self._world.after(self._world.random.uniform(0.1, 0.4) * DEADLINE, None, leader.thaw)
             case "starve":
                 self._starve(leader)
             case "isolate_host":

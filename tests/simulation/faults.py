@@ -139,6 +139,9 @@ class FaultInjector:
         stall, failure = self._draw.choice(STALLS), self._draw.choice(FAILURES)
         Failover(self._run, stall, failure, self._draw.uniform(-0.5, 1) * DEADLINE)
 
+    def stall_in_pause(self) -> None:
+        Failover(self._run, self._draw.choice(STALLS), "pause", self._draw.uniform(-0.4, 1) * DEADLINE)
+
     def hang(self) -> None:
         for worker in self._workers():
             worker.hang = self._random_duration()

@@ -130,6 +130,8 @@ FAILOVERS = range(46 * 10**9, 47 * 10**9)
 """Runs with one fault of a worker and one of the coordinator, which are judged strictly: see failovers.py."""
 WRONG_HOSTS = range(47 * 10**9, 48 * 10**9)
 """Runs in which one or two hosts compute wrongly, and other faults strike during their ties: see wrong_hosts.py."""
+PAUSES = range(48 * 10**9, 49 * 10**9)
+"""Like `FAILOVERS`, but the coordinator is paused once, for about as long as it takes to replace it, or less."""
 EVALUATING = 9 * 10**9
 """From this seed on, the job has a held-out set."""
 VARYING_SPEEDS = range(3005, min(TARGETED), 6)
@@ -178,7 +180,7 @@ def workers_for(seed: int) -> int:
         return draw.choice((5, 5, 6, 7))
     if seed in NEWCOMERS:
         return draw.choice((2, 3, 4, 6, 8))
-    if seed in FAILOVERS:
+    if seed in FAILOVERS or seed in PAUSES:
         return draw.choice((5, 6, 8))
     if seed in WRONG_HOSTS:
         return draw.choice((3, 4, 4, 5, 5, 6, 7))
@@ -202,6 +204,8 @@ def scenario_for(seed: int, draw: random.Random) -> Scenario:
         return _with_newcomers(seed, scenario, draw)
     if seed in FAILOVERS:
         return _with_a_failover(scenario, draw)
+    if seed in PAUSES:
+        return replace(_with_a_failover(scenario, draw), kinds=("stall_in_pause",))
     if seed in WRONG_HOSTS:
         return _with_wrong_hosts(1 + seed % 2, scenario, draw)
     if seed in TWO_WAY:

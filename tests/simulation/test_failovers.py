@@ -9,7 +9,7 @@ from tests.simulation.failovers import FAILURES, STALLS, Failover
 from tests.simulation.planted import Bug
 from tests.simulation.relayed.test_regressions import relay_and_leaf, with_relays
 from tests.simulation.run import simulate
-from tests.simulation.scenario import FAILOVERS, workers_for
+from tests.simulation.scenario import FAILOVERS, PAUSES, workers_for
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.test_known_issues import cut_off_etcd, expect_that_unreported_needs_no_excuse
 from tests.simulation.world import DEADLINE
@@ -28,6 +28,10 @@ def _training(seed: int, hosts: tuple[int, ...], steps: int = 200, stages: int =
     script = Script(scenario(hosts, Shape(4, False, 6), LayoutConfig(stages, stages), steps=steps), seed, relayed)
     script.until_event(events.Saved)
     return script
+
+
+def test_a_short_pause_of_the_coordinator_keeps_the_promise() -> None:
+    assert [str(result) for result in map(simulate, PAUSES[:15]) if result.check] == []
 
 
 def test_every_pair_of_faults_keeps_the_promise() -> None:
@@ -82,6 +86,71 @@ def test_a_pause_of_the_coordinator_that_is_too_short_for_a_failover_delays_no_e
     script.run.workers["h3-0-0"].freeze()
     script.until(script.evicted, within=DEADLINE)
     assert script.evicted() == {"h3-0-0"}
+
+
+@_jittered
+@pytest.mark.parametrize("pause", [0.32, 0.38])
+@pytest.mark.parametrize("delay", [0.02, 0.2, 0.35])
+def test_a_pause_of_the_coordinator_early_in_a_silence_delays_no_eviction(
+    delay: float, pause: float, seed: int
+) -> None:
+    """Seed 10000000048. The pause ends just before an election would."""
+    script = _training(seed, (0, 1, 1, 1))
+    script.declare("freeze_worker", "freeze_coordinator")
+    for host in script.run.hosts:
+        host.may_stand = False
+    script.run.workers["h3-0-0"].freeze()
+    script.world.after(delay * DEADLINE, None, script.leader.freeze)
+    script.world.after((delay + pause) * DEADLINE, None, script.leader.thaw)
+    script.until(script.evicted, within=DEADLINE)
+    assert script.evicted() == {"h3-0-0"}
+
+
+@_jittered
+@pytest.mark.parametrize("delay", [0.02, 0.3])
+def test_a_pause_of_the_coordinator_delays_no_eviction_of_a_worker_whose_reports_still_arrive(
+    delay: float, seed: int
+) -> None:
+    script = _training(seed, (0, 1, 1, 1))
+    script.declare("cut_coordinator", "freeze_coordinator")
+    for host in script.run.hosts:
+        host.may_stand = False
+    script.cut([script.leader.name], ["h3-0-0"], both_ways=False)
+    script.world.after(delay * DEADLINE, None, script.leader.freeze)
+    script.world.after((delay + 0.27) * DEADLINE, None, script.leader.thaw)
+    script.until(script.evicted, within=DEADLINE)
+    assert script.evicted() == {"h3-0-0"}
+
+
+@_jittered
+@pytest.mark.parametrize("pause", [0.42, 0.5, 0.6])
+def test_a_coordinator_that_wakes_during_a_slow_election_delays_no_eviction(pause: float, seed: int) -> None:
+    script = _training(seed, (0, 1, 1, 1))
+    script.declare("freeze_worker", "freeze_coordinator")
+    script.run.workers["h3-0-0"].freeze()
+    script.leader.freeze()
+    script.world.after(pause * DEADLINE, None, script.leader.thaw)
+    for host in script.run.hosts:
+        host.may_stand = False
+        script.world.after((pause + 0.02) * DEADLINE, None, setattr, host, "may_stand", True)
+    script.until(script.evicted, within=DEADLINE)
+    assert script.evicted() == {"h3-0-0"}
+
+
+@_jittered
+@pytest.mark.parametrize("pause", [0.4, 20])
+def test_a_pause_of_the_whole_machine_does_not_turn_a_hiccup_into_an_eviction(pause: float, seed: int) -> None:
+    script = _training(seed, (3,))
+    script.declare("freeze_host", "hiccup")
+    host, (worker, *others) = script.run.hosts[0], script.run.workers.values()
+    worker.freeze()
+    script.wait(0.2 * DEADLINE)
+    for process in (host, script.leader, *others):
+        process.freeze()
+        script.world.after(pause * DEADLINE, None, process.thaw)
+    script.world.after((pause + 0.3) * DEADLINE, None, worker.thaw)
+    script.wait((pause + 2) * DEADLINE)
+    assert not script.evicted() and len(script.run.leaders) == 1
 
 
 @pytest.mark.parametrize(
@@ -502,3 +571,34 @@ def test_a_deaf_worker_that_freezes_gets_no_new_deadline(stages: int, fails_over
         script.leader.kill()
     script.until(script.evicted, within=due - script.world.now)
     assert script.evicted() == {worker.name}
+
+
+@_jittered
+def test_a_worker_that_is_heard_between_two_stops_is_evicted_within_a_deadline_of_the_second(seed: int) -> None:
+    """Seed 5000000040."""
+    script = _training(seed, (0, 1, 1, 1))
+    script.declare("hiccup", "freeze_worker")
+    (worker := script.run.workers["h3-0-0"]).freeze()
+    script.wait(0.6 * DEADLINE)
+    script.leader._command(worker, m.Ping())  # Or the age of its reports' stamps would get it evicted sooner.
+    script.wait(0.01)
+    worker.thaw()
+    script.wait(0.001)
+    worker.report()
+    worker.freeze()
+    script.until(script.evicted, within=DEADLINE)
+    assert script.evicted() == {worker.name}
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_the_deaf_workers_of_a_paused_run_are_evicted_each_time_that_they_return(seed: int) -> None:
+    """Seed 1000000051. With some jitters, one is back before the check's next tick."""
+    script = _training(seed, (0, 1, 1, 1, 1), steps=10, stages=4)
+    script.declare("deafen")
+    for worker in script.run.workers.values():
+        worker.misses_commands = True
+    script.wait(20 * DEADLINE)
+    assert script.evicted() == script.run.workers.keys()
+    for worker in script.run.workers.values():
+        worker.misses_commands = False
+    script.finish()

@@ -61,6 +61,18 @@ def test_a_frozen_worker_is_evicted_although_the_coordinator_died_while_etcd_is_
     expect(happens(script, script.evicted, within=2 * DEADLINE), "nobody was evicted in two deadlines")
 
 
+def test_a_one_way_cut_is_ended_in_time_although_its_last_reports_arrive_in_a_pause(seed: int) -> None:
+    script = training(seed, (0, 1, 1, 1))
+    script.declare("cut_coordinator", "freeze_coordinator")
+    for host in script.run.hosts:
+        host.may_stand = False
+    script.cut([script.leader.name], ["h3-0-0"], both_ways=False)
+    script.world.after(0.15 * DEADLINE, None, script.leader.freeze)
+    script.world.after(0.2 * DEADLINE, None, script.cut, [script.leader.name], ["h3-0-0"])  # TCP's window is full.
+    script.world.after(0.48 * DEADLINE, None, script.leader.thaw)
+    expect(happens(script, script.evicted, within=DEADLINE), "nobody was evicted within the deadline")
+
+
 def test_a_hung_call_is_reported_within_its_timeout_although_the_coordinator_freezes_just_before(seed: int) -> None:
     script = training(seed, (0, 1, 1, 1))
     script.declare("hang", "freeze_coordinator")

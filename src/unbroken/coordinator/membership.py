@@ -38,7 +38,7 @@ _ABSENCE = 3
 _LISTED = 0.07
 """A worker is listed as silent once its heartbeat is this late."""
 _BACKLOG, _MAX_WAITED = 0.05, 0.15
-"""How long the coordinator reads the reports that waited through its pause, and how much of their wait counts."""
+"""How long the coordinator reads the reports that waited through its pause, and how much of a pause counts."""
 
 _MISSED_HEARTBEATS, _MIN_PATIENCE_SECONDS = 3.5, 0.3
 
@@ -252,13 +252,14 @@ class Membership:
         for worker, record in list(self._records.items()):
             # In a large run heartbeats are further apart, so a cut may be older than it looks. That counts as silence.
             older = max(min(record.report.coordinator_silence, replies) - usual, 0)
-            silence = (self.now - unread - record.heard_at + record.waited + older) / self._deadline
+            paused = self._silence_in_pauses(record)
+            silence = (self.now - unread - record.heard_at + paused + older) / self._deadline
             if record.eviction:
                 if silence > _EVICTION_MEMORY:
                     self.liveness.move(worker, Liveness.UNKNOWN, self.now)
                     del self._records[worker]
             elif silence > SILENCE:
-                found[worker] = Eviction(Reason.SILENT, self.now - record.heard_at + record.waited)
+                found[worker] = Eviction(Reason.SILENT, self.now - record.heard_at + paused)
             elif (age := self._age(record.report)) - unread > _STALE * self._deadline:
                 found[worker] = Eviction(Reason.STALE, age)
             elif record.report.hung_call:
@@ -419,9 +420,20 @@ class Membership:
             return 0.0
         return min(max(self._pause_seconds - report.coordinator_silence, 0.0), _MAX_WAITED * self._deadline)
 
+    def _silence_in_pauses(self, record: _Record) -> float:
+        """Seconds that the clock has left out, and that count. Few may, since the worker may have been paused too."""
+        has_read_backlog = self.now - self.resumed_at > _BACKLOG * self._deadline and not self.is_large_run
+        skipped = self.skipped - record.skipped if has_read_backlog else 0.0
+        return min(record.waited + skipped, _MAX_WAITED * self._deadline)
+
     def _age(self, report: Report) -> float:
         """Upper bound on this report's age, in seconds."""
-        return self.now - report.stamp.time if report.stamp else 0.0
+        if not report.stamp:
+            return 0.0
+        # The last pause counts too, for a worker that ran through it and has heard nothing for much longer.
+        ran = report.coordinator_silence > self._pause_seconds + _RECENT * self._deadline
+        paused = min(self._pause_seconds, _RECENT * self._deadline) - _HEARTBEAT * self._deadline
+        return self.now - report.stamp.time + (paused if ran and report.stamp.time < self._woke_at else 0.0)
 
     def _reply_interval(self) -> float:
         """The longest that a healthy worker goes without hearing from the coordinator, in seconds."""

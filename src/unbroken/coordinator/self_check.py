@@ -18,6 +18,8 @@ reports only a worker that it had missed for over half a deadline before that.""
 _ETCD_AWAY = 0.5
 _PAUSE, _MIN_PAUSE_SECONDS = 0.15, 0.5
 """A shorter pause of the coordinator's process hardly delays an eviction, and is common on a busy machine."""
+_LONG_PAUSE = 0.4
+"""After a longer one, only a successor can evict in time. Usually there is one by then."""
 _STARVED = 0.6
 """Two pauses within so much running time show that the coordinator is starved."""
 _JUST_NOW = 0.05
@@ -50,7 +52,10 @@ class SelfCheck:
         self._hosts: dict[str, tuple[float, float]] = {}
         """By host: since when it has been heard without a break, and when it was last heard."""
         self._pause_seconds = max(_PAUSE * deadline, _MIN_PAUSE_SECONDS)
+        self._long_pause_seconds = max(_LONG_PAUSE * deadline, 2 * self._doubt_seconds)
         self._paused_at = self._starved_at = -math.inf
+        self._proof_seconds = 0.0
+        """A worker that has heard nothing for so long shows that it ran during the last pause."""
 
     def inherit(self, roster: Roster) -> None:
         self._is_last_resort = roster.outnumbered and roster.age < _FRESH_ROSTER * self._deadline
@@ -136,7 +141,9 @@ class SelfCheck:
         if seconds > self._pause_seconds:
             now = self._membership.now
             if now - self._paused_at < _STARVED * self._deadline or self._has_missed_an_eviction():
-                self._starved_at = now
+                self._starved_at, self._proof_seconds = now, self._pause_seconds
+            elif seconds > self._long_pause_seconds and not self._membership.is_large_run:
+                self._starved_at, self._proof_seconds = now, 2 * self._doubt_seconds
             self._paused_at = now
 
     def _has_missed_an_eviction(self) -> bool:
@@ -148,6 +155,6 @@ class SelfCheck:
     def is_starved(self, report: Report) -> bool:
         """Whether to step down. If the workers were paused too, or etcd is away, a successor would do no better."""
         now = self._membership.now
-        if now - self._starved_at > _JUST_NOW * self._deadline or report.coordinator_silence < self._pause_seconds:
+        if now - self._starved_at > _JUST_NOW * self._deadline or report.coordinator_silence < self._proof_seconds:
             return False
         return self._is_replaceable and now - self._etcd_seen_at < _ETCD_AWAY * self._deadline
