@@ -1225,3 +1225,6 @@ rewritten status says that one more step is to come. `test_a_pause_before_a_layo
 | `PromiseCheck`, for seed 5000000040 | A worker woke from a hiccup, was heard, and had a second hiccup, all between two looks. The check took them for one stop. If a coordinator hears the worker after it woke, the second stop now has its own deadline, as it always had if a look fell between them. `test_a_worker_that_is_heard_between_two_stops_is_evicted_within_a_deadline_of_the_second` fails with the old check. |
 | `test_a_worker_that_was_left_out_as_slow_writes_the_last_checkpoint_if_nobody_else_can` | The script lost its trigger. Its worker slowed down within a step, was taken for 0.44 times as fast, and kept a place with no micro-batches. It now slows down as a step begins. That passes with 60 jitters, and fails without `Coordinator._find_writers`. |
 | `test_a_script_passes_only_with_its_fix`, where `unreported` must catch the bug | Two checks fall due at almost the same time, and the other one was first. It is now off while the bug is planted, as in `test_a_planted_bug_is_caught`. The run with the fix has all checks on. |
+| `PromiseCheck`, for seed 742 | **Slightly eased.** A host was cut off from etcd, the store and all older hosts, and so never found a newcomer that had won. The winner had etcd for 2.9 s, lost it, and then evicted that host's workers, which is right. The check counted a host's cut from etcd only if the winner had etcd at that very moment. For a worker that never reported, it now also counts it if the winner had etcd during that cut for a quarter of a deadline. `test_a_host_that_lacks_etcd_is_reported_by_a_winner_that_has_lost_etcd_since` fails with the old check. |
+| `test_runs_with_wrong_hosts_end_and_report_no_wrong_bit` | It runs 20 more seeds, since none of the first 40 reached one of the required paths. |
+| `test_a_report_that_comes_late_does_not_put_off_an_eviction` | Its search now ends at a late eviction that either `unreported` or `deadline` catches. In 1,150 seeds, `deadline` caught four and `unreported` none. That seed must still pass with the stamps. The seeds that this search and two others try first were updated. |

@@ -11,7 +11,6 @@ The README lists [all open bugs](../../README.md#known-issues).
 |---|---|
 | [A coordinator of fae5830 that wakes alone prunes a later timeline's checkpoints](older-coordinator-prunes-a-timeline.md) | **open** |
 | [A copy that lacks nothing yet can still join the original, or take it back](fresh-copy-of-a-live-run.md) | **open** |
-| [A late write and a stale listing together hide the newest checkpoint](late-hint-and-a-stale-listing.md) | **open** |
 | [New hosts that do not fit keep the run if they have more workers than it had](larger-newcomer-takes-the-run.md) | **open** |
 | [A spot check that fails on a host that was long silent may find no checkpoint to go back to](finding-of-a-long-silent-host.md) | **cannot be fixed** |
 | [A stop saves nothing if one optimizer update outlasts --stop-timeout](stop-in-a-long-update-saves-nothing.md) | **cannot be fixed** |
@@ -25,6 +24,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A frozen coordinator could commit or prune checkpoints after --from-save](old-coordinator-commits-after-from-save.md) | fixed |
 | [A host of fae5830 that was frozen during the upgrade undid --from-save](older-host-undoes-from-save.md) | fixed |
 | [A job whose `collate` padded in `torch.empty` could never be resumed](uninitialised-padding-blocks-a-resume.md) | fixed |
+| [A late write and a stale listing together hid the newest checkpoint](late-hint-and-a-stale-listing.md) | fixed |
 | [A manifest that arrived after its checkpoint was pruned took the place of the old checkpoint](late-manifest-displaces-the-safe-save.md) | fixed |
 | [A new coordinator finished the run on a manifest that was never synced](unsynced-manifest-is-trusted.md) | fixed |
 | [A paused run that held every layer was stopped without a checkpoint](stop-in-a-pause-saves-nothing.md) | fixed |
@@ -253,6 +253,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | bug | status |
 |---|---|
 | [A new host that wins while the others lack etcd can evict their healthy workers](winner-evicts-hosts-that-lacked-etcd.md) | **open** |
+| [A one-way cut just before a pause of the coordinator is ended late](one-way-cut-just-before-a-pause.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
 | [An eviction is late if the coordinator fails just before it, and no election fits in the rest of the deadline](election-outlasts-the-rest-of-a-deadline.md) | **open** |
 | [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | **cannot be fixed** |
@@ -285,6 +286,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A late dataclass that two places referred to stopped the run](record-held-twice-stops-the-run.md) | fixed |
 | [A layer whose spot checks always raised got no warning if another stage on its host passed](layer-that-always-raises-in-checks.md) | fixed |
 | [A new coordinator evicts an awaited worker at once in a large run, or before a restore](awaited-worker-evicted-at-once.md) | fixed |
+| [A pause of the coordinator that ended just before an election made an eviction late](pause-early-in-a-silence-delays-an-eviction.md) | fixed |
 | [A pause of the coordinator that was too short for a failover delayed an eviction](pause-of-the-coordinator-delays-an-eviction.md) | fixed |
 | [A process id or a host's name in a batch's own dictionaries or tensors was taken for other data](process-id-outside-an-object.md) | fixed |
 | [A rank, a folder or a random id that collate put into a batch's own dictionary was taken for other data](other-mark-of-a-process-in-a-batch.md) | fixed |

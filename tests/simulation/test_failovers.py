@@ -602,3 +602,18 @@ def test_the_deaf_workers_of_a_paused_run_are_evicted_each_time_that_they_return
     for worker in script.run.workers.values():
         worker.misses_commands = False
     script.finish()
+
+
+@_jittered
+def test_a_host_that_lacks_etcd_is_reported_by_a_winner_that_has_lost_etcd_since(seed: int) -> None:
+    """Seed 742."""
+    script = _training(seed, (0, 1, 1, 1, 1))
+    script.declare("partition", "kill_coordinator", "etcd_away")
+    script.cut(["h4"], ["etcd"])
+    script.leader.kill()
+    due = script.world.now + DEADLINE
+    script.elect(script.run.hosts[1])
+    script.wait(0.5 * DEADLINE)
+    script.cut([script.leader.name], ["etcd"])
+    script.until(script.evicted, within=due - script.world.now)
+    assert script.evicted() == {"h4-0-0"}

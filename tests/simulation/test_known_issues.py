@@ -201,11 +201,9 @@ def test_a_host_that_alone_gets_a_number_that_is_not_finite_is_left_out(
     expect(script.events(events.Finished), "the job was blamed")
 
 
-def before_step_9(seed: int, hosts: tuple[int, ...], stages: int, joins_on_h0: int = 0) -> Script:
+def before_step_9(seed: int, hosts: tuple[int, ...], stages: int) -> Script:
     script = Script(scenario(hosts, _SHAPE, LayoutConfig(stages, stages), cadence=Cadence(5), steps=14), seed)
     script.declare("miscompute", "kill_host")
-    for _ in range(joins_on_h0):
-        script.run.add_host(1, machine="h0")
     script.until_event(events.Stepped, step=8)
     return script
 

@@ -183,9 +183,9 @@ def test_a_report_that_comes_late_does_not_put_off_an_eviction(monkeypatch: pyte
     """Very few runs need the stamps, and any change to the planner moves them, so the test searches for one."""
     with monkeypatch.context() as patch:
         patch.setattr(Membership, "_age", lambda *_: 0.0)
-        found_last_time = LATE_REPORTS + 1375
+        found_last_time = LATE_REPORTS + 164
         seeds = (s for s in (found_last_time, *range(LATE_REPORTS, LATE_REPORTS + 5000)) if workers_for(s) < 12)
-        seed = next(seed for seed in seeds if simulate(seed).check == "unreported")
+        seed = next(seed for seed in seeds if simulate(seed).check in ("unreported", "deadline"))
     assert not simulate(seed).check
 
 
@@ -246,8 +246,8 @@ def test_a_seed_gives_one_transcript_whatever_the_order_of_sets() -> None:
 
 
 _TRIED_FIRST = {
-    "uploads to an aborted checkpoint are not awaited": 1207,
-    "new quotas ignore the memory for repairs": 10529,
+    "uploads to an aborted checkpoint are not awaited": 1048,
+    "new quotas ignore the memory for repairs": 11147,
     "keepers of two generations mixed": 354,
     "a quiesce cuts an offload short": 3851,
     "an offload ignores the peer's memory": 3647,

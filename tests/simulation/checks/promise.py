@@ -5,6 +5,7 @@ is not reported. journal/deadline.md shows why the allowances cannot be avoided.
 """
 
 import math
+from collections import Counter
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
@@ -49,6 +50,8 @@ class PromiseCheck:
         self._hidden_at = self._long_vacancy_at = -math.inf
         self.findable: Leader | None = None
         """The last coordinator that all hosts have had the time to find."""
+        self._unfound: Counter[tuple[str, str]] = Counter()
+        """For a coordinator and a host: at how many looks the first had etcd, and the second had not."""
         self._links: dict[tuple[str, str], float] = {}
         self._failed = 0
         """How many coordinators have stopped or been replaced."""
@@ -71,7 +74,7 @@ class PromiseCheck:
             others += self._run.workers.values()
         elif has_reason(event, Reason.CUT_OFF):
             others = list(self._run.workers.values())
-        elif self._run.network.connects(leader, self._run.etcd):
+        elif self._run.network.connects(leader, self._run.etcd) or self._could_not_find(leader, event):
             others.append(self._run.etcd)  # Its host needs etcd to find this coordinator.
         cuts = [cut for cut, time in self._cuts.items() if time > recent]
         if not any(_separates(cut, worker, other) for cut in cuts for other in others):
@@ -105,6 +108,8 @@ class PromiseCheck:
             self._failed_at = now
         self._failed = failed
         has_etcd = not run.network.cuts or all(run.network.connects(h, run.etcd) for h in run.hosts if h.running)
+        if not has_etcd and leader.running and run.network.connects(leader, run.etcd):
+            self._unfound.update((leader.name, h.name) for h in run.hosts if not run.network.connects(h, run.etcd))
         if not (has_etcd and leader.running and run.network.connects(leader, run.etcd)):
             self._hidden_at = now
         elif min(now - self._hidden_at, leader.machine.membership.now) > _FINDING and not is_large:
@@ -158,6 +163,11 @@ class PromiseCheck:
                 self._settled.add(name)
             elif now > max(owed.since + DEADLINE, self._obstructed_at + _ELECTION):
                 raise Violation("deadline", f"{name} has been gone for {now - owed.since:.2f} s, and is not evicted")
+
+    def _could_not_find(self, leader: "Leader", event: Evicted) -> bool:
+        """Whether the worker's host lacked etcd while the others had the time to find this coordinator there."""
+        looks = self._unfound[leader.name, self._run.workers[event.worker].host]
+        return has_reason(event, Reason.NEVER_REPORTED) and looks * _LOOK > _FINDING
 
     def _just_stopped(self, process: Process) -> bool:
         return self._world.now - process.stopped_at < 2 * DEADLINE
