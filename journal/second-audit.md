@@ -31,8 +31,8 @@ host, the coordinator cut off with etcd's leader, and SIGTERM to the coordinator
 At commit `fae5830`:
 
 ```sh
-sudo tests/second_audit/rehearse.sh /tmp/tapes    # most of that, on one machine; AUDIT_SEED and AUDIT_FLAGS vary it
-cd tests; python -m second_audit.record /tmp/tapes /tmp/record.json.xz; python -m second_audit.check /tmp/record.json.xz
+sudo tests/second_audit/rehearse.sh tapes    # most of that, on one machine; AUDIT_SEED and AUDIT_FLAGS vary it
+cd tests; python -m second_audit.record ../tapes record.json.xz; python -m second_audit.check record.json.xz
 ```
 
 The limits were set before the first rehearsal: an eviction within the deadline plus 0.25 s (twice the deadline if most
