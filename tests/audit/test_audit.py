@@ -401,6 +401,10 @@ def test_a_flip_between_an_update_and_its_hash_is_a_tied_vote_too() -> None:
     assert not any(findings(History.of(drop("update", 20.2, 20.2)(build("tied_vote")))).values())
 
 
+def test_a_wrong_update_passes_as_the_recorder_logs_it() -> None:
+    assert not any(findings(History.of(change("fault", {"peers": []})(build("tied_vote")))).values())
+
+
 def test_every_check_is_listed_and_shown_to_fail() -> None:
     listed = re.findall(r"^\| `(\w+)`", Path(__file__).with_name("PROMISES.md").read_text(), re.MULTILINE)
     assert {case[0] for case in CASES} == set(CHECKS) == set(listed)

@@ -69,7 +69,7 @@ def updates_equal_the_reference(h: History) -> Findings:
 
     Injected corruption may spoil one update, on the corrupted replica only, within a deadline.
     """
-    used: set[Fault] = set()
+    used: list[Fault] = []
     made = defaultdict(set)
     for update in real_updates(h):
         if h.is_true(update):
@@ -77,7 +77,7 @@ def updates_equal_the_reference(h: History) -> Findings:
             continue
         near = [f for f in h.faults(*CORRUPTING) if update["t"] - h.deadline <= f.t <= update["t"] + 0.1]
         if cause := next((fault for fault in near if same_replica(fault, update) and fault not in used), None):
-            used.add(cause)
+            used.append(cause)
         else:
             yield f"{update['machine']} made a wrong update of layer {update['layer']} at step {update['step']}"
     for step, checksums in h.true_checksums.items():
