@@ -3,10 +3,11 @@ BIN := .venv/bin
 READY := .venv/.ready
 PEERS := build/peers/.ready
 BENCH ?= local-12 --title local-12-own
+SEEDS ?= 1
 # Five tests for every eight cores. Each starts up to a dozen processes, but mostly waits, and must pass on two cores.
 JOBS ?= $(shell echo $$(( ($$(nproc) * 5 + 3) / 8 )))
 
-.PHONY: setup audit demo bench report bench-setup cluster-bundle storm storm-scale simulate fuzz slurm test lint format
+.PHONY: setup audit rehearse demo bench report bench-setup cluster-bundle storm storm-scale simulate fuzz slurm test lint format
 
 setup: $(READY)
 
@@ -70,10 +71,15 @@ simulate: $(READY)
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 47000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 1000 --first 48000000000
 
-# As root, with iproute2. Its faults take 20 minutes: see tests/audit/README.md.
+# As root, with iproute2 and nftables. Each seed takes about 6 minutes on each store: see tests/audit/README.md.
 audit: $(READY)
 	rm -rf build/audit
-	PATH="$(CURDIR)/$(BIN):$$PATH" tests/audit/rehearse.sh build/audit 8 $(AUDIT)
+	$(BIN)/python -m tests.audit.local run build/audit --seeds $(SEEDS) $(AUDIT)
+
+# The audit for a cluster, in namespaces. As root, with iproute2 and a core for each of 9 hosts. It takes 25 minutes.
+rehearse: $(READY)
+	rm -rf build/rehearsal
+	PATH="$(CURDIR)/$(BIN):$$PATH" tests/audit/rehearse.sh build/rehearsal 8 $(AUDIT)
 
 fuzz: $(READY)
 	$(BIN)/python -m tests.job_fuzzer --jobs 2200

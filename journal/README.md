@@ -136,7 +136,7 @@ Faults:
 
 - **An `evicted` event can be late, false or missing.** It can be late if the coordinator freezes together with the worker, and false if the coordinator is cut off. A new coordinator may miss a new worker that has stalled, or [a dead worker that only frozen workers know of](simulation.md#the-last-runs) ([failover.md](failover.md#a-suspected-worker-and-a-new-coordinator)).
 - **A large run's new coordinator can evict a healthy worker** that its predecessor was still waiting for, and so can one that has to restore ([changed-tests.md](changed-tests.md)).
-- **`make audit` has not passed as a whole.** It found a restore 0.4 s after a partition healed, and one of its checks can mistake a returning host's old events for a rollback ([one-audit-harness.md](one-audit-harness.md)).
+- **`make rehearse` has not passed as a whole.** It has never had a core for each host, and four of its checks misjudge a case each ([one-audit-harness.md](one-audit-harness.md#why-it-has-never-passed)).
 - **One eviction is unexplained.** In a storm on 64 hosts, a worker that may have been healthy was evicted, and we have not examined why ([cluster-64.md](cluster-64.md#notes-on-the-runs-at-582e738)).
 - **A coordinator that gets too little processor time keeps the leadership,** even when another host is idle ([relays.md](relays.md#on-a-real-network)).
 - **A store can briefly hold a fifth checkpoint,** although room for four should be enough. A late upload from a silent writer can add one shard ([checkpoints.md](checkpoints.md#left-open)).

@@ -2,7 +2,7 @@
 
 An independent audit's recorder ran three etcd members, six hosts and a store, each as its own process in its own network namespace. It killed, froze and
 cut them off, and compared every step, update, checkpoint and report with a reference. Half of the seeds used a directory and half S3.
-That recorder is not in this repository; `make audit` runs the project's own.
+That recorder is now in the repository, and [`make audit`](../tests/audit/README.md#on-one-machine) runs it.
 
 | commit | seeds | faults | steps | checkpoints | restores | seeds with no finding |
 |---|---|---|---|---|---|---|

@@ -181,7 +181,7 @@ The three new kinds come from one audit's limit meeting another's recording. Non
 
 ## The rehearsals
 
-`make audit` ran with 8 hosts, etcd, the store and the single host on four shared cores, and **the cluster's run failed** in its 20th episode.
+The rehearsal, now `make rehearse`, ran with 8 hosts, etcd, the store and the single host on four shared cores, and **the cluster's run failed** in its 20th episode.
 A wrong update was injected into one of two replicas at step 528, which was also the one step in 32 whose update is spot-checked. Both replicas were evicted
 as corrupt, as documented. But the spot check then stopped the run with status 1, and put steps 429 to 529 in doubt, though the update had never been committed.
 No wrong bit was reported. Spot checks are newer than the last audit, so no audit had combined the two. It is open.
@@ -198,6 +198,28 @@ A second rehearsal played the episodes that the first had not reached, for 900 s
 | `reported_checkpoints_exist` | the single host replaced seven checkpoints between two listings | The port was wrong: the first audit asked this only of a cluster. Corrected, and a cluster's job now keeps a least pace. |
 
 The first rehearsal also showed that the port had not allowed for the step that a stop completes, as the old checks did. No rehearsal had relays, clock jumps or lost packets.
+
+### Why it has never passed
+
+A whole rehearsal at 7c9c9b9 had three cores for its nine hosts, and some other work. It had 154 faults, and read back 277 checkpoints. Every reported step had the reference's bits. But 27 of the cluster's
+checks failed, and two of the single host's. We found no new bug of Unbroken in them. The limits were left as they are.
+
+| cause | what failed |
+|---|---|
+| Too few cores. The plan restarts a host every 10 s or so, whether or not the last is back. Starts piled up, and took 21 to 87 s, with a median of 56. | The limits on starts, rejoins and pauses. Restores came after the time in which the checker connects them to their fault. We did not trace each missed limit. |
+| So the recorder gave up at step 1,388 of 1,500. It then waited without end for a rerun that should have found the run finished. | Every check of the run's end. |
+| After a split, three hosts printed the other side's events in their order: a restore from before a `saved`. The check goes by the time of printing. | `recovery_is_never_older` |
+| The store has the hashes of the two injected wrong updates, which the replicas rejected. The check excuses none. | `replicas_agree` |
+| A wrong update hit a tied weight, which four workers held, and was outvoted. The check counts the layer's two replicas, and expects a restore. | `a_wrong_update_is_outvoted_or_undone` |
+| The coordinator's host was killed while etcd was down. Its worker was evicted 4.6 s after etcd's return, which is [known](bugs/evictions-need-etcd-in-a-failover.md). The check takes the host for healthy by then. | `healthy_workers_are_not_evicted` |
+
+The checks in the last four rows would fail in the same cases with any number of cores, and are not mended. The checker also crashed on any injected wrong update, since it put a fault with a list into a set. That is fixed.
+
+## The audit on one machine
+
+A fixed plan suits machines that take no commands from each other. On one machine it is better to wait for events, so `make audit` now runs [a later auditor's recorder](audit-after-the-fixes.md), in `tests/audit/local/`.
+Its record has another format, and its checks were not merged with the cluster's. They were moved with no change of a limit: on two real records, plain and doctored in 42 ways, the old and the moved checker
+gave the same findings in all 86 cases. One thing is stricter. If a thread of the recorder dies, there is no verdict.
 
 ## What it cost
 

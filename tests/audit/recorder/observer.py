@@ -29,6 +29,8 @@ def read_tensors(data: bytes) -> dict[str, bytes]:
     """The bytes of each tensor in a safetensors file."""
     start = 8 + int.from_bytes(data[:8], "little")
     offsets = {name: entry["data_offsets"] for name, entry in json.loads(data[8:start]).items() if name[0] != "_"}
+    if any(start + end > len(data) for _, end in offsets.values()):
+        raise ValueError("The file is cut short.")
     return {name: data[start + begin : start + end] for name, (begin, end) in offsets.items()}
 
 

@@ -1,0 +1,176 @@
+"""The job of `make audit`. It keeps its own record, so that the checker need not trust the system's.
+
+With AUDIT_LOG set, each process appends to a file of its own there: the examples that it read, and a hash of
+every tensor after each update. The weight `0.uses` counts how often each example went into an applied update.
+Files in AUDIT_TRAPS make a worker stop, die, hang or raise at a chosen place. None of this changes a bit.
+"""
+
+import hashlib
+import os
+import signal
+import socket
+import time
+from collections.abc import Iterable
+from functools import partial
+from itertools import groupby, pairwise
+
+import psutil
+import torch
+from torch import Tensor, nn
+from torch.nn.functional import cross_entropy, normalize
+
+from unbroken import Job
+
+EXAMPLES, BATCH, BLOCKS = 203, 24, 6
+LOG, TRAPS = os.environ.get("AUDIT_LOG"), os.environ.get("AUDIT_TRAPS")
+PACE, BUILD = float(os.environ.get("AUDIT_PACE", 0)), float(os.environ.get("AUDIT_BUILD", 0))
+
+
+def log(line: str) -> None:
+    if LOG:
+        file = os.open(f"{LOG}/{os.getpid()}", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+        os.write(file, f"{time.time():.3f} {line}\n".encode())
+        os.close(file)
+
+
+def trap(place: str) -> None:
+    """Springs the trap `HOST.PLACE`, once, in a worker.
+
+    Only workers, of those who run job code, have TCP connections.
+    """
+    path = f"{TRAPS}/{socket.gethostname()}.{place}"
+    if not TRAPS or not os.path.exists(path) or not psutil.Process().net_connections("tcp"):
+        return
+    with open(path) as file:
+        how = file.read()
+    if how == "raise":
+        raise RuntimeError("The audit makes this layer fail.")
+    try:
+        os.rename(path, f"{path}.sprung.{os.getpid()}")
+    except FileNotFoundError:
+        return
+    if how == "hang":
+        while os.path.exists(f"{path}.sprung.{os.getpid()}"):
+            time.sleep(0.05)
+    else:
+        os.kill(os.getpid(), signal.SIGKILL if how == "kill" else signal.SIGSTOP)
+
+
+def errs(place: str) -> bool:
+    """Whether this worker is to compute wrongly now. Each file in the folder `HOST.wrong-PLACE` is good for once."""
+    folder = f"{TRAPS}/{socket.gethostname()}.wrong-{place}"
+    if TRAPS and os.path.exists(folder) and psutil.Process().net_connections("tcp"):
+        try:
+            os.unlink(f"{folder}/{os.listdir(folder)[0]}")
+            log(f"wrong {place}")
+            return True
+        except (OSError, IndexError):
+            pass
+    return False
+
+
+class Examples:
+    def __init__(self, size: int, seed: int, logged: bool) -> None:
+        self.x, self.logged = torch.randn(size, 16, generator=torch.Generator().manual_seed(seed)), logged
+
+    def __len__(self) -> int:
+        return len(self.x)
+
+    def __getitem__(self, index: int) -> tuple:
+        if self.logged:
+            log(f"read {int(index)}")
+        x = self.x[index] + (os.environ.get("AUDIT_STALE") == str(int(index)))
+        return (x + 0.3 * torch.randn(16), torch.tensor(int(index))), x[:4].argmax()
+
+
+class Counter(nn.Module):
+    def __init__(self) -> None:
+        super().__init__()
+        trap("build")
+        self.uses = nn.Parameter(torch.zeros(EXAMPLES))
+
+    def forward(self, x: Tensor, index: Tensor) -> tuple[Tensor, Tensor]:
+        return x * 1.0, self.uses[index]
+
+
+class Block(nn.Module):
+    def __init__(self, inputs: int, outputs: int) -> None:
+        super().__init__()
+        trap("build")
+        if BUILD and psutil.Process().net_connections("tcp"):
+            time.sleep(BUILD)
+        self.linear, self.dropout = nn.Linear(inputs, outputs), nn.Dropout(0.1)
+
+    def forward(self, x: Tensor, uses: Tensor) -> tuple[Tensor, Tensor]:
+        trap("forward")
+        if errs("flip"):
+            self.linear.bias.detach().numpy().view("int32")[0] ^= 1 << 18
+        if self.training and errs("gradient"):
+            x = x * 1.01
+        if PACE:
+            time.sleep(PACE)
+        return self.dropout(torch.tanh(self.linear(x))), uses * 1.0
+
+
+def loss(output: tuple[Tensor, Tensor], target: Tensor) -> tuple[Tensor, int]:
+    logits, uses = output
+    return cross_entropy(4 * logits, target, reduction="sum") - 0.01 * (uses - uses.detach()).sum(), len(target)
+
+
+def digest(tensor: torch.Tensor) -> str:
+    return hashlib.sha256(tensor.detach().contiguous().numpy().tobytes()).hexdigest()[:12]
+
+
+def optimizer(named: Iterable[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
+    """One AdamW, in which each parameter has a rule of its own.
+
+    So it means the same for one layer as for the whole model.
+    """
+    named = list(named)
+    counters = [p for name, p in named if name.endswith("uses")]
+    weights = [p for name, p in named if not name.endswith("uses")]
+    subtracts = {
+        "lr": 2.0**32,
+        "eps": 2.0**32,
+        "betas": (0.0, 0.0),
+        "weight_decay": 0.0,
+    }  # With these, an update subtracts the gradient exactly.
+    made = torch.optim.AdamW([{"params": weights}, {"params": counters, **subtracts}], lr=1e-3)
+
+    def before(*_: object) -> None:
+        trap("update")
+        for p in counters:
+            if p.grad is not None:  # Undo the division and the clipping, which leaves minus the number of uses.
+                p.grad.copy_((normalize(p.grad, p=1, dim=0) * BATCH).round())
+
+    def after(*_: object) -> None:
+        if weights and errs("update"):
+            weights[0].detach().numpy().view("int32").reshape(-1)[0] ^= 1 << 18
+        for layer, members in groupby(named, lambda item: item[0].split(".")[0]):
+            parameters = [p for _, p in members]
+            states = [made.state.get(p, {}) for p in parameters]
+            moments = [state[key] for state in states for key in ("exp_avg", "exp_avg_sq") if key in state]
+            log(
+                f"update {layer} {int(states[0].get('step', 0))} {','.join(map(digest, parameters))} "
+                f"{','.join(map(digest, moments))}"
+            )
+
+    made.register_step_pre_hook(before)
+    made.register_step_post_hook(after)
+    return made
+
+
+def job(steps: int = 100, width: int = 64) -> Job:
+    sizes = [16, *[width] * (BLOCKS - 1), 4]
+    return Job(
+        layers=[Counter, *[partial(Block, a, b) for a, b in pairwise(sizes)]],
+        dataset=Examples(EXAMPLES, 1, True),
+        eval_dataset=Examples(18, 2, False),
+        eval_every=25,
+        loss=loss,
+        optimizer=optimizer,
+        global_batch=BATCH,
+        micro_batch=4,
+        steps=steps,
+        clip_norm=0.5,
+    )
