@@ -187,7 +187,7 @@ def check_earlier_checkpoint(model: Model, step: int) -> None:
                 raise Refused(
                     f"{cannot_be_exact(scout.state)} in this run: the checkpoint of step {step} was written by an "
                     "earlier version of Unbroken, which did not save which parameters it had frozen, or all that it "
-                    "holds. Finish the run with that version and no resume, or export the weights and begin a new run."
+                    "holds. Export the weights, and begin a new run."
                 )
 
 
