@@ -115,7 +115,7 @@ def test_a_comparison_that_cannot_be_made_is_announced(
 @pytest.mark.parametrize(
     "optimizer",
     [
-        *("scales one wide layer", "scales wide ones by place", "scales wide ones out of place"),
+        *("scales wide ones by place", "scales wide ones out of place"),
         pytest.param(
             "scales wide ones by their values",
             marks=pytest.mark.xfail(
@@ -130,6 +130,13 @@ def test_a_large_model_whose_optimizer_scales_by_size_trains_rightly_or_is_refus
     monkeypatch.setattr(real_parameters, "_MAX_ELEMENTS", 100)
     with suppress(Refused):
         assert_plain(load("recipes", optimizer=optimizer, width=64))
+
+
+def test_any_layer_of_a_large_model_is_compared_if_it_seems_to_differ(monkeypatch: Any) -> None:
+    monkeypatch.setattr(real_parameters, "_MAX_ELEMENTS", 100)
+    layers = [partial(nn.Linear, *sizes) for sizes in [(6, 6), (6, 64), (64, 6), (6, 6), (6, 6)]]
+    job = dataclasses.replace(load("recipes", optimizer="scales one wide layer"), layers=layers)
+    assert plan_of(planned(job)).whole_model
 
 
 def test_a_large_model_s_layers_are_compared_at_their_real_sizes(monkeypatch: Any) -> None:
