@@ -12,4 +12,4 @@ Severity: broken promise. Status: fixed.
 
 **Test.** `tests/agent/test_stopping.py::test_a_run_that_ends_on_a_borrowed_store_records_its_end`.
 
-**Cost.** Such a run ends later by those writes, which get one deadline. If the lender fails in just that moment, no other is tried, and the end is not recorded.
+**Cost.** Such a run ends later by those writes, which get one deadline. [If the lender fails just then](lender-fails-at-the-end.md), others are tried.

@@ -10,7 +10,7 @@ Severity: lost work. Status: fixed.
 
 **Fix.** If such a host has neither the live coordinator's log nor its status, it waits as for a late mount, and then exits 2.
 It is let in if it has a later checkpoint than etcd knows, or if etcd's entry is missing or only one host has started since it was made. The copy may then be the coordinator's.
-Those cases [remain open](fresh-copy-of-a-live-run.md).
+[A later fix](fresh-copy-of-a-live-run.md) covers most of those cases.
 
 **Test.** `tests/agent/test_backups.py::test_a_copy_at_the_live_run_s_own_path_is_waited_for_like_a_late_mount`.
 

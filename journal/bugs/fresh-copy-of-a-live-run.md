@@ -1,18 +1,27 @@
 # A copy that lacks nothing yet can still join the original, or take it back
 
-Severity: lost work. Status: open.
+Severity: lost work. Status: cannot be fixed.
 
-**How it showed.** A directory that was copied while its run was live passes [the check for copies](copy-takes-the-original-down.md) until the next checkpoint or election. Any copy passes while the original has no
-coordinator, and the original's hosts may then follow the copy's. They lose their unsaved steps. This was not run with real hosts.
-A copy [at the original's own path](copy-at-the-same-path.md) also passes if it has a later checkpoint, or if no host has started since the one that made etcd's entry.
+Fixed if the original has a coordinator that writes to its store. The status is that of the rest.
+
+**How it showed.** A directory that was copied while its run was live passed [the check for copies](copy-takes-the-original-down.md) until the next checkpoint or election. Any copy passed while the original had no
+coordinator, and some did [at the original's own path](copy-at-the-same-path.md). The original's hosts then lost their unsaved steps.
 
 **Found by.** Its author, while fixing that bug.
 
-**Cause.** Such a host looks like one that mounts the run's store at another path.
+**Cause.** Such a host looks like one that mounts the run's store at another path, while the coordinator has lost it.
 
-**Fix.** Not made. Having the coordinator read back a random number [turned away a sound host](copies-of-a-run-share-their-keys.md) during an outage of the store. A fix left to try: refuse only if the coordinator
-answers that it can read its store, and that the number is not there.
+**Fix.** In part. After each write of its status, a coordinator renews a lease of 3 s in etcd, its *pulse* (`coordinator/pulse.py`). If the pulse lasts for 6 s while a host's status stands still, that host has another directory.
+It exits 2, or at the original's path waits as for a late mount. A coordinator that lacks the store has no pulse, and so [turns nobody away](copies-of-a-run-share-their-keys.md).
+A host at a path that is new to etcd also waits up to 5 s for an election to end.
 
-**Test.** `tests/agent/test_backups.py::test_so_is_one_that_was_made_since_the_last_checkpoint` is expected to fail.
+**What remains.** In two cases, a copy's host sees exactly what a host sees that must be let in.
 
-**Cost.** Give a copy its own etcd.
+- The original has no coordinator, or one without the store, for as long as the host waits, and the copy lacks no file that etcd knows of. So it is after a kill, for a directory that was moved, or for the only host that still has the store.
+- At the original's path, the copy has a later checkpoint than etcd knows, and only one host has started the original. So it is if that host's mount is missing, and it trains on an old copy.
+
+**Test.** In `tests/agent/test_backups.py`: `test_so_is_one_that_was_made_since_the_last_checkpoint`, `test_a_host_at_a_new_path_waits_for_the_end_of_an_election` and `test_a_coordinator_that_has_lost_the_store_turns_no_host_away`.
+`tests/agent/test_backups.py::test_so_is_a_copy_whose_original_stays_without_a_coordinator` is expected to fail, and so is one case of `tests/agent/test_backups.py::test_a_fresh_copy_at_the_live_run_s_own_path_is_known_by_its_status`.
+
+**Cost.** One more request to etcd each second, which adds no revision. A host that starts just after its coordinator has died waits up to 3.5 s for the pulse to end. The first start of a moved directory takes 5 s longer.
+A mount that shows an old `status.json` for over 6 s looks like a copy.

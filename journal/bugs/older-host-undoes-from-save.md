@@ -9,7 +9,7 @@ Severity: lost work. Status: fixed.
 **Cause.** That version knows no timelines. It takes its term from the history, and so its checkpoints seemed to be of the new timeline.
 
 **Fix.** Before a run of revision 1 goes back, it gets an `in-doubt.json` that doubts no step. An old coordinator looks there once it is elected, and exits 2 with the words in that file. This version passes over it.
-That does not stop [one that needs no election](older-coordinator-prunes-a-timeline.md).
+[One that needs no election](older-coordinator-prunes-a-timeline.md) has a fix of its own.
 
 **Test.** `tests/agent/test_backups.py::test_going_back_leaves_a_marker_that_stops_only_a_coordinator_of_an_older_version`. It was also tried with a real host of fae5830.
 

@@ -2,8 +2,10 @@
 
 import shutil
 import signal
+import threading
 from collections.abc import Iterator
 from contextlib import nullcontext
+from itertools import takewhile
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -21,15 +23,18 @@ from unbroken import events
 from unbroken.agent import going_back
 from unbroken.agent.copies import CopyCheck
 from unbroken.agent.startup_checks import forgotten_timeline, require_registered_run
-from unbroken.checkpoint import timelines
+from unbroken.checkpoint import catalog, timelines
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import Evidence, history_log, read_recorded_results
 from unbroken.checkpoint.store import StoreError
 from unbroken.comm.etcd import Etcd
 from unbroken.comm.sockets import Keys
+from unbroken.coordinator import pulse
+from unbroken.coordinator.binding import Binding
 from unbroken.coordinator.election import Claim, Election, directory_tag
 from unbroken.coordinator.registration import Registered, Registration
 from unbroken.errors import Refused
+from unbroken.observe.status import status
 
 STARTED = events.Started(0, "", 0, None, 10**6)
 TOKEN = "the secret of a test"
@@ -154,13 +159,18 @@ def test_a_copy_that_goes_back_with_the_same_etcd_is_refused(tmp_path: Path, etc
         assert len(original.all("started")) == 1 and not list(copy.glob("*.1.json"))
 
 
+def copy_check(etcd: Etcd, store: Files, directory: str) -> CopyCheck:
+    election, binding = Election(etcd, "run", keys := Keys(TOKEN, "run")), Binding(etcd, "run", keys)
+    return CopyCheck(store, election, Registration(etcd, TOKEN, directory), binding, directory, last_written=0)
+
+
 def check_beside(etcd: Etcd, monkeypatch: pytest.MonkeyPatch, *files: str) -> CopyCheck:
     """For a host at another path than the live run's. Its store has the checkpoint of step 10, and `files`."""
     monkeypatch.setattr("unbroken.agent.copies._POLL_SECONDS", 0)
     save(store := Files(), 0, 10)
     if "log" in files:
         history_log(store, 1).flush(always=True)
-    return CopyCheck(store, Election(etcd, "run", Keys(TOKEN, "run")), Registration(etcd, TOKEN, "/other"), "/other")
+    return copy_check(etcd, store, "/other")
 
 
 def go_live(etcd: Etcd, saved: int, has_log: bool = True) -> None:
@@ -183,9 +193,73 @@ def test_a_copy_is_known_by_a_file_that_it_lacks_even_if_its_host_started_first(
     assert bool(refusals) == is_copy
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/fresh-copy-of-a-live-run.md")
-def test_so_is_one_that_was_made_since_the_last_checkpoint(etcd: Etcd, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_so_is_one_that_was_made_since_the_last_checkpoint(tmp_path: Path, etcd: Etcd) -> None:
+    line = ("--etcd", etcd.endpoints, "--save-every", "1h")
+    with start(tmp_path / "run", *line, command="join") as original:
+        original.wait_for("step")
+        eventually(lambda: (tmp_path / "run" / "status.json").exists(), "the status")
+        original.signal_all(signal.SIGSTOP)
+        copy = shutil.copytree(tmp_path / "run", tmp_path / "copy")
+        original.signal_all(signal.SIGCONT)
+        with start(copy, *line, "--from-save", 0, command="join") as host:
+            assert (report := status(str(copy))).state == "dead" and "is a copy" in report.detail
+            assert "another etcd" in host.wait(2).errors
+        step_on(original)
+        assert len(original.all("started")) == 1
+
+
+def keep_writing(etcd: Etcd, monkeypatch: pytest.MonkeyPatch) -> None:
+    """The pulse of a coordinator that never stops writing its status."""
+    monkeypatch.setattr(pulse, "_LEASE_SECONDS", 600)
+    monkeypatch.setattr(pulse, "_WATCH_SECONDS", 0.1)
+    pulse.keep(etcd, "run", written := threading.Event())
+    written.set()
+    eventually(lambda: etcd.under("/unbroken/pulses/"), "the pulse")
+
+
+def test_a_coordinator_that_has_lost_the_store_turns_no_host_away(etcd: Etcd, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(pulse, "_WATCH_SECONDS", PATIENCE)
     go_live(etcd, saved=10)
+    pulse.keep(etcd, "run", written := threading.Event())
+    written.set()
+    eventually(lambda: etcd.under("/unbroken/pulses/"), "the pulse")
+    check_beside(etcd, monkeypatch, "log").refuse_a_copy()
+
+
+def test_a_host_at_a_new_path_waits_for_the_end_of_an_election(etcd: Etcd, monkeypatch: pytest.MonkeyPatch) -> None:
+    check, elections = check_beside(etcd, monkeypatch), [lambda: go_live(etcd, saved=10)]
+    Binding(etcd, "run", Keys(TOKEN, "run")).renew("salt")
+    monkeypatch.setattr("unbroken.agent.copies.time", SimpleNamespace(sleep=lambda _: elections and elections.pop()()))
+    with pytest.raises(Refused):
+        check.refuse_a_copy()
+
+
+LIKE_A_LATE_MOUNT = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/fresh-copy-of-a-live-run.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("hosts", "saved"), [(0, 10), (1, 10), (2, 10), (2, 20), pytest.param(1, 20, marks=LIKE_A_LATE_MOUNT)]
+)
+def test_a_fresh_copy_at_the_live_run_s_own_path_is_known_by_its_status(
+    etcd: Etcd, monkeypatch: pytest.MonkeyPatch, hosts: int, saved: int
+) -> None:
+    save(store := Files(), 0, saved)
+    history_log(store, 1).flush(always=True)
+    for _ in range(hosts):
+        Registration(etcd, TOKEN, "/run").register(Registered("run", 0, 10, alone=True))
+    claim = Claim(1, "address", directory=directory_tag("/run"), has_log=True)
+    assert Election(etcd, "run", Keys(TOKEN, "run")).take(claim, 0, 0)
+    keep_writing(etcd, monkeypatch)
+    with pytest.raises(StoreError, match="mounted"):
+        copy_check(etcd, store, "/run").refuse_a_copy()
+
+
+@LIKE_A_LATE_MOUNT
+def test_so_is_a_copy_whose_original_stays_without_a_coordinator(etcd: Etcd, monkeypatch: pytest.MonkeyPatch) -> None:
+    Registration(etcd, TOKEN, "/run").register(Registered("run", 0, 10))
+    Binding(etcd, "run", Keys(TOKEN, "run")).renew("salt")
     with pytest.raises(Refused):
         check_beside(etcd, monkeypatch, "log").refuse_a_copy()
 
@@ -209,7 +283,7 @@ def test_a_copy_at_the_live_run_s_own_path_is_waited_for_like_a_late_mount(
     if has == "status":
         monkeypatch.setattr("unbroken.agent.copies.read_status", lambda _: SimpleNamespace(generation=1))
     with pytest.raises(StoreError, match="mounted") if waits else nullcontext():
-        CopyCheck(store, election, registration, "/run").refuse_a_copy()
+        copy_check(etcd, store, "/run").refuse_a_copy()
 
 
 def older_run(monkeypatch: pytest.MonkeyPatch) -> Files:
@@ -236,10 +310,25 @@ def test_a_from_save_that_is_refused_leaves_the_run_open_to_older_versions(monke
     assert store.get("in-doubt.json") is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/older-coordinator-prunes-a-timeline.md")
-def test_a_timeline_s_checkpoints_are_out_of_an_older_version_s_reach(monkeypatch: pytest.MonkeyPatch) -> None:
-    """Its clean-up deletes each file in saves/ that is older than its own checkpoints."""
+def clean_up_as_fae5830_does(store: Files, kept: set[int]) -> None:
+    """It deletes the manifests of the other steps, and then their files, until it meets a name that it refuses."""
+    steps = {path: int(path.split("/")[1].removeprefix("step-")) for path in store.list("saves")}
+    for step in {*steps.values()} - kept:
+        store.delete(f"receipts/step-{step:09}")
+        store.delete(f"saves/step-{step:09}/manifest.json")
+    for path in takewhile(str.isprintable, (path for path, step in steps.items() if step not in kept)):
+        store.delete(path)
+
+
+@pytest.mark.parametrize("kept", [{400}, {1, 400}, {2, 400}], ids=str)
+@pytest.mark.parametrize("saved", [(), (15,)], ids=str)
+def test_a_timeline_s_checkpoints_are_out_of_an_older_version_s_reach(
+    monkeypatch: pytest.MonkeyPatch, saved: tuple[int, ...], kept: set[int]
+) -> None:
     store = older_run(monkeypatch)
     assert obeys(store, 10)
-    save(store, 1, 15)
-    assert not store.list("saves/step-000000015")
+    save(store, 1, *saved)
+    catalog.clean(store)
+    clean_up_as_fae5830_does(store, kept)
+    catalog.clean(store)
+    assert catalog.saved_steps(store) == [10, *saved] and newest(store) == ((15, 1) if saved else (10, 0))

@@ -39,7 +39,7 @@ from unbroken.numerics.data_order import Hashed
 from unbroken.numerics.evaluation import Evaluation
 from unbroken.numerics.miniatures import trial_settings
 from unbroken.numerics.model import Model, empty_model
-from unbroken.numerics.rate_hashes import WIDTH, RateHashes, RateShare, carried_hash
+from unbroken.numerics.rate_hashes import WIDTH, RateHashes, RateShare, carried_hash, earlier_hashes
 from unbroken.numerics.step import Step
 from unbroken.numerics.step_result import combine_step_stats
 from unbroken.preflight.checks import all_rates
@@ -507,6 +507,18 @@ def test_no_step_waits_for_the_scheduler_where_the_table_ends(table: int) -> Non
         Step(model, [bucket], number).stats()
         counts.append(len(asked))
     assert max(counts) <= 10
+
+
+@pytest.mark.parametrize("scheduler", [False, True])
+def test_a_vote_says_which_rates_came_before_it_even_beyond_the_table(scheduler: bool) -> None:
+    """The rate falls within the steps that other hosts have trained. The run then goes back, and skips steps again."""
+    job = decays(12, scheduler, steps=30)
+    whole, model = rates_of(job), empty_model(job)
+    model.rates = rates_of(replace(job, steps=10))
+    model.build(0, at_start=False)
+    for step in (11, 20, 21, 13, 25):
+        share = Step(model, [], step)._rate_share()
+        assert share and model.rates.end == 10 and earlier_hashes([share]) == {whole.after(step - 1)}
 
 
 def test_slow_rates_are_no_hang(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -458,6 +458,44 @@ def test_a_run_that_ends_on_a_borrowed_store_records_its_end(tmp_path: Path, end
     assert isinstance(recorded[-1], Finished) == (end == "finished") and status(str(root)).state == end
 
 
+FAILS_AT_THE_END = """
+import os
+from unbroken.checkpoint.store import borrowed
+
+def serve(store, request, serve=borrowed.serve):
+    if request.path == "status.json" and b'"finished"' in repr(request.arguments).encode():
+        if not os.path.exists({switch!r}):
+            open({switch!r}, "w").close()
+            return {failure}
+    return serve(store, request)
+
+borrowed.serve = serve
+"""
+
+
+@pytest.mark.parametrize("failure", ["os._exit(1)", "borrowed.StoreReply(request.number, None, 'failed')"])
+def test_the_end_is_recorded_through_another_host_if_the_lender_fails_just_then(tmp_path: Path, failure: str) -> None:
+    root, switch, failed = tmp_path / "run", tmp_path / "lost", tmp_path / "failed"
+    hooks = LOSES_THE_STORE.format(root=str(root), switch=str(switch))
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as stack:
+
+        def join(name: str, hook: str, workers: int) -> Command:
+            (tmp_path / name).mkdir()
+            (tmp_path / name / "sitecustomize.py").write_text(hook)
+            env = UNHURRIED | {"UNBROKEN_TOKEN": "the secret of a test", "PYTHONPATH": str(tmp_path / name)}
+            flags = ("--etcd", etcd.endpoints, "--save-every", 5, "--deadline", 4, "--workers", workers, "--stages", 2)
+            return stack.enter_context(Command("join", JOB, "--dir", root, "--json", *flags, *sets(steps=100), env=env))
+
+        (first := join("first", hooks, 0)).wait_for("paused")
+        for name in ("second", "third"):
+            join(name, FAILS_AT_THE_END.format(switch=str(failed), failure=failure), 1)
+        first.wait_for("saved")
+        etcd.kill(0)
+        switch.touch()
+        first.wait(0)
+    assert failed.exists() and status(str(root)).state == "finished"
+
+
 def sleep_in(folder: Path, phase: str, seconds: float, again: bool) -> None:
     trap = {"only": None, "spare": [], "name": "fired", "again": again, "action": "sleep", "argument": seconds}
     (folder / "unarmed").write_text(json.dumps(trap))

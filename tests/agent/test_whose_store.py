@@ -158,7 +158,7 @@ def test_a_host_knows_an_old_copy_even_if_etcd_was_emptied(tmp_path: Path) -> No
         assert (noted := registration.noted()) and noted.step <= 4
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="Nothing is left that could tell this from a new cluster.")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/late-mount-and-an-emptied-etcd.md")
 def test_a_new_host_waits_for_its_mount_even_if_etcd_was_emptied(tmp_path: Path) -> None:
     (mount_point := tmp_path / "run").mkdir()
     settings: Any = SimpleNamespace(directory=str(mount_point), forget_run=None)

@@ -273,8 +273,11 @@ def test_the_hash_of_the_rates_is_carried_on_from_the_history_if_the_votes_had_i
     assert last and (last.step, last.rates, last.rates_from) == (4, (before + 7 * 5) * (source == "votes"), source)
 
 
+@pytest.mark.parametrize("in_table", [True, False])
 @pytest.mark.parametrize("recorded_rates", [2**32 + 100, 2**32 + 101])
-def test_a_run_does_not_go_on_from_a_step_that_was_trained_with_other_rates(recorded_rates: int) -> None:
+def test_a_run_does_not_go_on_from_a_step_that_was_trained_with_other_rates(
+    recorded_rates: int, in_table: bool
+) -> None:
     """Hosts with another schedule have trained it since these hosts started, and so since they compared their rates."""
     harness, own = CoordinatorHarness(), 2**32 + 100
     recorded = events.Stepped(0, 3, 1.0, 1.0, 1, model_hash(_state(3, *"01").digests), 1.0, rates=recorded_rates)
@@ -287,13 +290,7 @@ def test_a_run_does_not_go_on_from_a_step_that_was_trained_with_other_rates(reco
     for worker, stage in stages.items():
         harness.say(worker, m.Done(), _state(3, stage))
     for worker, stage in stages.items():
-        stats = StepStats({}, {}, {stage: 1.0}, True, True, None, earlier_rates=own)
+        share = None if in_table else RateShare(0, (None, None), (30, None) if stage == "0" else (None, 70))
+        stats = StepStats({}, {}, {stage: 1.0}, True, True, None, rate_share=share, earlier_rates=own * in_table)
         harness.say(worker, Vote(stats, 1.0), _state(3, stage))
     assert isinstance(harness.machine.ended, events.Failed) == (recorded_rates != own)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/schedules-take-turns-beyond-the-table.md")
-def test_a_vote_says_which_rates_came_before_it_even_beyond_the_table() -> None:
-    model = empty_model(load_job(JOB))
-    model.rates = RateHashes(table=bytes(range(1, 9)))
-    assert Step(model, [], 3).stats().earlier_rates and Step(model, [], 9).stats().earlier_rates

@@ -42,6 +42,7 @@ from unbroken.checkpoint.records.run import (
     read_status,
     record_later_rates,
     register_run,
+    status_time,
     stored_run,
     turn_away_older_hosts,
     with_early_revision,
@@ -95,10 +96,11 @@ def run_agent(
         feed = EventFeed(store, show)
         stack.callback(feed.close, partial(signals.has_waited, settings.stop_timeout))
         # Check the job, then the run directory.
-        saved, footprints = 0, list[int]()
+        saved, footprints, last_written = 0, list[int](), time.time()
         with suppress(StoreError):
             settings = replace(settings, job=with_run_revision(settings.job, store))
             saved, footprints = _saved_step(store), read_footprints(store)
+            last_written = status_time(store) or last_written
         preflight = checks.preflight_job(fork_client, settings, saved)
         sources = read_sources(preflight)
         _fitting_profile(preflight, like_footprint(footprints, preflight.profile.footprint), settings)
@@ -145,7 +147,7 @@ def run_agent(
         bind, status = partial(checks.bind, store, binding, settings), partial(checks.last_status, store, settings)
         flags = shared_flags(settings, preflight.profile.steps)
         same_flags = partial(checks.refuse_other_flags, flags, election, status, feed.warn)
-        copy_check = CopyCheck(store, election, registration, settings.directory)
+        copy_check = CopyCheck(store, election, registration, binding, settings.directory, last_written)
         if local:
             binding.renew(salt := new_salt())
         else:

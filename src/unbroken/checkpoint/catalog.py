@@ -487,7 +487,8 @@ def _receipts(paths: Collection[str]) -> list[tuple[str, int, int]]:
 
 
 def _step_of(path: str) -> int:
-    match = re.match(r"[\w-]+/step-(\d{9,18})([/.]|$)", path)
+    """0 for a file of no step. Those of `stop_older_versions` have more zeros than a step's."""
+    match = re.match(r"[\w-]+/step-(\d{9}|[1-9]\d{9,17})([/.]|$)", path)
     return int(match[1]) if match else 0
 
 

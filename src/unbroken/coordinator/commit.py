@@ -54,7 +54,7 @@ from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog
 from unbroken.coordinator.ties import Results
 from unbroken.errors import JobFailed, Refused, UnbrokenError
-from unbroken.numerics.rate_hashes import CarriedRates, RateHashes
+from unbroken.numerics.rate_hashes import CarriedRates, RateHashes, earlier_hashes
 from unbroken.numerics.step_result import StepResult, combine_step_stats, evaluation_loss, nondeterminism_error
 
 _CHANGED_ON_THE_WAY = "tensors between stages were not what their sender computed"
@@ -221,7 +221,8 @@ class CommitProtocol:
         if origin := _origin_of_non_finite(votes):
             warning = f"The first number that is not finite came from worker {origin}. {_IF_FAULTY}"
             self.out.emit(events.Warned(self.out.wall, warning))
-        self.log.check_rates(step - 1, (stats.earlier_rates for stats in all_stats))
+        beyond_the_table = earlier_hashes(stats.rate_share for stats in all_stats if stats.rate_share)
+        self.log.check_rates(step - 1, {stats.earlier_rates for stats in all_stats} | beyond_the_table)
         rates_before = self._rates.before(RateHashes(), step) or self.log.carried_rates(step - 1)
         if (result := combine_step_stats(step, all_stats, self.config.profile.clip_norm, rates_before)) is None:
             return self._rescale(command, step)

@@ -476,9 +476,13 @@ class Coordinator:
         name, agent, live = self.config.process.host, self.config.agent, self.membership.live
         return {w: r for w, r in live.items() if r.peer.host != name or (agent and m.host_of(w) != agent)}
 
+    def lenders(self) -> list[str]:
+        """The workers of other hosts that report no trouble with the store."""
+        return sorted(self._on_other_hosts().keys() - self.checkpointing.unable - self.membership.suspected)
+
     def _next_on_another_host(self) -> str | None:
-        """The workers of other hosts that report no trouble with the store take turns."""
-        workers = sorted(self._on_other_hosts().keys() - self.checkpointing.unable - self.membership.suspected)
+        """The `lenders` take turns."""
+        workers = self.lenders()
         self._turns += 1
         return workers[self._turns % len(workers)] if workers else None
 

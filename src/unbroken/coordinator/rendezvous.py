@@ -50,6 +50,8 @@ class Rendezvous:
         """The previous coordinator fell silent, so its workers' deadline is running. They may also just be slow."""
         self._frozen_seconds = self._began_at = 0.0
         """The latter is when the clock of the inherited roster's coordinator showed 0."""
+        self._found_at: float | None = None
+        """When a host first brought a roster. The run's hosts may have lacked etcd since before the election."""
         self._inherited, self._finished, self._assigned = Roster(complete=False), False, False
 
     def expect(self, workers: int) -> None:
@@ -92,6 +94,7 @@ class Rendezvous:
         self._began_at = min(began_at, self._began_at) if is_alike else began_at
         self._inherited = roster = roster if is_later else known
         heard_at = self._began_at + roster.time
+        self._found_at = membership.now - self._frozen_seconds if self._found_at is None else self._found_at
         membership.world_size = max(membership.world_size, len(roster.responsive))
         silent = {worker: heard_at - (roster.time - since) for worker, since in roster.silent.items()}
         responsive = dict.fromkeys(roster.responsive, self._silent_since(heard_at) - _UNNOTICED * deadline)
@@ -143,11 +146,11 @@ class Rendezvous:
 
     def _silent_since(self, heard_at: float) -> float:
         """For a worker that was responsive at `heard_at`. In a long vacancy it had nobody to report to."""
-        deadline = self._config.deadline
-        if -heard_at < max(SILENCE * deadline, 3 * doubt_seconds(deadline)):
+        deadline, found_at = self._config.deadline, self._found_at or 0.0
+        if found_at - heard_at < max(SILENCE * deadline, 3 * doubt_seconds(deadline)):
             return heard_at
         wait = _LONG_VACANCY_WAIT_IF_LARGE if self._membership.is_large_run else _LONG_VACANCY_WAIT
-        return (wait - SILENCE) * deadline
+        return found_at + (wait - SILENCE) * deadline
 
     # The wait before a layout.
 

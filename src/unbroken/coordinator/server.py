@@ -27,6 +27,7 @@ from unbroken.comm.etcd import Etcd
 from unbroken.comm.listener import Listener
 from unbroken.comm.sockets import Keys, Network, Socket, encode
 from unbroken.comm.system import Inbox
+from unbroken.coordinator import pulse
 from unbroken.coordinator.binding import Binding
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.coordinator import Coordinator
@@ -63,6 +64,7 @@ _NAP_SECONDS = 0.002
 _BATCH = 256
 _LINGER_SECONDS = 0.3
 """How long the coordinator stays after its host begins to stop, in case all hosts do and a checkpoint is needed."""
+_LAST_LENDERS = 3  # So many hosts may be asked in turn to record the end of a run that borrows its store.
 _LAST_ENTRY_SECONDS = 2.0  # At most so long, a coordinator that exits waits for etcd to note its last checkpoint.
 
 
@@ -91,6 +93,7 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
             candidacy = replace(candidacy, vacancy=candidacy.vacancy + time.monotonic() - candidacy.made)
         server = _Server(candidacy, claim, router, store, lease, agent)
         Binding(election.etcd, credentials.run, keys).keep(credentials.salt, settings.deadline / 5)
+        pulse.keep(election.etcd, credentials.run, server.wrote_status)
         registration = None
         if not candidacy.owns_etcd:
             registration = Registration(election.etcd, credentials.token, settings.directory)
@@ -167,10 +170,13 @@ class _Server:
         self._inbox, self._listener, self._poller = Inbox(), Listener(router), zmq.Poller()
         self._store = BorrowedStore(store, self._send_request, request_seconds(candidacy.settings.deadline))
         self._storage = StorageThread(self._store, self._coordinator, self._inbox.post, candidacy.settings.keep_saves)
+        self.wrote_status = self._storage.wrote_status
         self._dispatcher = Dispatcher(candidacy, self._coordinator, lease, self._listener, claim.address)
         self._subscribers, self._dispatcher.take_reply = self._dispatcher.subscribers, self._store.take
         self._leave_at: float | None = None
         self._resigned = False
+        self._is_borrowing = False
+        """Stays set if the lender fails."""
         self._resumed_at = time.monotonic()
         """The election, or the end of the last freeze. For a deadline after either, a rival may have won too."""
         if candidacy.started and not candidacy.started.timeline:  # One that began a timeline is in the history already.
@@ -244,16 +250,25 @@ class _Server:
     def _return_the_store(self) -> None:
         """Writes the history and the status through the lender, if any, before it or this coordinator leaves.
 
-        Messages are taken meanwhile, but their effects wait, so nothing dismisses the lender.
+        Messages are taken meanwhile, but their effects wait, so nothing dismisses the lender. If it fails, or takes
+        a deadline, another host's worker takes its place.
         """
-        if not self._store.lender:
+        if not self._is_borrowing:
             return
         self._storage.status = self._status(stopped=self._is_last)
-        written, end = self._storage.flush(), time.monotonic() + self._coordinator.config.deadline
-        while self._store.lender and not written.is_set() and (now := time.monotonic()) < end:
-            self._take_input(dict(self._poller.poll(_MAX_TICK_MS // 10)), now)
-            self._dispatcher.flush(now, at_once=True)
-        self._store.lender = ""
+        written, tried = self._storage.flush(), set[str]()
+        for _ in range(_LAST_LENDERS):
+            tried.add(m.host_of(self._store.lender))
+            end = time.monotonic() + self._coordinator.config.deadline
+            while self._store.lender and not written.is_set() and (now := time.monotonic()) < end:
+                self._take_input(dict(self._poller.poll(_MAX_TICK_MS // 10)), now)
+                self._dispatcher.flush(now, at_once=True)
+            others = [worker for worker in self._coordinator.lenders() if m.host_of(worker) not in tried]
+            if written.is_set() or not others:
+                break
+            self._store.turn_to(others[0])
+        self._store.turn_to("")
+        self._is_borrowing = False
 
     def _take_input(self, ready: dict[object, int], now: float) -> int:
         if self._inbox.bell in ready:
@@ -269,7 +284,8 @@ class _Server:
         for effect in effects:
             match effect:
                 case Send():
-                    dismisses_lender = isinstance(effect.message, m.Shutdown) and self._store.lender in effect.workers
+                    is_lender = not self._store.lender or self._store.lender in effect.workers
+                    dismisses_lender = isinstance(effect.message, m.Shutdown) and is_lender
                     if dismisses_lender and (self._is_last or self._coordinator.commit.paused):
                         self._return_the_store()
                     for worker in effect.workers:
@@ -291,7 +307,7 @@ class _Server:
                 case CleanUp():
                     self._storage.clean_up(effect)
                 case BorrowStore():
-                    self._store.lender = self._store.lender or effect.worker
+                    self._store.lender, self._is_borrowing = self._store.lender or effect.worker, True
                 case Resign() if (
                     self._lease.replaceable or not effect.unfit or self._coordinator.another_host_would_save()
                 ):
@@ -299,7 +315,7 @@ class _Server:
                     break
         self._dispatcher.flush(now, at_once=self._resigned or self._leave_at is not None)
         if self._lease.replaceable and not self._coordinator.commit.closing:
-            self._store.lender = ""  # A host that has the store is the better coordinator.
+            self._store.lender, self._is_borrowing = "", False  # A host that has the store is the better coordinator.
 
     def _send_request(self, worker: str, request: m.StoreRequest) -> None:
         """Any thread may call this."""

@@ -49,6 +49,7 @@ class StorageThread:
         self._coordinator, self._post, self._keep = coordinator, post, keep
         self._log = history_log(self._store, coordinator.config.generation)
         self._status_writer = StatusWriter(self._store)
+        self.wrote_status = self._status_writer.written
         self._changed = threading.Condition()
         self._events: list[Event] = []
         self._requests: list[_Request] = []
@@ -167,7 +168,11 @@ class StorageThread:
             self._refused = False
         if status := self.status:
             self.status = None
-            self._status_writer.write(status)
+            try:
+                self._status_writer.write(status)
+            except StoreError:
+                self.status = self.status or status  # It may be the last.
+                raise
 
     def _ends_in_doubt(self, requests: list[_Request]) -> bool:
         """Marks a failed spot check, or finds another's mark. After either, no checkpoint is loaded or committed.

@@ -61,6 +61,8 @@ class Model:
         self.rates = RateHashes()
         """From the preflight, for the steps' records."""
         self.carried_rates = CarriedRates()
+        self.own_rates: dict[int, array[int]] = {}
+        """For own_rates.py: each schedule's running hashes, from the table's last step on."""
         self.scheduler_trials: dict[str, tuple[LayerState, array[int]]] = {}
         """For `trial_settings`: miniatures, each with the hashes of its steps so far."""
         self.saved_step = 0

@@ -2,6 +2,7 @@
 
 import struct
 from collections.abc import Iterable, Mapping, Sequence
+from itertools import product
 from typing import Any
 
 import msgspec
@@ -31,6 +32,8 @@ class RateHashes(msgspec.Struct, frozen=True):
     """Whether the schedule draws at random. A step without `rates_from` then has the hash of other draws."""
     corners: dict[str, tuple[bytes, ...]] = {}
     """The `corner_values` that the table had for each of the `owners`. The job may choose a rate by them."""
+    last: tuple[tuple[int, int], ...] = ()
+    """For `learning_rate`, or each of the `owners`: its own running hash at the table's end, and that step's hash."""
 
     @property
     def end(self) -> int:
@@ -67,6 +70,18 @@ class RateShare(msgspec.Struct, frozen=True):
     """The running hash up to the previous step. 0 if it is not known."""
     terms: tuple[int | None, ...]
     """The hash of `learning_rate`, or the `trial_settings` of each of the `owners`."""
+    earlier: tuple[int | None, ...] = ()
+    """For each of the `terms`, the running hash of the worker's own schedule up to the previous step."""
+
+
+def next_hash(before: int, step: int, term: int) -> int:
+    return (before + (2 * step - 1) * term) % _MODULUS
+
+
+def earlier_hashes(shares: Iterable[RateShare]) -> set[int]:
+    """The running hashes up to the previous step, by the workers' own schedules. Several if those differ."""
+    schedules = [{*hashes} - {None} for hashes in zip(*filter(None, (s.earlier for s in shares)), strict=False)]
+    return {_MODULUS + sum(filter(None, choice)) % _MODULUS for choice in product(*schedules) if choice}
 
 
 def carried_hash(step: int, shares: Sequence[RateShare], from_table: int, before: int = 0) -> int:
@@ -78,7 +93,7 @@ def carried_hash(step: int, shares: Sequence[RateShare], from_table: int, before
     before = max([before, *(share.before for share in shares)])
     if not (before and terms) or any(len(term) != 1 for term in terms):
         return 0
-    hashed = _MODULUS + (before + (2 * step - 1) * sum(term.pop() or 0 for term in terms)) % _MODULUS
+    hashed = _MODULUS + next_hash(before, step, sum(term.pop() or 0 for term in terms))
     return hashed if from_table in (hashed, 0) else 0
 
 

@@ -18,7 +18,7 @@ import torch
 from torch import Tensor
 
 from unbroken.device.interface import Mark
-from unbroken.numerics import fixed_point, split_backward
+from unbroken.numerics import fixed_point, own_rates, split_backward
 from unbroken.numerics.accumulator import Bucket, ParameterView, UnexpectedlySparse
 from unbroken.numerics.batches import Batch, load_batch
 from unbroken.numerics.both_ways import both_ways
@@ -231,10 +231,7 @@ class Step:
     @cached_property
     def _rate(self) -> float | None:
         """Asked for only once, so that the update uses the rate that the workers have compared."""
-        if (learning_rate := self._model.job.learning_rate) is None:
-            return None
-        with self._model.calls("learning_rate", f"at step {self.number}", "rate", self.number):
-            return float(learning_rate(self.number - 1))
+        return own_rates.learning_rate(self._model, self.number)
 
     def _rate_share(self) -> RateShare | None:
         model, known = self._model, self._model.rates
@@ -244,7 +241,8 @@ class Step:
         if not known.has_ended(self.number):
             return None
         terms = scheduled if self._rate is None else (rate_hash(self._rate),)
-        return RateShare(model.carried_rates.before(known, self.number), terms)
+        earlier = own_rates.hashes_before(model, self.number, terms)
+        return RateShare(model.carried_rates.before(known, self.number), terms, earlier)
 
     def _load(self, micro_batch: int) -> Batch:
         batch = load_batch(self._model, self._order, self.number, micro_batch)

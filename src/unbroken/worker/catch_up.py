@@ -14,6 +14,7 @@ import torch
 from unbroken.comm import messages as m
 from unbroken.comm.transport import Message, Transport
 from unbroken.errors import UnbrokenError
+from unbroken.numerics import own_rates
 from unbroken.numerics.layer_state import ties_as_built
 from unbroken.numerics.miniatures import trial_settings, trial_steps_due
 from unbroken.numerics.step import Step
@@ -97,6 +98,11 @@ def become_learner(command: m.Learn, replica: Replica, transport: Transport) -> 
         transport.check(command.seq.generation)
         for name in model.rates.owners:
             trial_settings(model, name, step)
+    for schedule in range(len(model.rates.last)):
+        for step in range(model.rates.end, command.step + 1):
+            transport.check(command.seq.generation)
+            if own_rates.running_hash(model, schedule, step) is None:
+                break
     # On a virtual machine the first use of a page is so slow that the learner's first step would hold up everyone.
     blocks = []
     for _ in range(command.activations // _BLOCK_BYTES):

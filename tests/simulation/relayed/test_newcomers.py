@@ -198,7 +198,6 @@ def test_those_runs_notice_if_a_newcomer_is_never_challenged(
     assert "newcomer" in (simulate(seed).check for seed in NEWCOMERS[first:100:4])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/winner-evicts-hosts-that-lacked-etcd.md")
 def test_a_newcomer_that_wins_while_the_run_lacks_etcd_evicts_no_healthy_worker() -> None:
     script = _training((1, 1, 1, 1), 0)
     script.declare("etcd_away")

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from unbroken.checkpoint import timelines
 from unbroken.checkpoint.store import Store
+from unbroken.checkpoint.store.base import NO_BREAK_SPACE
 from unbroken.checkpoint.timelines import Timelines
 from unbroken.errors import Damaged, Refused
 from unbroken.events import Failed
@@ -50,7 +51,12 @@ def stop_older_versions(store: Store) -> None:
     """A coordinator from before the timelines looks for timeline 0's marker once it is elected, and exits with it.
 
     This marker doubts no step, so `read` passes over it.
+
+    One that wakes and needs no election would delete the shards of all older steps, in the order of their paths. So
+    that begins with a name that its store refuses, as unprintable. It may keep the files of step 1 or 2, but not both.
     """
+    for step in (1, 2):
+        store.create(f"saves/step-{step:018}/upgrade{NO_BREAK_SPACE}this-host", b"")
     message = "A later version of Unbroken has taken this run back to an older checkpoint. Upgrade this host."
     store.create(path(0), msgspec.json.encode(Failed(time.time(), message, Refused.status)))
 

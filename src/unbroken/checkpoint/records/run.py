@@ -167,6 +167,11 @@ def read_status(store: Store) -> Status | None:
     return status if status and timeline_of(status.generation) >= timelines.current(store) else None
 
 
+def status_time(store: Store) -> float:
+    """When the status was last written, by its writer's clock, even if `read_status` passes over it. 0 if never."""
+    return status.time if (status := _read_status(store, _STATUS)) else 0.0
+
+
 def standing_failure(store: Store) -> Status | None:
     """The status with which the run failed, unless it has been resumed, or has gone on in another partition."""
     status = read_status(store) if _read_status(store, _FAILURE) else None

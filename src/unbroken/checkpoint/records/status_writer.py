@@ -3,6 +3,7 @@
 The earlier one is ahead if it has lost only etcd, and a newcomer with few workers has been elected meanwhile.
 """
 
+import threading
 import time
 from collections.abc import Callable
 
@@ -17,6 +18,8 @@ class StatusWriter:
     """One coordinator's writes of the status."""
 
     def __init__(self, store: Store, clock: Callable[[], float] = time.monotonic) -> None:
+        self.written = threading.Event()
+        """Set after each write."""
         self._store, self._clock = store, clock
         self._found: Status | None = None
         self._found_since, self._latest = 0.0, 0
@@ -27,6 +30,7 @@ class StatusWriter:
         if (found := self._read()) is None or not self._yields(status, found):
             write_status(self._store, status)
             self._has_written = True
+            self.written.set()
             if status.failure and not self._has_failed:  # Only once, since a host may resume the run at any moment.
                 record_failure(self._store, status)
                 self._has_failed = True

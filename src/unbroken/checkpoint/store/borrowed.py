@@ -32,6 +32,12 @@ class BorrowedStore:
         if replies := self._awaited.get(reply.number):
             replies.put(reply)
 
+    def turn_to(self, lender: str) -> None:
+        """The requests that still wait for the last lender fail at once."""
+        awaited, self.lender = list(self._awaited), lender
+        for number in awaited:
+            self.take(StoreReply(number, None, "failed", "It did not answer."))
+
     def get(self, path: str, limit: int | None = None) -> bytes | None:
         return cast(bytes | None, self._ask("get", path, limit))
 
