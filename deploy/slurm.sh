@@ -28,7 +28,8 @@ export UNBROKEN_TOKEN
 if [[ -z $ETCD ]]; then
     port=$((20000 + SLURM_JOB_ID % 5000 * 2)) data=$(mktemp -d)
     ETCD=$(hostname):$port
-    etcd --data-dir "$data" --log-level error --listen-peer-urls "http://127.0.0.1:$((port + 1))" \
+    etcd --data-dir "$data" --log-level error --auto-compaction-retention 1h \
+        --listen-peer-urls "http://127.0.0.1:$((port + 1))" \
         --listen-client-urls "http://0.0.0.0:$port" --advertise-client-urls "http://$ETCD" &
     etcd=$!
     trap 'pkill -KILL --parent $etcd; kill -KILL $etcd; rm -rf "$data"' EXIT  # The etcd that pip installs is a wrapper.

@@ -2,7 +2,7 @@
 
 Severity: crash or hang. Status: open.
 
-Fixed for a host that starts with workers. The status is that of the rest.
+Fixed unless the coordinator has `--ports`. The status is that of the rest.
 
 **How it showed.** A host of fae5830 joined a run that fae5830 had begun and that today's hosts had resumed. It printed `started`, and then nothing. The run trained on.
 When it was made to win an election, the others replaced it after 5 s, and lost no step.
@@ -12,10 +12,11 @@ When it was made to win an election, the others replaced it after 5 s, and lost 
 **Cause.** The keys of the connections now have [a salt](copies-of-a-run-share-their-keys.md), so its handshake fails. Before that change, it got the coordinator's refusal and exited 2.
 
 **Fix.** The older code cannot be changed, but it compares the `library` in `arithmetic.json` with its own. A `join` that resumes a run of revision 1 adds "with a later version of Unbroken" to that. The older host then exits 2, and shows those words.
+For the other hosts, the coordinator of such a run opens a second port with the old keys, which only refuses. The claim leads them there (`coordinator/older_hosts.py`).
 
-**What remains.** An older host that has no workers, or was already running, or joins a `run`. That would take a second port with the old keys, for which a range in `--ports` may have no room.
+**What remains.** With `--ports`, an older host that has no workers, was already running, or joins a `run`. The range need have no room for a second port, and a worker that finds none is restarted for ever.
 
 **Test.** `tests/checkpoint/test_revision.py::test_a_cluster_that_resumes_a_run_of_the_first_revision_turns_older_hosts_away`.
-`tests/agent/test_newcomers.py::test_a_host_from_before_the_salted_keys_is_told_too` is expected to fail.
+`tests/agent/test_newcomers.py::test_a_host_from_before_the_salted_keys_is_told_too` is expected to fail with `--ports`. The second port was also tried with a real host of fae5830.
 
-**Cost.** fae5830 cannot resume such a run, even before its first new checkpoint. Stop all hosts before you upgrade any.
+**Cost.** One more open port in a run of revision 1. fae5830 cannot resume such a run, even before its first new checkpoint. Stop all hosts before you upgrade any.

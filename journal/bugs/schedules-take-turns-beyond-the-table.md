@@ -9,6 +9,7 @@ Severity: wrong answer. Status: fixed.
 **Cause.** A vote has the earlier steps' hash only from the table, which ends 10 s of computing, or 2^20 steps, after the host's start.
 
 **Fix.** Beyond its table, a worker keeps the running hash of its own schedules, and computes the rates of the steps that other hosts have trained (`numerics/own_rates.py`). Its vote has that hash, which must be the one that the previous step was reported with.
+If nobody has carried the run's hash on, the step is reported with that one.
 Comparing only the previous step's rate would have missed two schedules that differ for a while.
 
 **Test.** `tests/agent/test_data_check.py::test_a_vote_says_which_rates_came_before_it_even_beyond_the_table`, `tests/coordinator/test_inputs.py::test_a_run_does_not_go_on_from_a_step_that_was_trained_with_other_rates`

@@ -32,7 +32,7 @@ from unbroken.comm.sockets import Keys
 from unbroken.coordinator import pulse
 from unbroken.coordinator.binding import Binding
 from unbroken.coordinator.election import Claim, Election, directory_tag
-from unbroken.coordinator.registration import Registered, Registration
+from unbroken.coordinator.registration import Registered, Registration, Unsaved
 from unbroken.errors import Refused
 from unbroken.observe.status import status
 
@@ -53,19 +53,23 @@ def stop(*hosts: Command) -> None:
         host.wait(128 + signal.SIGTERM)
 
 
+@pytest.mark.parametrize("has_last_checkpoint", [False, True])
 def test_a_host_that_was_frozen_while_a_backup_was_put_back_rejoins_without_its_state(
-    tmp_path: Path, etcd: Etcd
+    tmp_path: Path, etcd: Etcd, has_last_checkpoint: bool
 ) -> None:
     run(directory := tmp_path / "run", steps=2)
     backup = shutil.copytree(directory, tmp_path / "backup")
     registration, line = Registration(etcd, TOKEN, str(directory)), ("--etcd", etcd.endpoints, "--save-every", 50)
-    with start(directory, *line, command="join") as old:
-        eventually(lambda: (entry := registration.look()) and entry.step >= 50, "a checkpoint to be registered")
+    with start(directory, *line, *["--save-every", "1h"] * has_last_checkpoint, command="join") as old:
+        if has_last_checkpoint:
+            eventually(lambda: (entry := registration.look()) and entry.unsaved, "a step to be registered")
+        else:
+            eventually(lambda: (entry := registration.look()) and entry.step >= 50, "a checkpoint to be registered")
         old.signal_all(signal.SIGSTOP)
         eventually(lambda: all("directories" in entry.key for entry in etcd.under("")), "the claim to expire")
         shutil.rmtree(directory)
         backup.rename(directory)
-        forget = max(filter(None, (registration.look(), registration.noted()))).name
+        forget = max(filter(None, (registration.look(), registration.noted())), key=lambda known: known.step).name
         with start(directory, *line, "--forget-run", forget, command="join") as new:
             assert new.wait_for("step")["step"] == 3
             old.signal_all(signal.SIGCONT)
@@ -113,10 +117,31 @@ def test_the_name_of_a_forgotten_checkpoint_lets_in_nothing_but_a_backup_of_that
     assert forgotten_timeline(store, registration, settings) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/backup-that-nobody-recognises.md")
+@pytest.mark.parametrize("backed_up", [20, 25], ids=["while stopped", "while live"])
 def test_a_backup_that_has_the_last_checkpoint_begins_a_timeline_too(
-    etcd: Etcd, monkeypatch: pytest.MonkeyPatch
+    etcd: Etcd, monkeypatch: pytest.MonkeyPatch, backed_up: int
 ) -> None:
+    save(store := Files(), 0, 20)
+    log, backup, registration = history_log(store, 1), Files(), Registration(etcd, TOKEN, "/run")
+    for step in range(21, 31):
+        backup.data = dict(store.data) if step == backed_up + 1 else backup.data
+        log.append(events.Stepped(0, step, 1.0, 1.0, 1, "hash", 1.0))
+        log.flush()
+        assert log.end
+        registration.renew(Registered("run", 0, 20, unsaved=Unsaved((0, 20), log.end)), lambda: "run")
+    monkeypatch.setattr("unbroken.agent.startup_checks.stored_run", lambda _: "run")
+    settings: Any = SimpleNamespace(directory="/run", forget_run=None)
+    require_registered_run(store, registration, settings)
+    with pytest.raises(StoreError, match=r"its latest steps.*--forget-run run-0-20"):
+        require_registered_run(backup, registration, settings)
+    settings.forget_run = "run-0-20"
+    assert [forgotten_timeline(files, registration, settings) for files in (store, backup)] == [None, 0]
+    going_back.resume_backup(backup, STARTED, forgotten=0)
+    assert forgotten_timeline(backup, registration, settings) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/backup-that-nobody-recognises.md")
+def test_so_does_one_that_lacks_nothing_that_etcd_knows_of(etcd: Etcd, monkeypatch: pytest.MonkeyPatch) -> None:
     (registration := Registration(etcd, TOKEN, "/run")).register(Registered("run", 0, 20))
     save(backup := Files(), 0, 20)
     monkeypatch.setattr("unbroken.agent.startup_checks.stored_run", lambda _: "run")

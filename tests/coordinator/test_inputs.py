@@ -294,3 +294,20 @@ def test_a_run_does_not_go_on_from_a_step_that_was_trained_with_other_rates(
         stats = StepStats({}, {}, {stage: 1.0}, True, True, None, rate_share=share, earlier_rates=own * in_table)
         harness.say(worker, Vote(stats, 1.0), _state(3, stage))
     assert isinstance(harness.machine.ended, events.Failed) == (recorded_rates != own)
+
+
+def test_a_step_gets_the_hash_of_the_workers_own_rates_if_nobody_has_carried_one_on() -> None:
+    harness = CoordinatorHarness()
+    for worker in "ab":
+        harness.arrive(worker, _state(3, *"01"), last_workers="ab")
+    assign = harness.machine.command
+    assert isinstance(assign, m.Assign)
+    stages = {worker: str(assign.layout.stage_of(worker)) for worker in "ab"}
+    for worker, stage in stages.items():
+        harness.say(worker, m.Done(), _state(3, stage))
+    for worker, stage in stages.items():
+        stats = StepStats({}, {}, {stage: 1.0}, True, True, None, rate_share=RateShare(0, (5,), (100,)))
+        harness.say(worker, Vote(stats, 1.0), _state(3, stage))
+    for worker, stage in stages.items():
+        harness.say(worker, None, _state(4, stage))
+    assert (last := harness.machine.log.last) and (last.step, last.rates) == (4, 2**32 + 100 + 7 * 5)

@@ -188,7 +188,14 @@ def forgotten_timeline(store: Store, registration: Registration, settings: Setti
     last = _remembered(store, registration, settings) if settings.forget_run else None
     if last is None or (last.name, last.run) != (settings.forget_run, stored_run(store)):
         return None
-    return None if has_reached(store, last.timeline, last.step) else last.timeline
+    return last.timeline if _lacks(store, last) else None
+
+
+def _lacks(store: Store, entry: Registered) -> str:
+    """What the store's copy of the run lacks, or ""."""
+    if not has_reached(store, entry.timeline, entry.step):
+        return f"the checkpoint of step {entry.step}"
+    return "its latest steps" if entry.unsaved and entry.unsaved.is_missing_from(store) else ""
 
 
 def _remembered(store: Store, registration: Registration, settings: Settings) -> Registered | None:
@@ -254,8 +261,8 @@ def _compare(store: Store, registered: Registered | None, settings: Settings) ->
         return
     if found != registered.run:
         holds, name = f"run {found}" if found else "no run", registered.run
-    elif not has_reached(store, registered.timeline, registered.step):
-        holds, name = f"a copy from before the checkpoint of step {registered.step}", registered.name
+    elif lacking := _lacks(store, registered):
+        holds, name = f"a copy from before {lacking}", registered.name
     else:
         return
     raise StoreError(

@@ -224,6 +224,8 @@ class CommitProtocol:
         beyond_the_table = earlier_hashes(stats.rate_share for stats in all_stats if stats.rate_share)
         self.log.check_rates(step - 1, {stats.earlier_rates for stats in all_stats} | beyond_the_table)
         rates_before = self._rates.before(RateHashes(), step) or self.log.carried_rates(step - 1)
+        if not rates_before and len(beyond_the_table) == 1:  # Or a host that takes over would have nothing to compare.
+            rates_before = min(beyond_the_table)
         if (result := combine_step_stats(step, all_stats, self.config.profile.clip_norm, rates_before)) is None:
             return self._rescale(command, step)
         if len({norm for stats in all_stats for norm in stats.norms.items()}) != len(self.state.digests):

@@ -20,7 +20,10 @@ from typing import NamedTuple
 
 import msgspec
 
+from unbroken.checkpoint.catalog import last_confirmed
 from unbroken.checkpoint.notes import HostNotes
+from unbroken.checkpoint.records.logs import LogEnd
+from unbroken.checkpoint.store import Store
 from unbroken.comm.etcd import Etcd, EtcdAway
 from unbroken.comm.sockets import Keys
 from unbroken.coordinator.election import Election, directory_tag
@@ -31,6 +34,17 @@ _SIGNATURE_BYTES = 64
 _UPDATE_SECONDS = 0.5
 _NOTE, _LEFT = "registered.json", "left"
 _LEAVE_SECONDS = 1.0
+
+
+class Unsaved(NamedTuple):
+    """The history has steps beyond a checkpoint. A frozen host may hold them, and a backup may lack them."""
+
+    checkpoint: tuple[int, int]
+    """Its timeline and its step."""
+    end: LogEnd
+
+    def is_missing_from(self, store: Store) -> bool:
+        return last_confirmed(store) <= self.checkpoint and not self.end.is_in(store)
 
 
 class Registered(NamedTuple):
@@ -44,6 +58,7 @@ class Registered(NamedTuple):
     """The provisional run whose place this one took. That run ends when its coordinator reads this."""
     alone: bool = False
     """Whether only the host that made the entry has started so far."""
+    unsaved: Unsaved | None = None
 
     @property
     def name(self) -> str:
@@ -160,7 +175,7 @@ class Registration:
         give_way: Callable[[Registered], None],
         interval: float,
     ) -> None:
-        """Starts a thread that registers each new checkpoint, and every `interval` seconds in case etcd was emptied.
+        """Starts a thread that registers each new checkpoint, and the history's end every `interval` seconds.
 
         It calls `give_way` with an entry that has displaced this run, or has a checkpoint that --dir has not reached.
         """
@@ -169,8 +184,9 @@ class Registration:
             written, due = None, 0.0
             while True:
                 time.sleep(_UPDATE_SECONDS)
-                if (own := latest()) != written or time.monotonic() > due:
-                    written, due = own, time.monotonic() + interval
+                own = latest()
+                if (news := (own.step, own.unsaved and own.unsaved.checkpoint)) != written or time.monotonic() > due:
+                    written, due = news, time.monotonic() + interval
                     with suppress(EtcdAway, UnbrokenError):
                         entry = self.renew(own, stored_run)
                         is_lacking = entry.is_ahead_of(own) and not has_reached(entry.timeline, entry.step)
@@ -205,5 +221,8 @@ class Registration:
 
 def _advanced(found: Registered, own: Registered) -> Registered:
     """The entry `found`, with the later of the two checkpoints."""
-    timeline, step = max((found.timeline, found.step), (own.timeline, own.step))
-    return found._replace(timeline=timeline, step=step)
+    unsaved = max(filter(None, (own.unsaved, found.unsaved)), key=lambda one: one.checkpoint, default=None)
+    timeline, step = max(
+        (found.timeline, found.step), (own.timeline, own.step), unsaved.checkpoint if unsaved else (0, 0)
+    )
+    return found._replace(timeline=timeline, step=step, unsaved=unsaved)

@@ -27,7 +27,7 @@ from unbroken.comm.etcd import Etcd
 from unbroken.comm.listener import Listener
 from unbroken.comm.sockets import Keys, Network, Socket, encode
 from unbroken.comm.system import Inbox
-from unbroken.coordinator import pulse
+from unbroken.coordinator import older_hosts, pulse
 from unbroken.coordinator.binding import Binding
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.coordinator import Coordinator
@@ -46,7 +46,7 @@ from unbroken.coordinator.effects import (
 )
 from unbroken.coordinator.election import Candidacy, Claim, Election, claim_stop, directory_tag
 from unbroken.coordinator.lease import Lease
-from unbroken.coordinator.registration import Registered, Registration
+from unbroken.coordinator.registration import Registered, Registration, Unsaved
 from unbroken.coordinator.status import describe
 from unbroken.coordinator.storage_thread import StorageThread
 from unbroken.errors import UnbrokenError
@@ -85,6 +85,7 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
         return
     election = Election(Etcd(settings.etcd, timeout=max(1.0, settings.deadline / 5)), credentials.run, keys)
     claim = replace(candidacy.claim(generation, address), directory=directory_tag(settings.directory))
+    claim = replace(claim, second_address=older_hosts.listen(settings, credentials))
     lease = Lease(election, claim, settings.deadline)
     win = partial(lease.win, candidacy.revision, candidacy.challenged)
     if claim_stop(store, candidacy.stops_after, claim) if candidacy.stops_after else win():
@@ -183,7 +184,9 @@ class _Server:
             self._storage.record(replace(candidacy.started, from_save=False))
 
     def registered(self) -> Registered:
-        return Registered(self._candidacy.credentials.run, self._candidacy.timeline, self._saved)
+        (step, end), saved, timeline = self._storage.logged, self._coordinator.log.saved, self._candidacy.timeline
+        unsaved = Unsaved((timeline, saved), end) if end and step > saved else None
+        return Registered(self._candidacy.credentials.run, timeline, self._saved, unsaved=unsaved)
 
     def give_way(self, entry: Registered) -> None:
         """Makes this host exit, since its --dir is not the cluster's. Any thread may call this."""

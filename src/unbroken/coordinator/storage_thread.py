@@ -9,7 +9,7 @@ from functools import partial
 from unbroken.checkpoint import attempts, catalog, timelines
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import in_doubt
-from unbroken.checkpoint.records.logs import history_log, read_recorded_results, retractions
+from unbroken.checkpoint.records.logs import LogEnd, history_log, read_recorded_results, retractions
 from unbroken.checkpoint.records.open_checks import choose_reserve, read_open_checks, write_open_checks
 from unbroken.checkpoint.records.results import unbound
 from unbroken.checkpoint.records.run import Status, read_status
@@ -40,6 +40,8 @@ class StorageThread:
         """Written with the next flush."""
         self.has_log = False
         """Whether the store has some of this coordinator's history."""
+        self.logged: tuple[int, LogEnd | None] = 0, None
+        """The last step in that history, and where it ends."""
         self._timeline = timeline_of(coordinator.config.generation)
         seconds = request_seconds(coordinator.config.deadline)
         self._unfenced = RepeatingStore(store, seconds, self._report_silence)
@@ -261,6 +263,7 @@ class StorageThread:
             self._evictions += isinstance(event, Evicted)
         self._log.flush()
         self.has_log |= bool(events)
+        self.logged = self._logged, self._log.end
         self._post(partial(self._coordinator.recorded, self._logged, self._evictions))
 
     def _run_clean_ups(self) -> None:

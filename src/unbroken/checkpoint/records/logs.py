@@ -8,7 +8,7 @@ import re
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from itertools import chain, groupby, islice
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -45,10 +45,21 @@ class Evidence(msgspec.Struct, frozen=True):
     losses: dict[int, tuple[float, float]]  # By micro-batch: the summed loss and the count.
 
 
+class LogEnd(NamedTuple):
+    """How far a log had been written. A segment only grows, so a store that has less of it is an earlier copy."""
+
+    path: str
+    size: int
+
+    def is_in(self, store: Store) -> bool:
+        return len(store.get(self.path, _LARGEST_SEGMENT) or b"") >= self.size
+
+
 class Log:
     """A log with a single writer. Each flush replaces the last segment, and so is one atomic write."""
 
     def __init__(self, store: Store, name: str) -> None:
+        self.end: LogEnd | None = None
         self._store = store
         self._name = name
         self._segment = 0
@@ -71,8 +82,8 @@ class Log:
 
     def _put(self, last: bool) -> None:
         self._write_failed = True
-        repeated = self._store.put(f"{self._name}-{self._segment:06}.jsonl", self._written)
-        self._write_failed = False
+        repeated = self._store.put(path := f"{self._name}-{self._segment:06}.jsonl", self._written)
+        self._write_failed, self.end = False, LogEnd(path, len(self._written))
         if last or repeated:
             self._segment, self._written = self._segment + 1, b""
 
