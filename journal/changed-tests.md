@@ -1228,3 +1228,14 @@ rewritten status says that one more step is to come. `test_a_pause_before_a_layo
 | `PromiseCheck`, for seed 742 | **Slightly eased.** A host was cut off from etcd, the store and all older hosts, and so never found a newcomer that had won. The winner had etcd for 2.9 s, lost it, and then evicted that host's workers, which is right. The check counted a host's cut from etcd only if the winner had etcd at that very moment. For a worker that never reported, it now also counts it if the winner had etcd during that cut for a quarter of a deadline. `test_a_host_that_lacks_etcd_is_reported_by_a_winner_that_has_lost_etcd_since` fails with the old check. |
 | `test_runs_with_wrong_hosts_end_and_report_no_wrong_bit` | It runs 20 more seeds, since none of the first 40 reached one of the required paths. |
 | `test_a_report_that_comes_late_does_not_put_off_an_eviction` | Its search now ends at a late eviction that either `unreported` or `deadline` catches. In 1,150 seeds, `deadline` caught four and `unreported` none. That seed must still pass with the stamps. The seeds that this search and two others try first were updated. |
+## Copies, backups and older hosts
+
+Not yet checked by someone else. Five expected failures described a fix that was left to try, and not the bug. Each now tests the bug, with the fix that was made.
+
+| test | change |
+|---|---|
+| `test_a_timeline_s_checkpoints_are_out_of_an_older_version_s_reach` | It required that `saves/` has no such checkpoint. It now cleans up as fae5830 does, and requires that the checkpoints are still whole, also the one that the run went back to. |
+| `test_so_is_one_that_was_made_since_the_last_checkpoint` | It had a claim and no coordinator, which is also how a store outage looks. It now copies a real live run. The cases that remain are expected to fail. |
+| `test_a_backup_that_has_the_last_checkpoint_begins_a_timeline_too` | etcd now knows of later steps, and the backup needs `--forget-run`, as others do. The old form is still expected to fail, as `test_so_does_one_that_lacks_nothing_that_etcd_knows_of`. |
+| `test_a_vote_says_which_rates_came_before_it_even_beyond_the_table` | It required any hash. It now requires that of a full table, for a real job. |
+| `test_a_host_from_before_the_salted_keys_is_told_too` | Its run is now of revision 1, since older hosts refuse others by themselves. It reads the claim as they do, and also checks the message. |

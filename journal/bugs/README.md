@@ -9,9 +9,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
-| [A coordinator of fae5830 that wakes alone prunes a later timeline's checkpoints](older-coordinator-prunes-a-timeline.md) | **open** |
-| [A copy that lacks nothing yet can still join the original, or take it back](fresh-copy-of-a-live-run.md) | **open** |
 | [New hosts that do not fit keep the run if they have more workers than it had](larger-newcomer-takes-the-run.md) | **open** |
+| [A copy that lacks nothing yet can still join the original, or take it back](fresh-copy-of-a-live-run.md) | **cannot be fixed** |
 | [A spot check that fails on a host that was long silent may find no checkpoint to go back to](finding-of-a-long-silent-host.md) | **cannot be fixed** |
 | [A stop saves nothing if one optimizer update outlasts --stop-timeout](stop-in-a-long-update-saves-nothing.md) | **cannot be fixed** |
 | [--from-save was obeyed again at each restart, also after the run had finished](from-save-obeyed-again.md) | fixed |
@@ -19,6 +18,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A `qint8` or `complex32` buffer crashed every worker at the first checkpoint](quantised-buffer-crashes-the-first-checkpoint.md) | fixed |
 | [A checkpoint with an MX data type was reported as saved, and could not be loaded](mx-dtype-cannot-be-loaded.md) | fixed |
 | [A cluster that was stopped while etcd was away saved nothing](stop-without-etcd-saves-nothing.md) | fixed |
+| [A coordinator of fae5830 that wakes alone prunes a later timeline's checkpoints](older-coordinator-prunes-a-timeline.md) | fixed |
 | [A copy of a run's directory that used the same etcd took the live original down](copy-takes-the-original-down.md) | fixed |
 | [A copy that was mounted at the original's path took the live original down](copy-at-the-same-path.md) | fixed |
 | [A frozen coordinator could commit or prune checkpoints after --from-save](old-coordinator-commits-after-from-save.md) | fixed |
@@ -69,15 +69,14 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
-| [A frozen host can undo a backup that needed no --forget-run](backup-that-nobody-recognises.md) | **open** |
 | [A resume loses an optimizer's tensors in a global](optimizer-state-in-a-global.md) | **open** |
 | [A scheduler may first go wrong beyond the steps that are tried](scheduler-beyond-its-trials.md) | **open** |
 | [A wrong update that all workers of a stage share is not noticed](group-on-one-host-shares-a-mistake.md) | **open** |
 | [An earlier version's checkpoint resumes without what its optimizer had frozen, or kept in a small helper](earlier-checkpoint-lacks-state.md) | **open** |
 | [An edit of a large data set goes unnoticed on a host that trains alone](large-data-set-on-a-host-alone.md) | **open** |
-| [Beyond the table of rates, hosts with different schedules can still take turns unnoticed](schedules-take-turns-beyond-the-table.md) | **open** |
 | [In a large model, an `optimizer` that reads weights and rewrites the wide ones is not compared](large-model-s-optimizer-is-not-compared.md) | **open** |
 | [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | **cannot be fixed** |
+| [A frozen host can undo a backup that needed no --forget-run](backup-that-nobody-recognises.md) | **cannot be fixed** |
 | [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | **cannot be fixed** |
 | [A layer that acts on the clock or on a changing file, rarely or only later, is not exact and may go unnoticed](layer-reads-the-clock.md) | **cannot be fixed** |
 | [A wrong update is kept if everyone who saw the replicas' hashes differ dies before the store has that](tie-dies-with-all-who-knew.md) | **cannot be fixed** |
@@ -137,6 +136,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An outvoted host with most of the workers was never doubted, and later trained alone](outvoted-host-clears-itself.md) | fixed |
 | [Another constant went unnoticed within a read-only mapping](constant-in-a-read-only-mapping.md) | fixed |
 | [Beyond the table of rates, a resume compared only samples of the rates](rates-beyond-the-table.md) | fixed |
+| [Beyond the table of rates, hosts with different schedules can still take turns unnoticed](schedules-take-turns-beyond-the-table.md) | fixed |
 | [Gradients of float64 parameters near 1e-316 became 0](tiny-float64-gradients-become-0.md) | fixed |
 | [Hosts with different schedules could each train a part of one run](hosts-with-different-schedules-take-turns.md) | fixed |
 | [In a tie between two hosts on one machine, a restarted host confirms its own wrong update](restart-in-a-tie-on-one-machine.md) | fixed |
@@ -252,7 +252,6 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
-| [A new host that wins while the others lack etcd can evict their healthy workers](winner-evicts-hosts-that-lacked-etcd.md) | **open** |
 | [A one-way cut just before a pause of the coordinator is ended late](one-way-cut-just-before-a-pause.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
 | [An eviction is late if the coordinator fails just before it, and no election fits in the rest of the deadline](election-outlasts-the-rest-of-a-deadline.md) | **open** |
@@ -286,6 +285,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A late dataclass that two places referred to stopped the run](record-held-twice-stops-the-run.md) | fixed |
 | [A layer whose spot checks always raised got no warning if another stage on its host passed](layer-that-always-raises-in-checks.md) | fixed |
 | [A new coordinator evicts an awaited worker at once in a large run, or before a restore](awaited-worker-evicted-at-once.md) | fixed |
+| [A new host that wins while the others lack etcd can evict their healthy workers](winner-evicts-hosts-that-lacked-etcd.md) | fixed |
 | [A pause of the coordinator that ended just before an election made an eviction late](pause-early-in-a-silence-delays-an-eviction.md) | fixed |
 | [A pause of the coordinator that was too short for a failover delayed an eviction](pause-of-the-coordinator-delays-an-eviction.md) | fixed |
 | [A process id or a host's name in a batch's own dictionaries or tensors was taken for other data](process-id-outside-an-object.md) | fixed |
@@ -293,6 +293,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A refused `--from-save` closed a run to the earlier release](refused-from-save-leaves-the-marker.md) | fixed |
 | [A run that ended on a borrowed store was shown as dead, and its history lacked the end](borrowed-store-misses-the-end.md) | fixed |
 | [A run whose `steps` was lowered to its saved step finished without evaluating it](lowering-steps-skips-the-last-evaluation.md) | fixed |
+| [A run's end was not recorded if the host that lent its store failed just then](lender-fails-at-the-end.md) | fixed |
 | [A silent name server got the workers that dialled a name evicted](silent-name-server-evicts-the-healthy.md) | fixed |
 | [A sound job was refused, since `optimizer` registered its hook twice on a tied weight](tied-weight-hooked-twice.md) | fixed |
 | [A sound run of one host gives way to a host that has another run's checkpoints at the same path](lone-run-gives-way-to-a-leftover.md) | fixed |
@@ -344,6 +345,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [`status` called a killed run live if another run had the same --ports](another-run-on-the-same-port.md) | fixed |
 | [`status` calls a run dead that was killed just after `finished`](finished-run-is-called-dead.md) | fixed |
 | [`status` said `dead` of a run that trained while no host reached the store](status-calls-a-training-run-dead.md) | fixed |
+| [`status` said `unknown` and `live` of a copy of a live run](status-of-a-copy-is-unknown.md) | fixed |
 | [`verify` failed a sound run that had restored one of its retracted steps](retracted-restore-fails-verify.md) | fixed |
 | [`verify` misses a changed digit in the records of the job](job-records-have-no-checksum.md) | fixed |
 | [`verify` reported a lost checkpoint if the run went back while it read](verify-during-a-going-back.md) | fixed |

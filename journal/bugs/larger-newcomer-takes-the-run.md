@@ -9,10 +9,14 @@ Severity: lost work. Status: open.
 **Cause.** Size decides which side is the run (`agent/standing.py`). A host with other flags stands only after the run has shown no life for 10 s, and then looks just like a deliberate restart after a kill.
 
 **Fix.** An attempt (c671ed7) let the old hosts challenge the newcomers once, and keep the run if most of them reported and were further. It [caused worse bugs](sleeper-takes-a-restarted-run.md), and was undone.
-Left to try: a challenger that only counts its workers, and neither restores, trains nor cleans up until the others have given way.
 
-The rest cannot be fixed. If half of the old workers are gone, the others see just what a host sees that has slept through a deliberate restart.
-Newcomers that cannot be reached are most of the workers, and a coordinator that misses most workers must be replaced. Try a new host's flags and firewall with few workers first.
+No rule for who leads can do better. Suppose that all hosts freeze, the user takes them for dead and restarts the run on more workers with other flags, and the old hosts wake. Every process sees just what it sees in this bug, with all old workers there, and further.
+So a challenger that only counts its workers would end that restart too, and go on with the job that the user has replaced.
+Newcomers that cannot be reached are most of the workers. They look like the larger side of a partition, which must be able to go on.
+
+Left to try: the old hosts save their state before they give way. Only steps that the history had when the newcomers started may be saved, since the others may have other rates than the new job.
+And it needs a second coordinator that commits beside the live one, but neither cleans up nor writes the status. That was not built: the first attempt gave wrong bits, and this bug only has steps computed again that were never reported as saved.
+Try a new host's flags and firewall with few workers first.
 
 **Test.** `tests/simulation/relayed/test_newcomers.py::test_a_newcomer_that_is_larger_than_the_run_gives_way_too` is expected to fail.
 
