@@ -56,6 +56,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [The flag for a change of token switched off the wait for a late mount](token-change-flag-begins-a-second-run.md) | fixed |
 | [The other side of a split trained on after a failed spot check, and deleted the checkpoint to go back to](split-deletes-the-safe-checkpoint.md) | fixed |
 | [With a clock that was a minute ahead, `run` trained in a live cluster's directory](clock-ahead-starts-a-second-run.md) | fixed |
+| [With a new etcd or token, an old copy beneath a late mount was resumed](old-copy-beneath-a-late-mount.md) | fixed |
 | [`--forget-run` on a host with a missing mount threw a live run out](forget-run-takes-a-live-run.md) | fixed |
 | [`export` deleted the earlier export and reported success before anything was on the disk](export-is-not-durable.md) | fixed |
 | [`export` deleted the files of another model in OUT](export-deletes-another-model.md) | fixed |
@@ -129,6 +130,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A write through `.data` to a hook's huge tensor was not saved](huge-tensor-in-a-hook-not-saved.md) | fixed |
 | [After a restore under the same coordinator, recomputed steps were not compared with what it had reported](own-steps-do-not-bind.md) | fixed |
 | [After a tie, its faulty side can compute the steps since the checkpoint alone](side-of-a-tie-alone-before-the-tie.md) | fixed |
+| [After any failure, a wrong copy of a large data set was taken for a mend](any-failure-lets-other-data-in.md) | fixed |
 | [An `optimizer` that froze, hooked or scaled parameters by the whole model was applied layer by layer](whole-model-optimizer-missed.md) | fixed |
 | [An auxiliary loss that an autograd function injects was divided by the batch's count](injected-auxiliary-loss.md) | fixed |
 | [An earlier run could not be resumed if its scheduler had no `last_epoch`](earlier-scheduler-without-last-epoch.md) | fixed |
@@ -191,6 +193,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A host from before the salted keys is not told why it cannot join](older-host-is-not-told.md) | **open** |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
 | [A MemoryError, or an exception with a huge or non-UTF-8 message, was blamed on Unbroken or paused the run](odd-exceptions-are-misreported.md) | fixed |
+| [A backup on another mount could not be resumed with a new token](backup-and-new-token-cannot-start.md) | fixed |
 | [A bug that hits hundreds of workers is retried for ever](faults-of-a-large-run-crowd-each-other-out.md) | fixed |
 | [A call in which every worker was killed was retried for ever](killed-call-is-retried-for-ever.md) | fixed |
 | [A coordinator that kept crashing was replaced for ever](crashing-coordinator-is-replaced-for-ever.md) | fixed |

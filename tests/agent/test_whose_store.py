@@ -21,7 +21,7 @@ from tests.support.harness import PATIENCE, ROOT, Command, sets, unbroken
 from tests.support.servers import EtcdCluster, eventually
 from unbroken.agent.startup_checks import claim_directory, register, require_registered_run
 from unbroken.checkpoint import catalog
-from unbroken.checkpoint.records.run import Status, read_run, write_status
+from unbroken.checkpoint.records.run import Status, read_run, read_status, write_status
 from unbroken.checkpoint.store import StoreError, open_store
 from unbroken.comm.etcd import Etcd
 from unbroken.comm.sockets import Keys
@@ -76,6 +76,30 @@ def test_a_late_mount_is_waited_for_with_a_new_etcd_too(tmp_path: Path) -> None:
         mount.unlink()
         refused = run(mount / "run", "--etcd", second.endpoints, "--deadline", 0.1, command="join", status=2, steps=2)
         assert "is mounted" in refused.errors
+
+
+def test_so_is_one_that_hides_an_old_copy_and_one_flag_then_allows_that_and_a_new_token(tmp_path: Path) -> None:
+    (mount := tmp_path / "mount").symlink_to(disk := tmp_path / "disk")
+    disk.mkdir()
+    with EtcdCluster(tmp_path, size=1) as etcd:
+        flags = "--etcd", etcd.endpoints, "--workers", 1
+        with start(mount / "run", *flags, "--save-every", 5, command="join") as first:
+            first.wait_for("saved")
+            eventually(lambda: read_status(open_store(str(disk / "run"))), "a status")
+            first.signal_all(signal.SIGSTOP)
+            shutil.copytree(disk, tmp_path / "beneath")
+            copied = catalog.newest_step(open_store(str(disk / "run")))
+            first.signal_all(signal.SIGCONT)
+            first.wait_for("saved", lambda event: event["step"] > copied)
+            first.process.terminate()
+            first.wait(128 + signal.SIGTERM)
+        mount.unlink()
+        mount.symlink_to(tmp_path / "beneath")
+        line, env = ("join", JOB, "--dir", mount / "run", "--json", *flags), {"UNBROKEN_TOKEN": "new"}
+        refused = unbroken(*line, "--deadline", 0.1, env=env, status=2)
+        assert "a copy from before" in refused.errors
+        with Command(*line, "--forget-run", refused.errors.split()[-1].rstrip("."), env=env) as told:
+            told.wait_for("step")
 
 
 def test_the_script_for_slurm_gives_each_job_the_same_secret_token(tmp_path: Path) -> None:

@@ -16,12 +16,14 @@ from unbroken import events
 from unbroken.checkpoint.catalog import KEPT, go_back, reinstate, saved_steps
 from unbroken.checkpoint.manifest import folder
 from unbroken.checkpoint.records import logs
+from unbroken.checkpoint.records.mends import Mend
 from unbroken.checkpoint.records.results import binding_results
 from unbroken.checkpoint.store import open_store
 from unbroken.errors import Refused
 from unbroken.numerics.data_order import DataOrder
 from unbroken.observe.export import export
 from unbroken.observe.verify import verify
+from unbroken.preflight.fingerprint import BitsIdentity
 
 STEPS = 12
 
@@ -186,6 +188,22 @@ def test_a_bad_example_may_be_mended_although_the_fingerprint_has_sampled_it(tmp
     assert "the data set differs" in train_on({79: 1, 80: 1}, 2).errors  # The run has trained on that one.
     assert max(train_on({80: 1}, 0).bits()) == 25
     assert "the data set differs" in train_on({80: 99}, 2).errors
+
+
+def test_without_a_list_of_batches_only_a_change_to_the_failed_step_is_a_mend(tmp_path: Path) -> None:
+    store, order = open_store(str(tmp_path)), DataOrder(100, 4, 2, seed=0, shuffle=False)
+    log = logs.history_log(store, 1)
+    log.append(events.Stepped(0, 2, 1.0, 1.0, 1, "hash", 1.0))
+    log.append(events.Failed(0, "The job failed at step 3.", 1))
+    log.flush()
+    run = BitsIdentity("", "", {}, {7: "a", 8: "b", 50: "c"}, {})
+
+    def recorded(examples: dict[int, str]) -> dict[int, str] | None:
+        return mend.examples if (mend := Mend.of(store, order, run, replace(run, examples=examples))) else None
+
+    assert recorded(run.examples | {50: "d"}) is recorded(run.examples | {7: "d", 8: "d"}) is None
+    assert recorded(mended := run.examples | {8: "d", 50: "d"}) == mended
+    assert recorded({7: "a"}) == {7: "a", 50: "c"}, "a host that had no time for a sample may have mended it"
 
 
 @pytest.mark.parametrize("size", [1, 2, 5, 64, 1000])

@@ -144,7 +144,8 @@ def run_agent(
         keys = Keys(token, run.id)
         election, binding = Election(etcd, run.id, keys), Binding(etcd, run.id, keys)
         finish = FinishWatcher(store, settings, preflight.profile.steps)
-        bind, status = partial(checks.bind, store, binding, settings), partial(checks.last_status, store, settings)
+        bind = partial(checks.bind, store, binding, settings, registration)
+        status = partial(checks.last_status, store, settings)
         flags = shared_flags(settings, preflight.profile.steps)
         same_flags = partial(checks.refuse_other_flags, flags, election, status, feed.warn)
         copy_check = CopyCheck(store, election, registration, binding, settings.directory, last_written)
@@ -222,8 +223,12 @@ def run_agent(
         if not local:
             REAL_SYSTEM.start("copy-check", partial(copy_check.watch, supervisor.refuse))
             confirmed = retry(lambda: catalog.last_confirmed(store))
-            registration.keep_note(lambda: Registered(run.id, *max(confirmed, (timeline, supervisor.reported_save))))
-            stack.callback(registration.note_leaving, run.id, checks.mount_of(settings.directory))
+            mount = checks.mount_of(settings.directory)
+            registration.keep_note(
+                lambda: Registered(run.id, *max(confirmed, (timeline, supervisor.reported_save))),
+                partial(checks.note_mount, settings.directory, mount),
+            )
+            stack.callback(registration.note_leaving, run.id, mount)
         signals.graceful = True
         try:
             return supervisor.run()

@@ -179,7 +179,7 @@ def register(store: Store, registration: Registration, own: Registered, settings
         registered = registration.register(own, forget=registered.run)
     _compare(store, registered, settings)
     registration.note(seen := Registered(own.run, *last_confirmed(store)))
-    _note_mount(settings.directory, seen)
+    note_mount(settings.directory, mount_of(settings.directory), seen)
     registration.note_return()
 
 
@@ -220,9 +220,9 @@ def _noted_on_another_mount(directory: str) -> Registered | None:
     return None
 
 
-def _note_mount(directory: str, own: Registered) -> None:
+def note_mount(directory: str, mount: str, own: Registered) -> None:
     if not directory.startswith("s3://"):  # A bucket is never mounted late.
-        _MOUNTS.write(_path_on_this_machine(directory), msgspec.json.encode((mount_of(directory), own)))
+        _MOUNTS.write(_path_on_this_machine(directory), msgspec.json.encode((mount, own)))
 
 
 def _path_on_this_machine(directory: str) -> str:
@@ -281,13 +281,15 @@ def refuse_wrong_token(election: Election, deadline: float) -> None:
         )
 
 
-def bind(store: Store, binding: Binding, settings: Settings) -> str:
+def bind(store: Store, binding: Binding, settings: Settings, registration: Registration | None = None) -> str:
     """Returns the salt of the run's keys. Refuses another token than the run's, unless the run was stopped."""
     notes, name = _salt_notes(settings), digest(os.fsencode(socket.gethostname()))  # Two clusters may share a home.
     run, _, noted = notes.get(name).decode(errors="replace").partition(" ")
     while (found := binding.look())[0] is None:
         change = binding.name_of_change()
-        if found[1] and settings.forget_run != change and (status := read_status(store)) and status.live:
+        last = _remembered(store, registration, settings) if registration and settings.forget_run else None
+        is_meant = settings.forget_run == change or (last and last.is_forgotten(settings.forget_run, binding.run))
+        if found[1] and not is_meant and (status := read_status(store)) and status.live:
             if binding.look() != found:  # Another host has just changed the token.
                 continue
             raise Refused(

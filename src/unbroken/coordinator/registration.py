@@ -122,8 +122,8 @@ class Registration:
     def note_return(self) -> None:
         self._notes.delete(_LEFT)
 
-    def keep_note(self, latest: Callable[[], Registered]) -> None:
-        """Starts a thread that notes each new checkpoint. `note_leaving` notes the last."""
+    def keep_note(self, latest: Callable[[], Registered], also: Callable[[Registered], None] = lambda _: None) -> None:
+        """Starts a thread that notes each new checkpoint, and passes it to `also`. `note_leaving` notes the last."""
         written = None
 
         def note_latest() -> None:
@@ -131,6 +131,7 @@ class Registration:
             with self._noting:
                 if (own := latest()) != written:
                     self.note(written := own)
+                    also(own)
 
         def update() -> None:
             while True:

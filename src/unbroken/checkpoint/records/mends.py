@@ -21,25 +21,36 @@ class Mend:
 
     store: Store
     failure: Failed
-    key: int
-    sample: str
-    """The first changed item of `BitsIdentity.examples`."""
+    changed: dict[int, str]
+    examples: dict[int, str]
+    """What takes the place of the run's `BitsIdentity.examples`."""
 
     @classmethod
     def of(cls, store: Store, order: DataOrder, run: BitsIdentity, here: BitsIdentity) -> Self | None:
-        """None unless such a change is all that differs."""
-        changed = [key for key, sample in run.examples.items() if here.examples.get(key, sample) != sample]
-        if not changed or any(bits_differences(replace(run, examples={}), here)):
+        """None unless such a change is all that differs, or this host had no time for the failed step's samples."""
+        changed = {key: here.examples[key] for key, was in run.examples.items() if here.examples.get(key, was) != was}
+        if (not changed and run.examples.keys() <= here.examples.keys()) or not (failure := _failure(store)):
             return None
-        last = next((e for e in read_backwards(store, lambda _: None) if isinstance(e, Stepped | Failed)), None)
-        if not isinstance(last, Failed) or last.status != JobFailed.status:
+        if any(bits_differences(replace(run, examples={}), here)):
             return None
         saved = max(saved_steps(store), default=0)
-        used = max([saved, *read_recorded_results(store, saved, lambda _: None).steps]) * order.global_batch
-        if any(key >= 0 and order.first_position(key) < used for key in changed):
-            return None
-        return cls(store, last, changed[0], here.examples[changed[0]])
+        trained = max([saved, *read_recorded_results(store, saved, lambda _: None).steps])
+        steps = {key: order.first_position(key) // order.global_batch + 1 for key in run.examples if key >= 0}
+        if not changed:
+            kept = {k: was for k, was in run.examples.items() if k in here.examples or steps.get(k) != trained + 1}
+            return cls(store, failure, changed, kept) if kept != run.examples else None
+        first = min((steps[key] for key in changed if key >= 0), default=trained + 1)
+        # A copy with the same batch for the failed step has mended nothing. The list, if there is one, shows that.
+        is_mend = first == trained + 1 or (first > trained and len(HashList(store, "steps").read()) >= first)
+        return cls(store, failure, changed, here.examples) if is_mend else None
 
     def claim(self) -> bool:
         """False if another change came first, so that a host with the old data cannot put it back."""
-        return HashList(self.store, "samples").claim_mend(self.failure.time, self.key, int(self.sample, 16))
+        key, sample = next(iter(self.changed.items()), (0, ""))
+        return not sample or HashList(self.store, "samples").claim_mend(self.failure.time, key, int(sample, 16))
+
+
+def _failure(store: Store) -> Failed | None:
+    """The job's failure, if there has been no step since."""
+    last = next((e for e in read_backwards(store, lambda _: None) if isinstance(e, Stepped | Failed)), None)
+    return last if isinstance(last, Failed) and last.status == JobFailed.status else None

@@ -100,7 +100,7 @@ def register_run(
         if mend and not mend.claim():
             _refuse(list(bits_differences(bits, here)))
         if mend:
-            store.put(_BITS, _encode(msgspec.structs.replace(bits, examples=here.examples)))
+            store.put(_BITS, _encode(msgspec.structs.replace(bits, examples=mend.examples)))
     return run
 
 
