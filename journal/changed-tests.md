@@ -1239,3 +1239,16 @@ Not yet checked by someone else. Five expected failures described a fix that was
 | `test_a_backup_that_has_the_last_checkpoint_begins_a_timeline_too` | etcd now knows of later steps, and the backup needs `--forget-run`, as others do. The old form is still expected to fail, as `test_so_does_one_that_lacks_nothing_that_etcd_knows_of`. |
 | `test_a_vote_says_which_rates_came_before_it_even_beyond_the_table` | It required any hash. It now requires that of a full table, for a real job. |
 | `test_a_host_from_before_the_salted_keys_is_told_too` | Its run is now of revision 1, since older hosts refuse others by themselves. It reads the claim as they do, and also checks the message. |
+
+## Five scripts that lost their triggers
+
+By a reader who wrote none of the fixes. Each script got the least change that gives it its trigger back, and kept its verdict. Each then ran once on real processes at fae5830, where it **showed its bug**, and
+once at 12372a0, where it **passed**. So the five bugs are gone, and not only hidden. The tests named here pass too.
+
+| script | the change | the project's test |
+|---|---|---|
+| `state_found_corrupt_is_adopted_after_a_failover` | The wrong update comes from an optimizer's hook, not from `learning_rate`. | `test_no_finding_of_corruption_is_forgotten`, with the fault `tie_in_failover`. As strict, but simulated: the same order of faults, and every state is compared. |
+| `tensorboard_and_dashboard_keep_retracted_steps` | A file makes the workers' layer go wrong, not a count of its calls. | `test_retracted_steps_give_way_to_the_recomputed_ones`. As strict about both charts, on a history that it writes itself. |
+| `newcomer_unseats_a_living_coordinator` | It no longer waits for one more layout after the cut heals. | `test_a_newcomer_joins_a_live_coordinator_whose_lease_has_lapsed`. As strict: no restore, no eviction, and the newcomer's first layout has the run's worker. |
+| `halt_during_a_move_loses_the_state` | 790 MiB for a plan of 764, as fae5830 has 710 for 684. | `test_the_coordinator_may_die_while_full_workers_trade_layers`. Stricter: it also limits the peak of memory. |
+| `no_alert_if_the_first_save_never_ends` | It waits for the warning's new wording. | `test_until_the_first_checkpoint_the_age_counts_from_the_start` was **weaker**, since it scrapes no run. The new `test_a_live_run_that_has_never_saved_has_an_age_for_the_alert` does, and fails without the fix. Its run has no checkpoint because none is due, where the script's store refused them. |

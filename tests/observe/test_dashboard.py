@@ -83,6 +83,13 @@ def test_a_live_run_is_shown_training_paused_and_dead(tmp_path: Path) -> None:
         assert scrape_until(url, {"state:stale": 1, "state:paused": 0})["step"] == max(run.bits())
 
 
+def test_a_live_run_that_has_never_saved_has_an_age_for_the_alert(tmp_path: Path) -> None:
+    with Command("run", GPT, "--dir", tmp_path, "--json", *sets(steps=10**6, **SMALL), "--save-every", "1h") as run:
+        scrape_until(url := run.wait_for("started")["dashboard"], {"state:training": 1})
+        eventually(lambda: scrape(url).get("save_age_seconds"), "the age of the newest checkpoint")
+        assert not run.all("saved")
+
+
 def test_a_run_that_waits_for_its_first_layout_shows_the_joining_workers(tmp_path: Path) -> None:
     with Command("run", GPT, "--dir", tmp_path, "--json", *sets(**SMALL), "--stages", 2) as run:
         scrape_until(run.wait_for("started")["dashboard"], {"state:paused": 1, "workers:joining": 1, "step": 0})
