@@ -213,6 +213,8 @@ checks failed, and two of the single host's. We found no new bug of Unbroken in 
 | A wrong update hit a tied weight, which four workers held, and was outvoted. The check counts the layer's two replicas, and expects a restore. | `a_wrong_update_is_outvoted_or_undone` |
 | The coordinator's host was killed while etcd was down. Its worker was evicted 4.6 s after etcd's return, which is [known](bugs/evictions-need-etcd-in-a-failover.md). The check takes the host for healthy by then. | `healthy_workers_are_not_evicted` |
 
+Starts have also become dearer. With one core and one worker, this job's first step came after 8.2 to 9.2 s, against 3.3 to 5.4 s at fae5830 (three starts each). The limit for a restart is 15 s.
+
 The checks in the last four rows would fail in the same cases with any number of cores, and are not mended. The checker also crashed on any injected wrong update, since it put a fault with a list into a set. That is fixed.
 
 ## The audit on one machine
@@ -220,6 +222,8 @@ The checks in the last four rows would fail in the same cases with any number of
 A fixed plan suits machines that take no commands from each other. On one machine it is better to wait for events, so `make audit` now runs [a later auditor's recorder](audit-after-the-fixes.md), in `tests/audit/local/`.
 Its record has another format, and its checks were not merged with the cluster's. They were moved with no change of a limit: on two real records, plain and doctored in 42 ways, the old and the moved checker
 gave the same findings in all 86 cases. One thing is stricter. If a thread of the recorder dies, there is no verdict.
+
+In a fresh clone, on three cores, seed 4101 then passed on both stores, and seed 4102 on S3 with `--slow` and chosen episodes. These were its only runs: 52 faults, 1,600 steps and 383 checkpoints.
 
 ## What it cost
 
