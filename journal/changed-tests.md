@@ -1252,3 +1252,9 @@ once at 12372a0, where it **passed**. So the five bugs are gone, and not only hi
 | `newcomer_unseats_a_living_coordinator` | It no longer waits for one more layout after the cut heals. | `test_a_newcomer_joins_a_live_coordinator_whose_lease_has_lapsed`. As strict: no restore, no eviction, and the newcomer's first layout has the run's worker. |
 | `halt_during_a_move_loses_the_state` | 790 MiB for a plan of 764, as fae5830 has 710 for 684. | `test_the_coordinator_may_die_while_full_workers_trade_layers`. Stricter: it also limits the peak of memory. |
 | `no_alert_if_the_first_save_never_ends` | It waits for the warning's new wording. | `test_until_the_first_checkpoint_the_age_counts_from_the_start` was **weaker**, since it scrapes no run. The new `test_a_live_run_that_has_never_saved_has_an_age_for_the_alert` does, and fails without the fix. Its run has no checkpoint because none is due, where the script's store refused them. |
+## Optimizers that look across layers late
+
+Not yet checked by a second reader.
+
+The job "common norm" of `test_a_job_that_becomes_inexact_is_stopped_within_100_steps` counted in a number, so [the preflight now refuses it](bugs/late-coupling-accepted.md).
+It counts by the length of a text instead, and so still reaches the spot check. The step and all assertions are the same.

@@ -30,6 +30,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A paused run that held every layer was stopped without a checkpoint](stop-in-a-pause-saves-nothing.md) | fixed |
 | [A quiesce while full workers traded layers sent the run back to its checkpoint, though no worker had died](quiesce-in-a-move-loses-the-state.md) | fixed |
 | [A requeued job of Slurm did not wait for a late mount, or was locked out](slurm-token-changes-at-each-requeue.md) | fixed |
+| [A restore replayed the scheduler on the restored state, and so never had the agreed hash](scheduler-replay-ruins-the-restore.md) | fixed |
 | [A resume believed a listing that lacked the newest checkpoint](short-listing-restores-an-older-save.md) | fixed |
 | [A run from before commit eed2d49 was refused by later versions](runs-of-early-commits.md) | fixed |
 | [A run that failed on a bad example could not go on, if the fingerprint had sampled that example](mended-example-is-refused.md) | fixed |
@@ -75,6 +76,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A wrong update that all workers of a stage share is not noticed](group-on-one-host-shares-a-mistake.md) | **open** |
 | [An earlier version's checkpoint resumes without what its optimizer had frozen, or kept in a small helper](earlier-checkpoint-lacks-state.md) | **open** |
 | [An edit of a large data set goes unnoticed on a host that trains alone](large-data-set-on-a-host-alone.md) | **open** |
+| [An optimizer or scheduler that acts across layers at isolated steps that no count names is accepted](rare-effect-across-layers.md) | **open** |
+| [An optimizer that swaps a function on a rare gradient can resume with other bits](function-swapped-by-a-gradient.md) | **open** |
 | [In a large model, an `optimizer` that reads weights and rewrites the wide ones is not compared](large-model-s-optimizer-is-not-compared.md) | **open** |
 | [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | **cannot be fixed** |
 | [A frozen host can undo a backup that needed no --forget-run](backup-that-nobody-recognises.md) | **cannot be fixed** |
@@ -94,6 +97,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A failed spot check that was marked after --from-save was ignored, even if the run still built on its steps](finding-after-going-back-is-ignored.md) | fixed |
 | [A failed spot check was thrown away if its worker had died](finding-dies-with-the-worker.md) | fixed |
 | [A faulty host that is restarted during a tie confirms its own wrong update](restarted-host-confirms-itself.md) | fixed |
+| [A group's count of steps fell behind in a layer that some batches did not use](group-count-with-skipped-layer.md) | fixed |
 | [A host that is caught with a wrong update keeps the same step's update of another stage](outvoted-host-keeps-its-other-stage.md) | fixed |
 | [A host that slept while `steps` was raised reported the longer run as finished](old-host-reports-a-false-finish.md) | fixed |
 | [A host that was frozen or cut off brought its steps in doubt back after --from-save](old-host-undoes-from-save.md) | fixed |
@@ -106,6 +110,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A layer that kept a value in an attribute for its backward pass got wrong steps in a pipeline](value-kept-for-the-backward-pass.md) | fixed |
 | [A layer that refills the buffer it returns got wrong held-out losses, or ended the run on Gloo](reused-output-buffer.md) | fixed |
 | [A layer was never trained if `optimizer` told its parameters by a dictionary attribute or by their class](marked-layer-never-trained.md) | fixed |
+| [A loss's count that had a gradient was detached in silence](count-with-a-gradient.md) | fixed |
 | [A model with `is_causal: false` was trained with causal attention](huggingface-is-causal-ignored.md) | fixed |
 | [A rebuilt read-only mapping lost its attributes or its class](read-only-mapping-loses-its-class.md) | fixed |
 | [A restarted side of a tie computes the steps before it alone](restarted-side-trains-alone.md) | fixed |
@@ -120,7 +125,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A run of revision 1 went on with a weakened auxiliary loss, or with held-out losses that depend on the layout](older-run-goes-on-with-a-warning.md) | fixed |
 | [A run that fails in a tie forgets it, and the faulty side then finishes alone](failure-forgets-an-open-tie.md) | fixed |
 | [A run whose directory was moved away saved into a new run at that path, which then loaded its weights](old-run-writes-into-a-new-run.md) | fixed |
+| [A scheduler that read the weights or the gradients gave each layer another rate](scheduler-reads-weights.md) | fixed |
 | [A scheduler that went by its groups' positions after step 256 trained otherwise than the plain loop](scheduler-goes-by-position-late.md) | fixed |
+| [A scheduler that went by the model's size got each layer's size](scheduler-by-model-size.md) | fixed |
 | [A smaller host that slept through a restart with other flags led the run for a while](sleeper-takes-a-restarted-run.md) | fixed |
 | [A sparse gradient that came from no `nn.Embedding` reached the optimizer dense, or as whole rows](sparse-gradient-made-dense.md) | fixed |
 | [A state that the replicas' hashes had rejected was adopted by the next coordinator](rejected-state-adopted-after-failover.md) | fixed |
@@ -135,7 +142,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An auxiliary loss that an autograd function injects was divided by the batch's count](injected-auxiliary-loss.md) | fixed |
 | [An earlier run could not be resumed if its scheduler had no `last_epoch`](earlier-scheduler-without-last-epoch.md) | fixed |
 | [An evaluation depended on which micro-batches a worker had seen](evaluation-depends-on-the-layout.md) | fixed |
+| [An optimizer that looked across layers only after a warm-up was accepted](late-coupling-accepted.md) | fixed |
 | [An outvoted host with most of the workers was never doubted, and later trained alone](outvoted-host-clears-itself.md) | fixed |
+| [An update that swapped a function or hooked a parameter resumed with other bits](update-swaps-a-function.md) | fixed |
 | [Another constant went unnoticed within a read-only mapping](constant-in-a-read-only-mapping.md) | fixed |
 | [Beyond the table of rates, a resume compared only samples of the rates](rates-beyond-the-table.md) | fixed |
 | [Beyond the table of rates, hosts with different schedules can still take turns unnoticed](schedules-take-turns-beyond-the-table.md) | fixed |
@@ -143,6 +152,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Hosts with different schedules could each train a part of one run](hosts-with-different-schedules-take-turns.md) | fixed |
 | [In a tie between two hosts on one machine, a restarted host confirms its own wrong update](restart-in-a-tie-on-one-machine.md) | fixed |
 | [Layer-wise decay gave every layer the full rate](layer-wise-decay-flat.md) | fixed |
+| [Layers that `add_param_group` added late were never trained](late-unfreezing-never-happens.md) | fixed |
 | [NumPy and PyTorch drew the same random numbers in every call](numpy-and-torch-draw-the-same-numbers.md) | fixed |
 | [One side of a tie repeats its wrong update alone, and it is kept](last-side-of-a-tie-decides-it.md) | fixed |
 | [Optimizers that look across parameters were accepted, and then worked on each layer by itself](coupled-optimizers-accepted.md) | fixed |
@@ -156,9 +166,11 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [The preflight missed a fault in the fourth of like layers, and a gradient between two ranges of layers](preflight-skips-layers-and-ranges.md) | fixed |
 | [Two hosts with different schedules trained one model together](hosts-with-other-rates.md) | fixed |
 | [Two new hosts on a side's machine confirm its wrong update](two-joins-confirm-their-machine.md) | fixed |
+| [What a scheduler set in an optimizer's attribute was not saved](scheduler-sets-an-attribute.md) | fixed |
 | [Whole layers were never trained if one share of their parameters was empty](layers-never-trained.md) | fixed |
 | [With many compiled layers, a run's bits depended on its layout](compiler-limit-changes-the-bits.md) | fixed |
 | [`learning_rate` did not reach optimizers that another one held](learning-rate-misses-held-optimizers.md) | fixed |
+| [`orthogonal_` and `trunc_normal_` in `optimizer` escaped the comparison with the whole model](orthogonal-init-unseen.md) | fixed |
 | [`reference` and `replay` exited 0 in mid-run if the job's code ended its process with status 0](reference-exits-0-unfinished.md) | fixed |
 | [`replay` blamed a sound worker if its own copy of the data differed](replay-blames-a-worker-for-edited-data.md) | fixed |
 | [`replay` on a live run called a checkpoint damaged that the run had merely cleaned up](replay-calls-a-cleaned-up-checkpoint-damaged.md) | fixed |
@@ -267,6 +279,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk](late-mount-and-an-emptied-etcd.md) | **cannot be fixed** |
 | [In a large run, a failover can evict healthy workers whose first packets are slow](failover-in-a-large-run.md) | **cannot be fixed** |
 | [A --from-save that is still on the restart line is obeyed again if a later finding advises the same step](restart-line-lifts-a-finding.md) | fixed |
+| [A Hugging Face model from scratch left its activation's parameters uninitialised](activation-left-uninitialised.md) | fixed |
 | [A bit flip during a pause also got the workers that were given the state evicted as corrupt](flip-in-a-pause-blames-the-receiver.md) | fixed |
 | [A compiled layer that kept coming to a worker used up the compiler's variants, and stopped a sound run](rebuilt-layers-use-up-variants.md) | fixed |
 | [A coordinator that has just been cut off reports an eviction, and its successor repeats it](cut-off-coordinator-s-eviction-is-repeated.md) | fixed |
@@ -322,6 +335,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An eviction for a cut between two workers was late if the layout or the coordinator changed meanwhile](late-complaint-in-a-failover.md) | fixed |
 | [An eviction that hosts have shown is missing from the history if the coordinator dies next](shown-eviction-is-not-in-the-history.md) | fixed |
 | [An object in a batch that notes its process was taken for other data](process-id-in-a-batch.md) | fixed |
+| [An optimizer that acted on the length of a saved deque was refused](saved-deque-refused.md) | fixed |
 | [Errors and crashes in the job's code can go uncounted](failures-of-the-job-go-uncounted.md) | fixed |
 | [If only slow workers held a layer whose time was too long, the layout could change for ever](slow-workers-hide-a-wrong-layer-time.md) | fixed |
 | [In a partition, `restored` named a step older than one that the other side had reported as saved](restore-older-than-a-reported-save.md) | fixed |

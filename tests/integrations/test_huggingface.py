@@ -131,3 +131,11 @@ def test_a_run_equals_the_reference_and_its_export_loads(family: str, tmp_path: 
     (other / "config.json").write_text("{}")
     with pytest.raises(Refused, match="is not from an earlier export"):
         export(str(run), str(other), source)
+
+
+@pytest.mark.parametrize("activation", ["prelu", "xielu"])
+def test_an_activation_s_parameters_begin_as_in_transformers(activation: str) -> None:
+    config = small("llama", hidden_act=activation)
+    model, original = CausalLM(config), AutoModelForCausalLM.from_config(copy.deepcopy(config)).state_dict()
+    own = {model.names[name]: value for name, value in assemble(model).state_dict().items() if "act_fn" in name}
+    torch.testing.assert_close(own, {name: value for name, value in original.items() if "act_fn" in name})

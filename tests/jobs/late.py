@@ -109,9 +109,9 @@ class Normalising(torch.optim.SGD):
 
     def step(self) -> None:
         (group,) = self.param_groups
-        group["updates"] = group.get("updates", 0) + 1
+        group["tally"] = group.get("tally", "") + "|"  # The preflight would move a number ahead.
         norm = sum(parameter.grad.square().sum() for parameter in group["params"]).sqrt()
-        for parameter in group["params"] if group["updates"] > 120 else ():
+        for parameter in group["params"] if len(group["tally"]) > 120 else ():
             parameter.grad.div_(norm)
         super().step()
 

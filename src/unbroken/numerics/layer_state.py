@@ -92,6 +92,14 @@ class LayerState:
             yield
 
     @contextmanager
+    def scheduling(self) -> Iterator[None]:
+        """Wraps a step of the scheduler, which may set more in the optimizer than its groups' settings."""
+        attributes = self.optimizer_state and self.optimizer_state.attributes
+        is_watched = self.scheduler is not None and attributes is not None and self.scheduler.runs_job_code
+        with self.switching(), attributes.watching(is_update=False) if attributes and is_watched else nullcontext():
+            yield
+
+    @contextmanager
     def switching(self) -> Iterator[None]:
         """Wraps code between two steps, to learn which parameters it freezes or thaws."""
         before = [trainable.parameter.requires_grad for trainable in self.trainables]
@@ -173,17 +181,22 @@ class LayerState:
 
     def load(self, state: State, step: int = 0) -> None:
         """Give the `step` of a checkpoint. One of an earlier version does not say how far the scheduler had got."""
+        self._load_all_but_scheduler(state, record := read_json(state[self._json_name]))
+        if self.scheduler:
+            notes = read_json(state[key]) if (key := SCHEDULER_NOTES + self.name) in state else None
+            device, is_only_setter = self.trainables[0].parameter.device, not self.has_own_optimizer
+            with self.switching():
+                has_stepped = self.scheduler.restore(record["scheduler"], notes, step, state, device, is_only_setter)
+            if has_stepped:  # It may have reset the moments, or decayed the weights, once more.
+                self._load_all_but_scheduler(state, record)
+
+    def _load_all_but_scheduler(self, state: State, record: dict[str, Any]) -> None:
         self.load_weights(state)
-        record = read_json(state[self._json_name])
         for trainable, value in zip(self.trainables, record[_SCALES], strict=True):
             trainable.scale = value
         if self.optimizer_state:
             with self.device.lasting_memory():
                 self.optimizer_state.restore(record, state)
-        if self.scheduler:
-            notes = read_json(state[key]) if (key := SCHEDULER_NOTES + self.name) in state else None
-            device = self.trainables[0].parameter.device
-            self.scheduler.restore(record["scheduler"], notes, step, state, device, not self.has_own_optimizer)
 
     def digests(self) -> Digests:
         return hash_states([self], self.device)[0]

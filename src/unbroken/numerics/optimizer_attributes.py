@@ -27,6 +27,7 @@ import numpy
 import torch
 from torch import Tensor
 from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
 
 from unbroken.device.host import memory_of, tensor_digest
 from unbroken.errors import Refused
@@ -109,6 +110,9 @@ class OptimizerAttributes:
     def saved(self) -> list[Key]:
         return sorted(key for key in self.changed if self.label(key) not in self._unsaved)
 
+    def saved_values(self) -> list[Any]:
+        return [self.namespace(key).get(key[1]) for key in self.saved() if self.can_save(key)]
+
     def can_save(self, key: Key) -> bool:
         return can_flatten(_without_path(to_plain(self.namespace(key).get(key[1]), self._stand_ins())))
 
@@ -146,15 +150,18 @@ class OptimizerAttributes:
         return [len(one) for one in long if type(contents(one)[-1]) not in SCALARS]
 
     @contextmanager
-    def watching(self) -> Iterator[None]:
-        """Wraps an update."""
+    def watching(self, is_update: bool = True) -> Iterator[None]:
+        """Wraps an update, or else a step of the `lr_scheduler`, which saves its own attributes."""
         # What is left out may be large, such as a data set in a closure. The preflight still asks about counts.
         values = self._values(self._watched)
         unsaved = {k for k, v in values.items() if self.label(k) in self._unsaved and type(v) is not int}
         before = self.fingerprints(skipped := self.changed | unsaved)
         yield
         after = self.fingerprints(skipped)
-        self.changed |= {key for key in {*before, *after} if before.get(key, _MISSING) != after.get(key, _MISSING)}
+        keys = {key for key in {*before, *after} if before.get(key, _MISSING) != after.get(key, _MISSING)}
+        if not is_update:
+            keys = {k for k in keys if self.can_save(k) and not isinstance(self._owners[k[0]].itself, LRScheduler)}
+        self.changed |= keys
         if self._counts is None:
             self._counts = {key for key in self.changed if key[0] < self._near and self._has_changed_by_one(key)}
         self._take_stock()

@@ -33,3 +33,7 @@ class OptimizerPlan(msgspec.Struct, frozen=True):
     A label that ends in `FAR` is of one that is saved, but that an earlier version left out. For those that end
     in `REMADE` or `CARRIED`, see optimizer_attributes.py.
     """
+    left_out: str = ""
+    """A parameter with no optimizer, if the job's code might yet add it to one. See lone_updates.py for both."""
+    never_idle: dict[str, tuple[tuple[str, ...], ...]] = {}
+    """By layer state, sets of parameters that are updated wrongly after a step in which none of them had a gradient."""

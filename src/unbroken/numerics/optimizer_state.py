@@ -52,6 +52,8 @@ class OptimizerState:
         """None for PyTorch's own optimizers, which keep everything in `state` and `param_groups`."""
         if not is_stock(optimizer):
             self.attributes = OptimizerAttributes(self._optimizers, self._parameters, unsaved)
+        self.idle_sets: set[int] = set()
+        """The places in `OptimizerPlan.never_idle` of the sets that have had no gradient in some step."""
         self._revision = revision
         self._complete = self.attributes is not None and revision >= 2
         """Revision 1 saved neither attributes nor the types of containers, and its hashes must stay as they were."""
@@ -83,17 +85,20 @@ class OptimizerState:
             name = f"{EXTRA}{self._name}.attributes"
             counts, others = self.attributes.record(name, tensors, describe_state(self._name), logs=notes)
             record |= {} if counts is None else {"attributes": counts}
+            others |= {"idle": sorted(self.idle_sets)} if self.idle_sets else {}
             tensors[NOTES + self._name] = write_json(others if notes else [])
         if self._revision < 0:
             sort_dictionaries(record)
         return record
 
     def restore(self, record: dict[str, Any], tensors: State) -> None:
+        self.idle_sets = set()
         self._regroup(record.get("members", self._initial_members))
         for place, saved in zip(range(len(self._optimizers)), record["optimizers"], strict=True):
             self._restore(place, saved, tensors)
         if self.attributes and self._complete:
             notes = read_json(tensors[NOTES + self._name])
+            self.idle_sets = set(notes.get("idle", ()) if isinstance(notes, dict) else ())
             self.attributes.restore(record.get("attributes"), notes, tensors, self._parameters[0].device)
 
     def _holds_a_new_optimizer(self) -> bool:

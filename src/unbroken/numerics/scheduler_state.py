@@ -71,6 +71,11 @@ class SchedulerState:
     def has_hidden_changes(self) -> bool:
         return bool(self._changed())
 
+    @property
+    def is_slow_to_restore(self) -> bool:
+        """Whether a restore steps it through all earlier steps."""
+        return self.notes()["hidden"] is None
+
     def step(self) -> None:
         self.members[0].step()
         self._steps += 1
@@ -112,14 +117,17 @@ class SchedulerState:
 
     def restore(
         self, record: Any, notes: Any, step: int, tensors: State, device: torch.device, is_only_setter: bool
-    ) -> None:
-        """Call it once the optimizer is restored. `is_only_setter` says that the optimizer changes no settings."""
+    ) -> bool:
+        """Call it once the optimizer is restored. `is_only_setter` says that the optimizer changes no settings.
+
+        Returns whether it has run the scheduler, after which the weights and the optimizer must be restored again.
+        """
         saved = unflatten(record, tensors, device)
         if notes is None:  # An earlier version wrote no notes.
             noted = _Notes(step, [] if self.is_stock and not self._changed() else None)
         else:
             noted = msgspec.convert(notes, _Notes)
-        if noted.hidden is None or self._changed():
+        if repeats := noted.hidden is None or self.has_hidden_changes:
             self._repeat(noted.steps if noted.hidden is None else 0, noted.hidden is None and is_only_setter)
         hidden = self._hidden()
         for place, (member, initial, changed) in enumerate(zip(self.members, self._initial, saved, strict=True)):
@@ -129,6 +137,7 @@ class SchedulerState:
         for place, key, flat in noted.hidden or ():
             vars(self.members[place])[key] = from_plain(unflatten(flat, {}, device), ())
         self._steps = noted.steps
+        return repeats
 
     def _repeat(self, steps: int, compare: bool) -> None:
         """Makes what is hidden as it was after `steps`. The optimizer keeps its settings."""

@@ -23,9 +23,11 @@ from unbroken.numerics.accumulator import Bucket, ParameterView, UnexpectedlySpa
 from unbroken.numerics.batches import Batch, load_batch
 from unbroken.numerics.both_ways import both_ways
 from unbroken.numerics.digests import keyed
+from unbroken.numerics.lone_updates import check_idle_steps, checking_new_groups
 from unbroken.numerics.miniatures import trial_settings, trial_steps_due
 from unbroken.numerics.model import Model, describe_state
 from unbroken.numerics.outputs import checked_loss, checked_outputs, sum_unless_finite
+from unbroken.numerics.planned_optimizer import plan_of
 from unbroken.numerics.rate_hashes import RateShare, rate_hash
 from unbroken.numerics.related_inputs import Watch, guard_of
 from unbroken.numerics.relations import UNRELATED, RelatedInputs, split_relations
@@ -206,7 +208,7 @@ class Step:
 
     def apply(self, result: StepResult, only: Container[str] | None = None) -> None:
         """Turns the sums into gradients, and steps the optimizer of each layer state, or `only` those named."""
-        model, where, rate = self._model, f"at step {self.number}", self._rate
+        model, where, rate, plan = self._model, f"at step {self.number}", self._rate, plan_of(self._model.job)
         model.carried_rates.applied(model.rates, self.number, result.carried_rates)
         for name, layer_state in model.layer_states.items():
             if only is not None and name not in only:
@@ -218,13 +220,15 @@ class Step:
                     trainable.parameter.grad = view.gradient(result.factor)
                 trainable.scale = fixed_point.next_scale(trainable.scale, view.amax)
             if layer_state.optimizer is not None:
-                with model.calls(f"the update of {describe_state(name)}", where, "update", self.number, name):
-                    for group in layer_state.optimizer.param_groups if rate is not None else ():
-                        group["lr"] = rate
-                    with layer_state.making_state(), layer_state.updating():
-                        layer_state.optimizer.step()
-                with layer_state.switching() if layer_state.scheduler else nullcontext():
-                    model.step_scheduler(layer_state, self.number)
+                check_idle_steps(plan, layer_state, self.number, result.grad_norm)
+                with checking_new_groups(plan, layer_state, self.number):
+                    with model.calls(f"the update of {describe_state(name)}", where, "update", self.number, name):
+                        for group in layer_state.optimizer.param_groups if rate is not None else ():
+                            group["lr"] = rate
+                        with layer_state.making_state(), layer_state.updating():
+                            layer_state.optimizer.step()
+                    with layer_state.scheduling() if layer_state.scheduler else nullcontext():
+                        model.step_scheduler(layer_state, self.number)
             for trainable in layer_state.trainables:
                 trainable.parameter.grad = None
 

@@ -25,6 +25,7 @@ from unbroken.numerics.optimizer_plan import OptimizerPlan
 from unbroken.numerics.planned_optimizer import plan_of
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.preflight.checks import late_rates, late_updates
+from unbroken.preflight.checks.other_layers import check_other_layers
 from unbroken.preflight.profiling.passes import build_layer
 from unbroken.preflight.profiling.probe import LayerProbe
 
@@ -41,10 +42,14 @@ class LateTrials:
 
     def check_optimizers(self, earlier_step: Callable[[], int]) -> OptimizerPlan:
         """Returns the job's plan, in which copies of the weights that never act count as made anew."""
+        specs = tuple({spec.name: spec for probe in self.probes for spec in probe.parameters}.values())
         plan = plan_of(self.job)
+        if self.job.lr_scheduler or any(probe.has_own_optimizer for probe in self.probes):
+            plan = self._try(None, partial(check_other_layers, specs=specs), OptimizerPlan) or plan
         layers = [index for index, probe in enumerate(self.probes) if probe.has_own_optimizer]
         for index in layers:
             self._try(index, late_updates.check_late_resumes)
+            self._try(index, late_updates.check_late_changes)
         with suppress(JobFailed):  # The store's threads and modules must not stay in this process.
             asked = in_child(lambda: "the store", lambda: [earlier_step()], int, 1, _STORE_SECONDS)
             for step in filter(None, list(asked) if layers and self.saved_step else ()):
@@ -62,21 +67,22 @@ class LateTrials:
         find = partial(late_rates.suspect_step, beyond=rates.end)
         return max([0, *(self._try(index, find) or 0 for index in layers if 0 < rates.end < self.job.steps)])
 
-    def _try(self, index: int, check: Callable[[Model], Any]) -> Any:
-        """What `check` returns for a model with this one layer, or None."""
+    def _try(self, index: int | None, check: Callable[[Model], Any], kind: Any = Any) -> Any:
+        """What `check` returns for a model with this one layer or with none. None if it fails."""
 
         def run() -> Iterator[Any]:
             limit_growth(self.memory)
             model = empty_model(self.job, log.announce)
-            model.sparse_dims, model.saved_step = self.probes[index].sparse_dims, self.saved_step
-            build_layer(model, index)
+            if index is not None:
+                model.sparse_dims, model.saved_step = self.probes[index].sparse_dims, self.saved_step
+                build_layer(model, index)
             disconnect()
             confine()
             with suppress(JobFailed, MemoryError):
                 yield check(model)
 
         with closing(CallLog()) as log, suppress(JobFailed):
-            for result in list(in_child(lambda: f"layer {index}", run, Any, self.threads, _CALL_SECONDS, log)):
+            for result in list(in_child(lambda: f"layer {index}", run, kind, self.threads, _CALL_SECONDS, log)):
                 return result
         return None
 

@@ -20,6 +20,7 @@ Source = Any  # A transformers configuration, or the path of a local folder with
 
 _IGNORED = -100
 _ROWS_AT_A_TIME = 1024
+_ACTIVATIONS = ("transformers.activations", nn.PReLU.__module__)
 
 
 def token_loss(logits: Tensor, target: Tensor) -> tuple[Tensor, Tensor]:
@@ -61,6 +62,9 @@ class CausalLM:
         modules = {name: copy.deepcopy(self.skeleton.get_submodule(path)) for name, path in recipe.modules.items()}
         layer = recipe.kind(**modules).to_empty(device="cpu")
         with torch.no_grad():
+            for module in layer.modules():  # Only its constructor knows an activation's initial values.
+                if type(module).__module__ in _ACTIVATIONS and module.state_dict():
+                    module.load_state_dict(type(module)().state_dict())
             for module in modules.values():
                 if not (self._stored and module.state_dict()):  # Checkpoints do not include rotary frequencies.
                     module.apply(self.skeleton._init_weights)

@@ -24,6 +24,7 @@ from torch import Tensor
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.model import Model
+from unbroken.numerics.optimizer_owners import within
 from unbroken.numerics.optimizer_state import optimizers_within
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight.checks import optimizers as trials
@@ -198,11 +199,18 @@ def _acting_on_updates(
         trials.trial_update(model, trial, 1, sparse)
         return trial.digests()
 
+    def unsaved_numbers() -> dict[tuple[int, object], _Number]:
+        """A load fills a saved container in place, and so would not undo the lie about its length."""
+        attributes = trial.optimizer_state and trial.optimizer_state.attributes
+        held = attributes.saved_values() if attributes and model.device.revision >= 2 else []
+        lengths = {(id(one), len) for one in within(held, objects=False)}
+        return {key: number for key, number in _numbers_within(roots).items() if key not in lengths}
+
     trials.trial_update(model, trial, 0, sparse)
     saved = {name: tensor.clone() for name, tensor in trial.state().items()}
     optimizers = optimizers_within(trial.optimizer)
     roots: list[object] = [*(inspect.unwrap(type(one).step) for one in optimizers), *optimizers]
-    return _acting_counter(partial(_numbers_within, roots), update, confine)
+    return _acting_counter(unsaved_numbers, update, confine)
 
 
 def _acting_counter(

@@ -20,50 +20,27 @@ from unbroken.device.host import tensor_digest
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.layer_state import LayerState, without_held_state
 from unbroken.numerics.model import Model
-from unbroken.numerics.optimizer_attributes import CARRIED, OptimizerAttributes
-from unbroken.numerics.optimizer_state import optimizers_within
-from unbroken.preflight.checks.counters import telling_counts
+from unbroken.numerics.optimizer_attributes import CARRIED
 from unbroken.preflight.checks.optimizers import cannot_be_exact, kinds_of_gradient, miniature, trial_update
+from unbroken.preflight.checks.skipping import Place, SkippingTrial, around
 from unbroken.preflight.spot_checks.side_effects import is_library_name
+from unbroken.torch_private import hook_numbers, through_hooks
 
 _STRETCH, _MOST_STRETCHES = 5000, 3
-_MOST_ENTRIES = 64
-"""A count is not looked for in a longer list or dictionary."""
-_Place = tuple[object, ...]
 
 
-class _Trial:
-    """A miniature that can skip updates."""
+class _Trial(SkippingTrial):
+    """A miniature of one layer state."""
 
-    def __init__(self, model: Model, state: LayerState, sparse: bool, counts: Iterable[_Place] = ()) -> None:
-        self._model, self._real, self._sparse, self._counts = model, state, sparse, set(counts)
-        self.state, self._done = miniature(model, state), 0
+    def __init__(self, model: Model, state: LayerState, sparse: bool, counts: Iterable[Place] = ()) -> None:
+        super().__init__(miniature(model, state), counts)
+        self._model, self._real, self._sparse = model, state, sparse
+
+    def update(self, number: int) -> None:
+        trial_update(self._model, self.state, number, self._sparse)
 
     def new(self) -> "_Trial":
         return _Trial(self._model, self._real, self._sparse, self._counts)
-
-    def scout(self, last: int) -> list[int]:
-        """Learns where the counts are. Returns the updates up to `last` at which the job's code may act."""
-        self.run([1])
-        before = self._numbers()
-        self.run([2])
-        self._counts = {place for place, value in self._numbers().items() if value - 1 == before.get(place)}
-
-        def update_with(spying: Any) -> None:
-            for place, (holder, key) in self._places().items():
-                if place in self._counts and type(holder[key]) is int:
-                    holder[key] = spying(holder[key])
-            self.run([3])
-
-        return telling_counts(update_with, last) if self._counts else []
-
-    def run(self, updates: Iterable[int]) -> None:
-        """Makes those of the updates that lie ahead. The first is number 1."""
-        for number in sorted({number for number in updates if number > self._done}):
-            if skipped := number - 1 - self._done:
-                self._skip(skipped)
-            trial_update(self._model, self.state, number, self._sparse)
-            self._done = number
 
     def resumes_differently(self, updates: Iterable[int], is_earlier: bool = False) -> bool:
         """`is_earlier` makes the checkpoint one of an earlier version."""
@@ -72,13 +49,30 @@ class _Trial:
             (resumed := self.new()).state.load(without_held_state(self.state.name, saved) if is_earlier else saved)
         except Refused as error:  # The run stops by itself if that ever happens.
             raise JobFailed(str(error)) from None
-        resumed._done, differs = self._done, resumed.weights() != self.weights()
+        resumed._done, differs = self._done, resumed.weights() != self.weights() or self._hooks_differ(resumed)
         self.run(updates)
         try:
             resumed.run(updates)
         except JobFailed:
             return True
         return differs or resumed.weights() != self.weights()
+
+    def resumes_differently_after(self, count: int) -> bool:
+        """Whether the updates around a count leave what no checkpoint has, such as another function or a new hook."""
+        self.run(around([count]))
+        return self.resumes_differently([count + 3, count + 4])
+
+    def _hooks_differ(self, resumed: "_Trial") -> bool:
+        """Whether updates have added or removed hooks that change a gradient. A trial's gradients pass no hook."""
+
+        def hooked(weight: Tensor) -> str:
+            with self._model.calls("a gradient hook", "", "hook"):
+                return tensor_digest(through_hooks(weight, torch.rand_like(weight)))
+
+        pairs = zip(self.state.parameters.values(), resumed.state.parameters.values(), strict=True)
+        with suppress(JobFailed):
+            return any(len(hook_numbers(a)) != len(hook_numbers(b)) and hooked(a) != hooked(b) for a, b in pairs)
+        return False
 
     def weights(self) -> list[tuple[str, bool]]:
         return [(tensor_digest(one.parameter), one.parameter.requires_grad) for one in self.state.trainables]
@@ -91,56 +85,12 @@ class _Trial:
             [one for key, one in values.items() if attributes.label(key) + CARRIED in unsaved]
         )
 
-    @property
-    def _attributes(self) -> OptimizerAttributes | None:
-        return self.state.optimizer_state.attributes if self.state.optimizer_state else None
-
-    def _skip(self, updates: int) -> None:
-        counts = [(*found, found[0][found[1]]) for place, found in self._places().items() if place in self._counts]
-        for tensor in {count for _, _, count in counts if isinstance(count, Tensor)}:
-            tensor.detach().add_(updates)
-        for holder, key, count in counts:
-            if not isinstance(count, Tensor):
-                holder[key] = count + updates
-
-    def _numbers(self) -> dict[_Place, Any]:
-        values = {place: holder[key] for place, (holder, key) in self._places().items()}
-        return {place: value.item() if isinstance(value, Tensor) else value for place, value in values.items()}
-
-    def _places(self) -> dict[_Place, tuple[Any, Any]]:
-        """Each number, as its holder and its key, by a name that it has in every such miniature."""
-        slots: dict[_Place, tuple[Any, Any]] = {}
-        holders: dict[_Place, Any] = {}
-        if attributes := self._attributes:
-            slots |= {key: (attributes.namespace(key), key[1]) for key in attributes.current()}
-            holders.update(attributes.current().items())
-        for number, optimizer in enumerate(optimizers_within(self.state.optimizer)):
-            own = [optimizer.state.get(one.parameter) for one in self.state.trainables]
-            inner = enumerate([optimizer.state, *own, *optimizer.param_groups])
-            holders |= {("optimizer", number, place): holder for place, holder in inner}
-        for name, holder in holders.items():
-            if isinstance(holder, dict | list) and len(holder) <= _MOST_ENTRIES:
-                keys = enumerate(holder if isinstance(holder, dict) else range(len(holder)))
-                slots |= {(*name, key if isinstance(key, str) else place): (holder, key) for place, key in keys}
-        return {place: (holder, key) for place, (holder, key) in slots.items() if _is_number(holder[key])}
-
-
-def _is_number(value: object) -> bool:
-    if type(value) is Tensor:
-        return value.numel() == 1 and value.layout == torch.strided and not value.is_meta
-    return type(value) in (int, float)
-
 
 def _trials(model: Model) -> Iterator[_Trial]:
     for state in [state for state in model.layer_states.values() if state.has_own_optimizer]:
         for sparse in kinds_of_gradient(state):
             with suppress(JobFailed):
                 yield _Trial(model, state, sparse)
-
-
-def _around(counts: Iterable[int]) -> list[int]:
-    """The job's code may compare a count before or after it adds 1."""
-    return [count + offset for count in counts for offset in (-1, 0, 1, 2)]
 
 
 def _next_multiples(counts: Iterable[int], step: int) -> set[int]:
@@ -152,12 +102,12 @@ def check_late_resumes(model: Model) -> None:
 
     def differs_after_a_stretch(count: int) -> bool:
         (trial := scout.new()).run([1, 2, *range(count - _STRETCH, count - 1)])
-        return trial.resumes_differently(_around([count]))
+        return trial.resumes_differently(around([count]))
 
     def suspects(trial: _Trial, counts: Iterable[int]) -> Iterator[int]:
         for count in counts:
             trial.run([1, 2, count - 2])
-            yield from [count] * trial.resumes_differently(_around([count]))
+            yield from [count] * trial.resumes_differently(around([count]))
 
     for scout in _trials(model):
         with suppress(JobFailed):
@@ -171,14 +121,33 @@ def check_late_resumes(model: Model) -> None:
                 )
 
 
+def check_late_changes(model: Model) -> None:
+    """Refuses an optimizer of the model's layers that changes its own code for good. Past counts matter too."""
+
+    def differs(trial: _Trial, count: int, stretch: int = 2) -> bool:
+        trial.run([1, 2, *range(count - stretch, count - 1)])
+        return trial.resumes_differently_after(count)
+
+    for scout in _trials(model):
+        with suppress(JobFailed):
+            counts, trial = scout.scout(model.job.steps - 1), scout.new()
+            suspects = islice((count for count in counts if differs(trial, count)), _MOST_STRETCHES)
+            for count in (count for count in suspects if differs(scout.new(), count, _STRETCH)):
+                raise Refused(
+                    f"{cannot_be_exact(scout.state)}: by update {count + 2} it has made a change that a checkpoint "
+                    "would lose, as by swapping a function or hooking a parameter. Make functions and hooks together "
+                    "with the optimizer, and let them go by a flag or a mask in `state` or an attribute."
+                )
+
+
 def check_earlier_checkpoint(model: Model, step: int) -> None:
     """Refuses to resume from `step` without what its version did not save, if the model's layers need that."""
 
     def differs(counts: list[int], stretch: int) -> bool:
-        earlier = [number for number in _around(counts) if number < step]
+        earlier = [number for number in around(counts) if number < step]
         (trial := scout.new()).run([1, min(2, step), *earlier, *range(step - stretch, step + 1)])
         later = {step + 1, *counts, *_next_multiples(counts, step), *(step + count for count in counts)}
-        updates = [number for number in _around(later) if number <= model.job.steps]
+        updates = [number for number in around(later) if number <= model.job.steps]
         return trial.resumes_differently(updates, is_earlier=True)
 
     for scout in _trials(model) if step < model.job.steps else ():
@@ -203,7 +172,7 @@ def copies_are_idle(model: Model) -> bool:
 
 
 def _has_idle_copies(scout: _Trial) -> bool:
-    updates, usual = [3, 4, *_around(scout.scout(sys.maxsize))], scout.new()
+    updates, usual = [3, 4, *around(scout.scout(sys.maxsize))], scout.new()
     if not scout.carried_copies():
         return True
     usual.run([1, 2, *updates])

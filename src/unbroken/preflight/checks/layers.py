@@ -22,6 +22,10 @@ from unbroken.torch_private import active_modes, tracks_statistics, tree_leaves,
 
 _LOSS_CALLS, _LOSS_SECONDS = 1024, 0.1
 """The loss is called this often, or for this long, to see whether it counts its calls."""
+_COUNT_IS_CONSTANT = (
+    "Warning: the count that the loss returns has a gradient, which is ignored: a step divides by the count as by a "
+    "constant. If that is what you mean, return `count.detach()`."
+)
 
 
 def state_hashes(model: Model) -> dict[str, str]:
@@ -82,7 +86,7 @@ def check_repeatable(model: Model, index: int, *hashes_by_input: set[str]) -> No
 
 def check_loss(model: Model, index: int, inputs: Tensors) -> None:
     """Calls the loss many times on one output of the last layer, since a call counter may act only after a warm-up."""
-    job, results, end = model.job, set(), time.monotonic() + _LOSS_SECONDS
+    job, results, end = model.job, set[str](), time.monotonic() + _LOSS_SECONDS
     with suppress(JobFailed):
         batch = load_batch(model, data_order(job), 1, 0)
         with model.calls(f"the forward pass of {model.name(index)}", "at step 1", "forward", index, 1, 0):
@@ -92,7 +96,9 @@ def check_loss(model: Model, index: int, inputs: Tensors) -> None:
                 arguments = tree_map_only(Tensor, Tensor.clone, (output, batch.target))
                 if any(not isinstance(leaf, Tensor | int | float | str | None) for leaf in tree_leaves(arguments)):
                     return  # Such an argument cannot be copied, and the loss may change it in place.
-                loss, count = checked_loss(job.loss(*arguments))
+                loss, count = checked_loss(returned := job.loss(*arguments))
+            if not results and getattr(returned[1], "requires_grad", False):
+                _check_count(model, index, inputs)
             results.add(repr((loss.item(), count)))
             if len(results) > 1:
                 raise Refused(
@@ -102,6 +108,27 @@ def check_loss(model: Model, index: int, inputs: Tensors) -> None:
                 )
             if time.monotonic() > end:
                 return
+
+
+def _check_count(model: Model, index: int, inputs: Tensors) -> None:
+    """The step divides by the count as by a constant, but a plain loop would differentiate it too."""
+    weights = [weight for weight in model.layers[index].parameters() if weight.requires_grad]
+    given = [None if one is None else one.detach().requires_grad_(one.requires_grad) for one in inputs]
+    leaves, moved = [*weights, *(one for one in given if one is not None and one.requires_grad)], []
+    with suppress(JobFailed):
+        batch = load_batch(model, data_order(model.job), 1, 0)
+        with model.calls(f"the forward pass of {model.name(index)}", "at step 1", "forward", index, 1, 0):
+            output = model.layers[index](*(tree_map_only(Tensor, Tensor.clone, given) if index else batch.inputs))
+            if isinstance(count := model.job.loss(output, batch.target)[1], Tensor) and count.requires_grad:
+                gradients = torch.autograd.grad(count, leaves, allow_unused=True)
+                moved = [one is not None and bool(one.to_dense().any()) for one in gradients]
+    if any(moved[: len(weights)]):
+        raise Refused(
+            f"The count that the loss returns depends on the weights of {model.name(index)}. A step divides by it as "
+            "by a constant, so its gradient would be lost. If that is what you mean, return `count.detach()`."
+        )
+    if any(moved):  # It may be mere data, such as a mask that travels in one tensor with the activations.
+        print(_COUNT_IS_CONSTANT, file=sys.stderr, flush=True)
 
 
 def process_settings() -> dict[str, object]:

@@ -3,6 +3,7 @@
 It may read a parameter's values or look it up in a table, and it may freeze it, give it a hook, or change its values.
 """
 
+import inspect
 import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -42,6 +43,9 @@ class WriteWatcher(TorchFunctionMode):
 
     def __torch_function__(self, func: Callable[..., Any], types: Any, args: Any = (), kwargs: Any = None) -> Any:
         name, kwargs = getattr(func, "__name__", ""), kwargs or {}
+        caller = inspect.currentframe()
+        if name == "__get__" and caller and caller.f_back and caller.f_back.f_globals is vars(nn.init):
+            name = caller.f_back.f_code.co_name  # `orthogonal_` and others return once they see a stand-in.
         if _is_in_place(name) or name.startswith(("register", "__set", "__i")) or "out" in kwargs:
             leaves = [leaf for leaf in tree_leaves((args, kwargs)) if isinstance(leaf, Tensor | int | float)]
             if any(isinstance(leaf, Tensor) and leaf.is_meta for leaf in leaves):

@@ -27,7 +27,7 @@ from unbroken.numerics.miniatures import MINIATURE_SIZE, with_new_optimizer
 from unbroken.numerics.model import Model, describe_state, plain_names
 from unbroken.numerics.optimizer_plan import OptimizerPlan, ParameterSpec
 from unbroken.numerics.optimizer_state import optimizers_within
-from unbroken.numerics.planned_optimizer import stand_in, with_plan
+from unbroken.numerics.planned_optimizer import plan_of, stand_in, with_plan
 from unbroken.preflight.checks import optimizers as trials
 from unbroken.preflight.checks.real_parameters import (
     EFFECTS,
@@ -52,6 +52,7 @@ _TRIALS = ((1.0, trials.LONG_TRIAL_STEPS), (trials.HUGE / 10, 5), (1e-6, 5))
 _NOISE, _NOISE_FACTOR, _LEAST_DIFFERENCE = 1e-4, 10, 0.02
 """Updating tensors together may round differently. So a difference counts only if it is `_NOISE_FACTOR` times that
 which changing the gradients by the share `_NOISE` makes, and more than `_LEAST_DIFFERENCE` of the distance moved."""
+_IDLE_STEPS, _MOST_SETS = 3, 4
 _ABOUT, _DRAWS = "about", 16
 _NOT_COMPARED = (
     "Warning: `optimizer` could not be compared with one for the whole model, which is too large for one process. "
@@ -109,8 +110,9 @@ def check_whole_optimizer(model: Model, by_layer: Sequence[Specs]) -> tuple[Para
         raise _cannot_be_planned(difference)
     if difference and (left := _scheduled_difference(model, specs, make, specs)):
         raise Refused(
-            f"Each layer has an optimizer and a scheduler of its own, and {left}. There are too many groups for each "
-            "layer to keep them all. Choose each group's schedule by a key that you put in the group."
+            f"Each layer has an optimizer and a scheduler of its own, and {left}. It goes by the number or the size "
+            "of the parameters, or by position in too many groups for each layer to keep them all. Give it the model's "
+            "size as a number, and choose each group's schedule by a key that you put in the group."
         )
     for sparse in (False, True) if any(spec.may_be_sparse for spec in specs) else (False,):
         with suppress(JobFailed):  # As in `kinds_of_gradient`.
@@ -476,7 +478,8 @@ class _Trial:
         self.failed: LayerState | None = None
         """The layer state whose update began and did not end."""
 
-    def update(self, step: int, size: float, sparse: bool) -> None:
+    def update(self, step: int, size: float, sparse: bool, idle: Container[str] = ()) -> None:
+        """The `idle` parameters get no gradient."""
         for state in (state for state in self.states if state.optimizer is not None):
             self.failed = state
             before = {trainable.name: trainable.parameter.detach().clone() for trainable in state.trainables}
@@ -489,6 +492,7 @@ class _Trial:
                     values *= 1 + self._noise * values.mul(100).sin()
                     scale = size * 10 ** random.Random(key).uniform(-1, 1)
                     trials.set_gradient(trainable, values.to(trainable.parameter), scale, sparse)
+                    trainable.parameter.grad = None if trainable.name in idle else trainable.parameter.grad
                 state.optimizer.step()  # type: ignore[union-attr]
                 self.is_random |= _draws() != untouched
             self.weights |= {trainable.name: trainable.parameter.detach() for trainable in state.trainables}
@@ -497,13 +501,16 @@ class _Trial:
 
     def distance(self, other: "_Trial") -> tuple[float, str]:
         """The largest difference in a parameter, as a share of how far it moved, and that parameter's name."""
-        shares = []
+        return max((share, name) for name, share in self.distances(other).items())
+
+    def distances(self, other: "_Trial") -> dict[str, float]:
+        shares = {}
         for name, start in self._start.items():
             ours, theirs = _wide(self.weights[name]), _wide(other.weights[name])
             moved = max((ours - start).norm().item(), (theirs - start).norm().item())
             share = (ours - theirs).norm().item() / moved if moved else 0.0
-            shares.append((share if math.isfinite(share) else 0.0, name))
-        return max(shares)
+            shares[name] = share if math.isfinite(share) else 0.0
+        return shares
 
 
 def _wide(tensor: Tensor) -> Tensor:
@@ -522,16 +529,60 @@ def _needs_the_others(state: LayerState, error: JobFailed) -> Refused:
     )
 
 
+def _small(specs: Specs) -> Specs:
+    return [msgspec.structs.replace(spec, shape=tuple(_miniature(spec).shape)) for spec in specs]
+
+
+def _maker(model: Model, specs: Specs) -> _Make:
+    try:
+        _state(model, "0", specs, _miniature)
+    except JobFailed:  # `optimizer` may look its parameters up in a table.
+        return RealParameters(model, specs, MINIATURE_SIZE)
+    return _miniature
+
+
+def joint_miniature(model: Model, specs: Specs) -> LayerState:
+    """One optimizer for miniatures of these parameters, which may be of several layers."""
+    cut = _planned(model, _small(plan_of(model.job).whole_model))
+    if (state := _state(cut, "0", specs, _maker(cut, specs))).optimizer is None:
+        raise JobFailed("The job has no optimizer for these parameters together.")
+    return state
+
+
+def hurt_by_idling(model: Model, specs: Specs, sparse: bool) -> dict[str, tuple[tuple[str, ...], ...]]:
+    """Returns `OptimizerPlan.never_idle`. Tries each layer state without gradients, and each of its groups."""
+
+    def distances(idle: Container[str]) -> dict[str, float]:
+        expected, got = _Trial(whole, [_state(whole, "0", specs, make)]), _Trial(cut, _parts(cut, specs, make))
+        for step, trial in product(range(_IDLE_STEPS + 2), (expected, got)):
+            trial.update(step, 1.0, sparse, idle if step < _IDLE_STEPS else ())
+        return expected.distances(got)
+
+    whole, cut = _planned(model, ()), _planned(model, _small(plan_of(model.job).whole_model))
+    make = _maker(whole, specs)
+    parts = [state for state in _parts(cut, specs, make) if state.has_own_optimizer]
+    sets, found = {state.name: _sets_of(state) for state in parts}, dict[str, tuple[tuple[str, ...], ...]]()
+    usual = distances(()) if parts else {}
+    for half, place in product((parts[::2], parts[1::2]), range(_MOST_SETS)):
+        tried = {state.name: names for state in half for names in sets[state.name][place : place + 1]}
+        shares = distances({name for names in tried.values() for name in names}) if tried else {}
+        for state, names in tried.items():
+            if any(shares[name] > max(_LEAST_DIFFERENCE, _NOISE_FACTOR * usual[name]) for name in names):
+                found[state] = *found.get(state, ()), names if state.isdigit() else (state,)
+    return found
+
+
+def _sets_of(state: LayerState) -> list[tuple[str, ...]]:
+    """The names of all of its parameters that are in a group, and then those of each group."""
+    groups = [set(group["params"]) for one in optimizers_within(state.optimizer) for group in one.param_groups]
+    sets = [tuple(t.name for t in state.trainables if t.parameter in one) for one in (set().union(*groups), *groups)]
+    return list(dict.fromkeys(filter(None, sets)))
+
+
 def _compare_updates(model: Model, specs: Specs, from_whole: bool, sparse: bool) -> None:
     if len({spec.layer_state for spec in specs}) < 2:
         return
-    small = [msgspec.structs.replace(spec, shape=tuple(_miniature(spec).shape)) for spec in specs]
-    cut = _planned(model, small if from_whole else ())
-    make: _Make = _miniature
-    try:
-        _state(model, "0", specs, make)
-    except JobFailed:  # `optimizer` may look its parameters up in a table.
-        make = RealParameters(model, specs, MINIATURE_SIZE)
+    cut, make = _planned(model, _small(specs) if from_whole else ()), _maker(model, specs)
     for size, steps in _TRIALS:
         whole, parts = _state(model, "0", specs, make), _parts(cut, specs, make)
         if not any(state.has_own_optimizer for state in (whole, *parts)):

@@ -1,4 +1,4 @@
-"""Compares the layer states' schedulers with the whole model's, if their groups have other positions than it has."""
+"""Compares the layer states' schedulers with the whole model's. One may go by its groups' positions or sizes."""
 
 import warnings
 from collections.abc import Iterator, Sequence
@@ -18,6 +18,8 @@ _BUDGET, _GROUPS_PER_CALL = 1 << 22, 4
 
 That takes some 10 s. The limit is not a time, since every host must come to the same result. Later steps are sampled.
 """
+_FEW_STEPS = 4096
+"""The steps before the samples if only sizes can differ, as in most jobs. That changes many steps, not just one."""
 _BLOCK = 64
 
 
@@ -30,7 +32,7 @@ class _Part(NamedTuple):
 def scheduled_difference(model: Model, whole: LayerState, states: Sequence[LayerState], part_model: Model) -> str:
     """Says where the rates first differ, if they do. The layer states have new optimizers, `states` by `part_model`."""
     parts = [_Part(state, _places(state, whole)) for state in states if state.optimizer is not None]
-    parts = [part for part in parts if part.places and not _has_same_positions(part, whole)]
+    parts = [part for part in parts if part.places]
     if not parts:
         return ""
     with suppress(JobFailed):  # The job's `lr_scheduler` need not work for the whole model.
@@ -42,10 +44,15 @@ def scheduled_difference(model: Model, whole: LayerState, states: Sequence[Layer
             first = kinds.setdefault(repr(scheduled_settings(_groups(part.state))), _Part(part.state, []))
             first.places.extend(part.places)
         dense = _BUDGET // (len(_groups(whole)) + _GROUPS_PER_CALL * (1 + len(kinds)))
+        if only_sizes := all(_has_same_positions(part, whole) for part in parts):
+            dense = min(dense, _FEW_STEPS)
         has_samples = bool(parts) and dense < model.job.steps
         telling = telling_steps(model, _scheduled(model, whole)) if has_samples else []
         blocks = list(_blocks(model.job.steps, dense, telling)) if parts else []
         if parts and _first_difference(model, whole, list(kinds.values()), blocks, dense):
+            second = [_Part(_scheduled(model, whole), _places(whole, whole))] if only_sizes else []
+            if second and _first_difference(model, _scheduled(model, whole), second, blocks, dense):
+                return ""  # Its schedulers share something, which all_rates.py finds and explains.
             parts = [part._replace(state=_scheduled(part_model, part.state)) for part in parts]
             return _first_difference(model, _scheduled(model, whole), parts, blocks, dense)
     return ""

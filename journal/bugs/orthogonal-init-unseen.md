@@ -1,0 +1,15 @@
+# `orthogonal_` and `trunc_normal_` in `optimizer` escaped the comparison with the whole model
+
+Severity: wrong answer. Status: fixed.
+
+**How it showed.** `optimizer` gave the last matrix a gain of 0.01, as PPO does. Every layer got that gain, with exit 0.
+
+**Found by.** An independent tester of jobs.
+
+**Cause.** Those functions return at once for a tensor on the meta device. So no write was seen, and real parameters were never tried.
+
+**Fix.** If `torch.nn.init` looks at a stand-in, that counts as a write. The job now trains as in the plain loop.
+
+**Test.** `test_an_orthogonal_initialisation_is_that_of_the_whole_model` in `tests/preflight/test_other_layers.py`.
+
+**Cost.** A run that was begun with the wrong weights cannot be resumed.

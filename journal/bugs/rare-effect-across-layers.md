@@ -1,0 +1,15 @@
+# An optimizer or scheduler that acts across layers at isolated steps that no count names is accepted
+
+Severity: wrong answer. Status: open.
+
+**How it showed.** A hook that counts by the length of a text clips all layers together at step 120 only. Likewise, one may add the layers that began in no group, and take care never to add an empty group.
+
+**Found by.** Its author, while fixing the others.
+
+**Cause.** The preflight reaches only the counts that it can move, and the spot checks try one update in 32. A layer with no optimizer has no update to try.
+
+**Fix.** The checks of [late coupling](late-coupling-accepted.md) and [late unfreezing](late-unfreezing-never-happens.md) leave only this. To try every update beside another layer would triple its cost, and still miss a condition on the real gradients of all layers. To refuse all code that reads several parameters would refuse every log of a global norm.
+
+**Test.** `test_clipping_at_one_step_that_no_count_names_is_refused` in `tests/preflight/test_other_layers.py` is expected to fail.
+
+**Cost.** None.

@@ -1,0 +1,252 @@
+"""Optimizers and schedulers that look across layers only late or rarely, and sound ones that resemble them."""
+
+import collections
+import itertools
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import torch
+from seeding import seeded
+from torch import Tensor, nn
+from torch.optim import SGD, AdamW, Optimizer
+from torch.optim.lr_scheduler import LambdaLR, LRScheduler
+
+from unbroken import Job
+
+Named = list[tuple[str, nn.Parameter]]
+
+
+def norm(tensors: Any) -> float:
+    return float(nn.utils.get_total_norm([one.detach() for one in tensors if one is not None]))
+
+
+def members(optimizer: Optimizer) -> list[Tensor]:
+    return [parameter for group in optimizer.param_groups for parameter in group["params"]]
+
+
+def hooked(act: Callable[[Any, Named], object], named: Named, at: int, first: str = "", once: bool = False) -> Any:
+    """Acts from update `at` on. It begins with the parameters whose names start with `first`."""
+
+    def hook(optimizer: Any, *_: object) -> None:
+        optimizer.updates += 1
+        if optimizer.updates == at or (optimizer.updates > at and not once):
+            act(optimizer, named)
+
+    optimizer: Any = SGD([p for name, p in named if name.startswith(first)], 0.05, momentum=0.5)
+    optimizer.updates = 0
+    optimizer.register_step_pre_hook(hook)
+    return optimizer
+
+
+def clip(_: Any, named: Named, least: int = 0) -> None:
+    nn.utils.clip_grad_norm_([p for _, p in named if p.numel() > least], 0.01)
+
+
+def clip_each_layer(optimizer: Any, named: Named) -> None:
+    for _, own in itertools.groupby(named, lambda item: item[0].partition(".")[0]):
+        clip(optimizer, list(own))
+
+
+def log(optimizer: Any, named: Named) -> None:
+    optimizer.param_groups[0]["norms"] = norm(p.grad for _, p in named), norm(p for _, p in named)
+
+
+def add(optimizer: Any, named: Named) -> None:
+    optimizer.add_param_group({"params": [p for name, p in named if not name.startswith("2.")]})
+
+
+def by_tally(act: Callable[[Any, Named], object], optimizer: Any, named: Named) -> None:
+    """No trial moves a text ahead."""
+    optimizer.tally = getattr(optimizer, "tally", "") + "|"
+    if len(optimizer.tally) == 120:
+        act(optimizer, named)
+
+
+def prune(_: Any, named: Named) -> None:
+    for _, parameter in named:
+        parameter.register_hook(partial(torch.mul, parameter.detach() > 0))
+
+
+def watch(_: Any, named: Named) -> None:
+    for _, parameter in named:
+        parameter.register_hook(lambda gradient: None)
+
+
+class Ruled(SGD):
+    """Passes each gradient through a function, which it swaps at update `at`, or after a gradient that no trial has."""
+
+    def __init__(self, named: Named, at: int, is_touchy: bool = False) -> None:
+        super().__init__([{"params": [p for _, p in named], "rule": torch.clone, "updates": 0}], 0.05)
+        self.at, self.bound, self.is_touchy = at, 1.0, is_touchy
+
+    def step(self) -> None:
+        (group,) = self.param_groups
+        group["updates"] += 1
+        has_both_signs = any(p.grad.min() < 0 < p.grad.max() for p in group["params"])
+        is_touched = self.is_touchy and group["updates"] > 1 and has_both_signs
+        for parameter in group["params"]:
+            parameter.grad = group["rule"](parameter.grad).clamp(-self.bound, self.bound)
+        super().step()
+        if group["updates"] == self.at or is_touched:
+            group["rule"] = torch.sign
+
+
+class SkipsSpikes(SGD):
+    def __init__(self, named: Named, at: int) -> None:
+        super().__init__([p for _, p in named], 0.05)
+        self.norms: list[float] = []
+
+    def step(self) -> None:
+        self.norms.append(norm(p.grad for p in members(self)))
+        if len(self.norms) < 120 or self.norms[-1] < 2 * max(self.norms[:-1]):
+            super().step()
+
+
+class Counting(Optimizer):
+    """Its rate falls with a count in each group. With `skips`, a group without gradients does not count."""
+
+    def __init__(self, named: Named, at: int, skips: bool = True) -> None:
+        super().__init__([{"params": [p for _, p in named if p.ndim == ndim]} for ndim in (2, 1)], {"lr": 0.1})
+        self.skips = skips
+
+    def step(self) -> None:
+        for group in self.param_groups:
+            used = [parameter for parameter in group["params"] if parameter.grad is not None]
+            group["step"] = group.get("step", 0) + bool(used or not self.skips)
+            for parameter in used:
+                parameter.detach().sub_(parameter.grad, alpha=group["lr"] / group["step"])
+
+
+def averaging(named: Named, at: int) -> Optimizer:
+    def average(optimizer: Any, _: Named) -> None:
+        optimizer.last.append([p.detach().clone() for _, p in named])
+        for place, (_, parameter) in enumerate(named):
+            parameter.detach().copy_(sum(weights[place] for weights in optimizer.last) / len(optimizer.last))
+
+    (optimizer := hooked(average, named, 1)).last = collections.deque(maxlen=3)
+    return optimizer
+
+
+def orthogonal(named: Named, at: int) -> Optimizer:
+    matrices = [p for _, p in named if p.ndim == 2]
+    for matrix in matrices:
+        nn.init.orthogonal_(matrix, 0.01 if matrix is matrices[-1] else 1.0)
+    return SGD([p for _, p in named], 0.05)
+
+
+class Acting(LRScheduler):
+    """Acts every `at` steps. Its iterator makes each restore step it through all earlier steps."""
+
+    def __init__(self, act: Callable[[Any], object], optimizer: Any, at: int, is_replayed: bool = False) -> None:
+        self.act, self.at, self.factor, self.norms = act, at, 1.0, [0.0]
+        self.factors = itertools.cycle([1.0, 0.5, 0.7]) if is_replayed else None
+        super().__init__(optimizer)
+
+    def get_lr(self) -> list[float]:
+        if self.last_epoch and self.last_epoch % self.at == 0:
+            self.act(self)
+        factor = self.factor * (next(self.factors) if self.factors else 1.0)
+        return [0.05 * factor for _ in self.optimizer.param_groups]
+
+
+def note_norm(scheduler: Any) -> None:
+    scheduler.norms = [*scheduler.norms[-2:], norm(members(scheduler.optimizer))]
+
+
+def decay_at_a_bounce(scheduler: Any) -> None:
+    note_norm(scheduler)
+    if len(norms := scheduler.norms) == 3 and (norms[2] - norms[1]) * (norms[1] - norms[0]) < 0:
+        scheduler.factor *= 0.2
+
+
+def reset(scheduler: Any) -> None:
+    scheduler.optimizer.state.clear()
+    for parameter in members(scheduler.optimizer):
+        parameter.detach().mul_(0.9)
+
+
+def by_size(optimizer: Optimizer, at: int) -> LRScheduler:
+    size = sum(parameter.numel() for parameter in members(optimizer))
+    return LambdaLR(optimizer, lambda step: 1 / (1 + max(step - at, 0) / size))
+
+
+def head_first(named: Named, at: int) -> Optimizer:
+    optimizer: Any = SGD([p for name, p in named if name.startswith("2.")], 0.05)
+    optimizer.named = named
+    return optimizer
+
+
+OPTIMIZERS: dict[str, Callable[..., Optimizer]] = {
+    "plain": lambda named, at: AdamW([p for _, p in named]),
+    "clips": partial(hooked, clip),
+    "clips large ones": partial(hooked, partial(clip, least=50)),
+    "clips each layer": partial(hooked, clip_each_layer),
+    "logs": partial(hooked, log),
+    "logs, and trains the head": partial(hooked, log, first="2."),
+    "adds": partial(hooked, add, first="2.", once=True),
+    "adds by a tally": partial(hooked, partial(by_tally, add), first="2."),
+    "clips by a tally": partial(hooked, partial(by_tally, clip)),
+    "head first": head_first,
+    "prunes": partial(hooked, prune, once=True),
+    "watches": partial(hooked, watch, once=True),
+    "ruled": Ruled,
+    "touchy": partial(Ruled, is_touchy=True),
+    "skips spikes": SkipsSpikes,
+    "counts if used": Counting,
+    "counts always": partial(Counting, skips=False),
+    "averages": averaging,
+    "orthogonal": orthogonal,
+}
+SCHEDULERS: dict[str, Callable[..., LRScheduler]] = {
+    "bounces": partial(Acting, decay_at_a_bounce),
+    "logs": partial(Acting, note_norm),
+    "by norm": partial(Acting, lambda scheduler: setattr(scheduler, "factor", 1 / norm(members(scheduler.optimizer)))),
+    "adds": partial(Acting, lambda scheduler: add(scheduler.optimizer, scheduler.optimizer.named)),
+    "resets": partial(Acting, reset, is_replayed=True),
+    "bounds": partial(Acting, lambda scheduler: setattr(scheduler.optimizer, "bound", 0.01)),
+    "by size": by_size,
+}
+
+
+class Optional(nn.Linear):
+    """Leaves out the parameters that are `idle` in the steps whose first input is in `steps`."""
+
+    def __init__(self, idle: str, steps: tuple[int, ...]) -> None:
+        super().__init__(8, 8)
+        self.idle, self.steps = idle, steps
+
+    def forward(self, x: Tensor) -> Tensor:
+        idle = self.idle if round(x[0, 0].item() * 100) in self.steps else ""
+        weight, bias = (p.detach() if name in idle else p for name, p in self.named_parameters())
+        return nn.functional.linear(x, weight, bias)
+
+
+def loss(output: Tensor, target: Tensor, count: str) -> tuple[Tensor, Any]:
+    weights = output[:, 0].sigmoid()
+    counts = {"": len(target), "learnt": weights.sum(), "detached": weights.sum().detach()}
+    return ((output - target).square().sum(1) * weights).sum(), counts[count]
+
+
+def job(
+    optimizer: str = "plain",
+    scheduler: str = "",
+    at: int = 5000,
+    steps: int = 100_000,
+    idle: str = "",
+    idle_steps: tuple[int, ...] = (),
+    count: str = "",
+) -> Job:
+    inputs = torch.randn(20, 4, 8, generator=torch.Generator().manual_seed(0))
+    inputs[:, 0, 0] = torch.arange(1, 21) / 100
+    return Job(
+        layers=seeded([partial(Optional, idle, idle_steps), partial(nn.Linear, 8, 8), partial(nn.Linear, 8, 8)]),
+        loss=partial(loss, count=count),
+        dataset=[(x, x.flip(0)) for x in inputs.flatten(0, 1)],
+        optimizer=partial(OPTIMIZERS[optimizer], at=at),
+        lr_scheduler=partial(SCHEDULERS[scheduler], at=at) if scheduler else None,
+        global_batch=4,
+        micro_batch=4,
+        steps=steps,
+        shuffle=False,
+    )

@@ -1,0 +1,135 @@
+"""What an optimizer, a scheduler or a count does across layers is found, however late or rare. Mere logs are fine."""
+
+import re
+from contextlib import nullcontext
+from itertools import islice
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tests.checkpoint.test_optimizer_state import checkpoint, hashes, restored
+from tests.support.inprocess import load, path, planned, probe
+from tests.support.preflight import outcomes
+from unbroken import Job
+from unbroken.errors import Refused
+from unbroken.numerics import reference
+from unbroken.numerics.batches import data_order
+from unbroken.numerics.model import empty_model
+from unbroken.numerics.planned_optimizer import with_plan
+from unbroken.numerics.samples import UpdateSample
+from unbroken.preflight.checks.other_layers import check_other_layers
+from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
+from unbroken.preflight.spot_checks.recompute import Inexact, Recomputer
+
+OUTCOMES: list[tuple[dict[str, Any], str]] = [
+    ({"optimizer": "clips"}, "from about step 5000 .* of other layers"),
+    ({"scheduler": "bounces"}, "lr_scheduler .* weights of other layers"),
+    ({"optimizer": "adds"}, "0.weight would never be trained"),
+    ({"optimizer": "head first", "scheduler": "adds"}, "0.weight would never be trained"),
+    ({"optimizer": "ruled", "at": 200}, "would lose"),
+    ({"optimizer": "prunes", "at": 200}, "would lose"),
+    ({"scheduler": "by size"}, "other rates at step 5.* the size of the parameters"),
+    ({"count": "learnt"}, r"count\.detach"),
+    *(({"optimizer": name}, "") for name in ("clips each layer", "logs, and trains the head", "watches", "averages")),
+    *(({"optimizer": name, "steps": 4000}, "") for name in ("clips", "adds", "ruled")),
+    ({"optimizer": "logs", "scheduler": "logs", "at": 3, "steps": 4000, "count": "detached"}, ""),
+]
+
+
+def test_the_preflight_refuses_only_what_acts_within_the_run() -> None:
+    found = outcomes(path("across"), {str(arguments): {"steps": 40_000} | arguments for arguments, _ in OUTCOMES})
+    for arguments, refusal in OUTCOMES:
+        status, message = found[str(arguments)]
+        assert (status, bool(re.search(refusal, message))) == (2 if refusal else 0, True), (arguments, message)
+
+
+def watched(**arguments: Any) -> Job:
+    job = planned(load("across", steps=200, **arguments))
+    specs = [spec for one in probe(job) for spec in one.parameters]
+    return with_plan(job, check_other_layers(empty_model(job), specs))
+
+
+def test_a_group_that_no_trial_saw_added_stops_the_run() -> None:
+    with pytest.raises(Refused, match=r"0\.weight would never be trained: at step 120 "):
+        hashes(empty_model(watched(optimizer="adds by a tally", at=1)), 0, 130)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/rare-effect-across-layers.md")
+def test_clipping_at_one_step_that_no_count_names_is_refused() -> None:
+    with pytest.raises(Refused):
+        hashes(empty_model(watched(optimizer="clips by a tally", at=1)), 0, 130)
+
+
+@pytest.mark.parametrize("idle", ["weight and bias", "bias"])
+def test_a_group_s_count_that_has_fallen_behind_stops_the_run_even_after_a_resume(idle: str, tmp_path: Path) -> None:
+    job = watched(optimizer="counts if used", idle=idle, idle_steps=(3, 4))
+    hashes(model := empty_model(job), 0, 4)
+    for going_on in (restored(empty_model(job), checkpoint(model, tmp_path)), model):
+        with pytest.raises(Refused, match="had no gradient in a step before step 5"):
+            hashes(going_on, 4, 5)
+
+
+@pytest.mark.parametrize(("optimizer", "steps"), [("counts always", (3, 4)), ("counts if used", tuple(range(3, 21)))])
+def test_idle_steps_that_do_no_harm_are_allowed(optimizer: str, steps: tuple[int, ...]) -> None:
+    hashes(empty_model(watched(optimizer=optimizer, idle="weight and bias", idle_steps=steps)), 0, 10)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "is_sound"),
+    [
+        ({"optimizer": "skips spikes"}, False),
+        ({"optimizer": "clips large ones"}, False),
+        ({"scheduler": "by norm"}, False),
+        ({"optimizer": "clips each layer"}, True),
+        ({"optimizer": "logs", "scheduler": "logs"}, True),
+    ],
+    ids=str,
+)
+def test_a_spot_check_tries_the_real_state_beside_another_layer(arguments: dict[str, Any], is_sound: bool) -> None:
+    job, name = load("across", at=1, **arguments), "1"
+    run = reference.train(model := empty_model(job))
+    list(islice(run, 125))
+    tensors = {key: tensor.clone() for key, tensor in model.layer_states[name].state().items()}
+    step, before, after, result = next(run)
+    views = step.views_of(name)
+    sample = UpdateSample(result, name, [(v.scale, v.amax) for v in views], before[name].state, after[name].state)
+    tensors |= {f"sum {place}": view.copy_of_totals() for place, view in enumerate(views)}
+    layers = (LayerProfile("Linear", Cost(864, 288, 576), 24, 24, 0.001, 0.002),) * 3
+    recomputer = Recomputer(empty_model(job), JobProfile(layers, (), data_order(job), job.steps, None, {}, 0), 1 << 20)
+    with nullcontext() if is_sound else pytest.raises(Inexact, match="depends on other parameters"):
+        assert not recomputer.difference(sample, tensors)
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        {"scheduler": "resets", "at": 4},
+        {"optimizer": "counts always", "scheduler": "resets", "at": 4},
+        {"optimizer": "averages"},
+        pytest.param(
+            {"optimizer": "touchy"},
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bugs/function-swapped-by-a-gradient.md"
+            ),
+        ),
+    ],
+    ids=str,
+)
+def test_a_restore_gives_the_same_bits(arguments: dict[str, Any], tmp_path: Path) -> None:
+    hashes(model := empty_model(job := watched(**arguments)), 0, 9)
+    resumed = restored(empty_model(job), checkpoint(model, tmp_path))
+    assert resumed.digests() == model.digests()
+    assert hashes(resumed, 9, 14) == hashes(model, 9, 14)
+
+
+def test_what_a_scheduler_sets_in_the_optimizer_is_saved(tmp_path: Path) -> None:
+    job = load("across", optimizer="ruled", scheduler="bounds", at=8)
+    hashes(model := empty_model(job), 0, 9)
+    assert restored(empty_model(job), checkpoint(model, tmp_path)).layer_states["0"].optimizer.bound == 0.01
+
+
+def test_an_orthogonal_initialisation_is_that_of_the_whole_model() -> None:
+    reference.build_whole(model := empty_model(planned(load("across", optimizer="orthogonal"))))
+    norms = [layer.weight.norm().item() for layer in model.layers.values()]
+    assert norms == pytest.approx([8**0.5, 8**0.5, 0.01 * 8**0.5], rel=1e-4)
