@@ -1258,3 +1258,7 @@ Not yet checked by a second reader.
 
 The job "common norm" of `test_a_job_that_becomes_inexact_is_stopped_within_100_steps` counted in a number, so [the preflight now refuses it](bugs/late-coupling-accepted.md).
 It counts by the length of a text instead, and so still reaches the spot check. The step and all assertions are the same.
+## Checksums by link, and a host's NaN
+
+Not yet checked by someone else. The planted bugs `_ignore_checksum` and `_forget_checksum`, and the simulation's check of the checksum, follow the new fields, and do what they did.
+`test_a_host_that_garbles_tensors_between_stages_is_left_out` added 1 to a worker's total, and now changes the tensors on their way.

@@ -100,6 +100,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A group's count of steps fell behind in a layer that some batches did not use](group-count-with-skipped-layer.md) | fixed |
 | [A host that is caught with a wrong update keeps the same step's update of another stage](outvoted-host-keeps-its-other-stage.md) | fixed |
 | [A host that slept while `steps` was raised reported the longer run as finished](old-host-reports-a-false-finish.md) | fixed |
+| [A host that was barred for wrong updates trains alone after a failover](barred-host-trains-alone-after-a-failover.md) | fixed |
 | [A host that was frozen or cut off brought its steps in doubt back after --from-save](old-host-undoes-from-save.md) | fixed |
 | [A host that was frozen undid a backup that had been put back](frozen-host-undoes-a-backup.md) | fixed |
 | [A host whose copy of the data differed in one example changed the bits in silence](stale-copy-of-the-data.md) | fixed |
@@ -200,9 +201,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
-| [A NaN from one faulty host ends the run as if the job were at fault](nan-of-one-host-ends-the-run.md) | **open** |
-| [A bad host still ends the run if nothing shows which host it is](bad-host-that-cannot-be-singled-out.md) | **open** |
+| [A NaN from one faulty host ends the run](nan-of-one-host-ends-the-run.md) | **open** |
 | [A host from before the salted keys is not told why it cannot join](older-host-is-not-told.md) | **open** |
+| [A bad host still ends the run if nothing shows which host it is](bad-host-that-cannot-be-singled-out.md) | **cannot be fixed** |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
 | [A MemoryError, or an exception with a huge or non-UTF-8 message, was blamed on Unbroken or paused the run](odd-exceptions-are-misreported.md) | fixed |
 | [A backup on another mount could not be resumed with a new token](backup-and-new-token-cannot-start.md) | fixed |

@@ -1,15 +1,22 @@
 # A bad host still ends the run if nothing shows which host it is
 
-Severity: crash or hang. Status: open.
+Severity: crash or hang. Status: cannot be fixed.
 
-**How it showed.** A host that garbles tensors between stages ends the run with status 1, and nobody is named. Wrong updates or sums end it too, with the workers named, if the run has only two hosts. They may if two hosts are wrong at once.
+Fixed for a host that garbles tensors between stages. The status is that of the rest.
+
+**How it showed.** A host that garbles tensors between stages ended the run with status 1, and nobody was named. Wrong updates or sums end it too, with the workers named, if the run has only two hosts. They may if two hosts are wrong at once.
 
 **Found by.** The simulation.
 
-**Cause.** The checksum of the tensors is one sum over all workers. Between two hosts, nothing can show which is right. Two wrong hosts look like a job that is not deterministic.
+**Cause.** The checksum of the tensors was one sum over all workers. Between two hosts, nothing can show which is right. Two wrong hosts look like a job that is not deterministic.
 
-**Fix.** [A third host now breaks any tie](pair-with-one-other-host-stays-tied.md). To go on with one of two hosts could give wrong bits. Checksums could be kept for each link, which was not attempted.
+**Fix.** A vote has a checksum for each link: the inputs of one model chunk for one micro-batch, with their gradients. Both ends of a link that does not balance get a fault, as for a lost message. A bad host is one of them every time, so it is soon left out.
+If eight attempts do not help, or no worker can be spared, four more end the run, and the error names the ends. [A third host breaks any tie](pair-with-one-other-host-stays-tied.md).
 
-**Test.** `tests/simulation/test_known_issues.py::test_a_host_that_garbles_tensors_between_stages_is_left_out` is expected to fail.
+**What remains.** Two hosts that each repeat their own result look the same whichever is faulty, so to go on with either gives wrong bits in one of the two cases.
+Likewise, results that keep differing whichever host is left out are just what a job gives that is not deterministic, and that must end the run.
 
-**Cost.** The run exits 1. Remove the bad host, and resume.
+**Test.** `tests/simulation/test_bad_hosts.py::test_a_host_that_garbles_tensors_between_stages_is_left_out`, `tests/simulation/test_bad_hosts.py::test_a_garbling_host_that_is_needed_ends_the_run_and_is_named`.
+`tests/simulation/test_known_issues.py::test_the_sound_one_of_two_hosts_goes_on_although_the_other_makes_wrong_updates` is expected to fail.
+
+**Cost.** A vote grows by some 13 bytes for each micro-batch and cut that the worker handles, and the protocol's number is 4. The sound end of a bad link may be left out for a while too.

@@ -8,6 +8,6 @@ Severity: wrong answer. Status: open.
 
 **Cause.** Updates are checked by comparing replicas, and the planner does not try to mix hosts in a data-parallel group.
 
-**Why it is open.** Such a stage [has no witness](sampling-misses-rare-faults.md), like one with a single worker. Mixing hosts would give it one wherever there are enough of them, but would send each step's gradients over the network, in every run. That has not been tried.
+**Why it is open.** Such a stage [has no witness](sampling-misses-rare-faults.md), like one with a single worker. Mixing hosts would give it one wherever there are enough of them, but would send each step's gradients over the network, in every run. A planner that swaps one worker into each such group fixes this case. It is not in yet: its layouts bring out a false eviction in seed 10000000035, after a worker stalls twice across a failover, and that must be fixed first.
 
 **Test.** `tests/simulation/test_known_issues.py::test_a_mistake_that_a_whole_group_on_one_host_shares_is_noticed`, which is expected to fail.

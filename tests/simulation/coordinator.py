@@ -211,9 +211,10 @@ class Leader(Process):
         run = self.run
         if self.world.verbose:
             self.world.say(self.name, describe(effect))
-        if isinstance(effect, Send) and isinstance(effect.message, m.Agreed):
+        if isinstance(effect, Send) and isinstance(effect.message, m.Agreed | m.Barred):
             for worker in map(run.workers.__getitem__, effect.workers):
-                run.network.send_aside(self, worker, worker.protocol.agreed, effect.message)
+                take = worker.protocol.agreed if isinstance(effect.message, m.Agreed) else worker.protocol.barred
+                run.network.send_aside(self, worker, take, effect.message)
             return
         run.checks.effect(self, effect)
         run.spot_checks.effect(self, effect)

@@ -165,7 +165,7 @@ def _undated(real: Any, protocol: WorkerProtocol, outcome: Any) -> m.Inventory:
 
 def _ignore_checksum(real: Any, coordinator: Coordinator, report: m.Report) -> None:
     if isinstance(report.answer, m.Vote):
-        report = msgspec.structs.replace(report, answer=msgspec.structs.replace(report.answer, checksum=0))
+        report = msgspec.structs.replace(report, answer=msgspec.structs.replace(report.answer, checksums={}))
     real(coordinator, report)
 
 
@@ -185,7 +185,7 @@ def _forget_halves(real: Any, attempt: Attempt) -> Any:
 
 
 def _forget_checksum(real: Any, attempt: Attempt) -> Any:
-    attempt._checksum = 0
+    attempt.checksums.clear()
     return real(attempt)
 
 

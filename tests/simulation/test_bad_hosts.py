@@ -2,8 +2,10 @@
 
 from collections import Counter
 from typing import Any
+from unittest.mock import Mock
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from tests.simulation.arithmetic import Shape, Step
@@ -18,8 +20,11 @@ from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
+from unbroken.comm.sockets import encode
+from unbroken.comm.transport import Message
 from unbroken.numerics.step_result import NonFinite, StepStats
 from unbroken.plan.layout import LayoutConfig
+from unbroken.worker.process import _NetworkThread
 
 _SHAPE = Shape(4, False, 6)
 jitters = pytest.mark.parametrize("seed", JITTERS)
@@ -571,3 +576,90 @@ def test_a_host_without_its_mount_does_not_fail_the_job_although_the_other_has_t
 
 def test_a_cut_is_ended_in_time_although_its_layout_never_stood() -> None:
     assert not (result := simulate(43000000422)).check, result
+
+
+@pytest.mark.parametrize("hosts", [(0, 3, 1, 1), (0, 2, 1)])
+@pytest.mark.parametrize("deadlines", [0.1, 2])
+def test_a_barred_host_does_not_train_alone_although_only_it_is_left_to_know(
+    hosts: tuple[int, ...], deadlines: float, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """It is outvoted, or else it ties, and a host that joins decides against it."""
+    script = training(0, hosts, steps=100)
+    script.declare("miscompute", "kill_host", "kill_coordinator")
+    make_the_same_mistake("h1", monkeypatch)
+    if len(hosts) == 3:
+        script.until(script.evicted)
+        script.run.add_host(1)
+    script.until(lambda: any("keep recurring on h1," in warning.message for warning in script.events(events.Warned)))
+    script.wait(deadlines * DEADLINE)
+    for host in (host for host in script.run.hosts if host.name != "h1"):
+        host.kill()
+    script.wait(8 * DEADLINE)
+    assert script.leader.machine.commit.paused
+
+
+def test_the_real_worker_passes_a_bar_on_to_its_protocol() -> None:
+    barred = m.Barred(1, m.BlameRecord())
+    worker: Any = Mock(_coordinator=Mock(receive=lambda _: [msgpack.decode(encode(barred), type=m.ToWorker)]))
+    _NetworkThread._handle_commands(worker, 0.0)
+    worker._protocol.barred.assert_called_once_with(barred)
+
+
+def garble_tensors(host: str, side: str, script: Script, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Changes the activations and gradients that this host sends to others, or receives from them."""
+    deliver = Transport._deliver
+
+    def garble(transport: Transport, receiver: Worker, key: Any, message: Any) -> None:
+        ends = {"sender": m.host_of(transport.me), "receiver": receiver.host}
+        is_between_stages = key[0] == "held-out" or all(isinstance(part, int) for part in key)
+        if ends[side] == host and len(set(ends.values())) > 1 and is_between_stages:
+            message = Message(tuple(tensor + 1 for tensor in message.tensors), message.note)
+        deliver(transport, receiver, key, message)
+
+    script.declare("miscompute")
+    monkeypatch.setattr(Transport, "_deliver", garble)
+
+
+@pytest.mark.parametrize("side", ["sender", "receiver"])
+@pytest.mark.parametrize(("hosts", "stages"), [((1, 1, 1), 2), ((1, 1, 1, 1), 2), ((1, 1, 1, 1), 3), ((2, 2, 2), 3)])
+@pytest.mark.parametrize("bad", ["h1", "h2", "h3"])
+def test_a_host_that_garbles_tensors_between_stages_is_left_out(
+    side: str, hosts: tuple[int, ...], stages: int, bad: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = training(0, (0, *hosts), stages, steps=20)
+    garble_tensors(bad, side, script, monkeypatch)
+    script.finish()
+    assert any(f"keep recurring on {bad}," in warning.message for warning in script.events(events.Warned))
+
+
+@pytest.mark.parametrize("hosts", [(0, 1, 1), (0, 2, 1, 1)])
+def test_a_garbling_host_that_is_needed_ends_the_run_and_is_named(
+    hosts: tuple[int, ...], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = training(0, hosts, stages=len(hosts) - 1)
+    script.run.faults.may_blame_the_job = lambda: True
+    garble_tensors("h1", "sender", script, monkeypatch)
+    script.until(script.run.is_over)
+    assert "h1-" in script.events(events.Failed)[0].message
+
+
+@pytest.mark.parametrize("bad", ["h1", "h2", "h3"])
+@pytest.mark.parametrize("stages", [1, 2])
+@pytest.mark.parametrize("failover", [False, True])
+def test_a_host_that_alone_gets_a_number_that_is_not_finite_is_blamed_and_its_steps_are_in_doubt(
+    bad: str, stages: int, failover: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def stats(step: Any, fits: bool) -> StepStats:
+        sound = real(step, fits)
+        return replace(sound, finite=False, non_finite=NonFinite(0, "a layer")) if step._worker.host == bad else sound
+
+    real, script = Step.stats, training(0, (0, 1, 1, 1), stages)
+    script.run.spot_checks.enabled = True  # So that coordinators mark findings.
+    script.run.checks._event = script.run.spot_checks.effect = lambda *_: None
+    monkeypatch.setattr(Step, "stats", stats)
+    script.until_event(events.LaidOut)
+    if failover:
+        script.leader.kill()
+    script.until(lambda: script.events(events.Failed))
+    (failure,) = script.events(events.Failed)
+    assert failure.in_doubt and f"worker {bad}-0-0 got a number that is not finite" in failure.message

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from tests.simulation.arithmetic import Shape, Step
 from tests.simulation.script import JITTERS, Script, scenario
-from tests.simulation.test_disputes import go_wrong_in_step_9
+from tests.simulation.test_disputes import allow_failure, spoil
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
 from unbroken.comm import messages as m
@@ -19,7 +19,6 @@ from unbroken.comm.settings import KEPT, Cadence
 from unbroken.coordinator.effects import Send
 from unbroken.numerics.step_result import NonFinite, StepStats
 from unbroken.plan.layout import LayoutConfig
-from unbroken.worker.attempt import Attempt
 
 pytestmark = [
     pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It is a known issue."),
@@ -175,17 +174,6 @@ def test_a_cut_off_coordinator_reports_no_healthy_worker_although_its_rival_lack
 # Bad hosts.
 
 
-def test_a_host_that_garbles_tensors_between_stages_is_left_out(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
-    real = Attempt.checksum.fget
-    script = Script(scenario((0, 1, 1, 1, 1), _SHAPE, LayoutConfig(2, 2)), seed)
-    script.until_event(events.Saved)
-    script.run.checks._event = script.run.checks.voted = lambda *_: None  # They would fail before `expect` does.
-    replica = script.run.workers["h1-0-0"].trainer.replica
-    monkeypatch.setattr(Attempt, "checksum", property(lambda attempt: real(attempt) + (attempt is replica.attempt)))
-    script.until(lambda: script.leader.machine.ended)
-    expect(script.events(events.Finished), "the job was blamed")
-
-
 def test_a_host_that_alone_gets_a_number_that_is_not_finite_is_left_out(
     seed: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -195,20 +183,18 @@ def test_a_host_that_alone_gets_a_number_that_is_not_finite_is_left_out(
 
     real, script = Step.stats, training(seed, (0, 1, 1, 1), steps=12)
     script.declare("spoil_host")
-    script.run.checks._event = lambda *_: None  # It would fail before `expect` does.
+    script.run.spot_checks.enabled = True  # So that coordinators mark findings.
+    script.run.checks._event = script.run.spot_checks.effect = lambda *_: None  # They would fail before `expect` does.
     monkeypatch.setattr(Step, "stats", stats)
     script.until(lambda: script.leader.machine.ended)
-    expect(script.events(events.Finished), "the job was blamed")
+    expect(script.events(events.Finished), "the run ended with an error")
 
 
-def before_step_9(seed: int, hosts: tuple[int, ...], stages: int) -> Script:
-    script = Script(scenario(hosts, _SHAPE, LayoutConfig(stages, stages), cadence=Cadence(5), steps=14), seed)
-    script.declare("miscompute", "kill_host")
+def test_a_mistake_that_a_whole_group_on_one_host_shares_is_noticed(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    script = Script(scenario((0, 2, 2), _SHAPE, LayoutConfig(2, 2), cadence=Cadence(5), steps=14), seed)
     script.until_event(events.Stepped, step=8)
-    return script
-
-
-def expect_no_wrong_step(script: Script) -> None:
+    (group,) = [{w.name for w in group} for group in script.dp_groups() if all(w.host == "h1" for w in group)]
+    spoil(script, lambda worker, step: worker in group and step == 9, monkeypatch)
     try:
         script.wait(6 * DEADLINE)
     except Violation as violation:
@@ -216,11 +202,14 @@ def expect_no_wrong_step(script: Script) -> None:
         pytest.fail(str(violation))
 
 
-def test_a_mistake_that_a_whole_group_on_one_host_shares_is_noticed(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
-    script = before_step_9(seed, (0, 2, 2), stages=2)
-    assert all(len({worker.host for worker in group}) == 1 for group in script.dp_groups())
-    go_wrong_in_step_9("h1", monkeypatch)
-    expect_no_wrong_step(script)
+def test_the_sound_one_of_two_hosts_goes_on_although_the_other_makes_wrong_updates(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = training(seed, (0, 1, 1), steps=12)
+    spoil(script, lambda worker, _: m.host_of(worker) == "h1", monkeypatch)
+    allow_failure(script)
+    script.until(script.run.is_over)
+    expect(script.events(events.Finished), "the run ended with an error")
 
 
 # Checkpoints.

@@ -153,7 +153,7 @@ class OpenChecks(msgspec.Struct, frozen=True, array_like=True):
 Scope = tuple[int, str]
 """Workers that may share a fault: those of a machine, those of one `run` or `join` on it, or one and its restarts."""
 MACHINE, HOST, SLOT = range(3)
-FaultKind = Literal["raised", "hung", "crashed", "corrupt", "wrong", "unread", "unwritten", "cut", "lost"]
+FaultKind = Literal["raised", "hung", "crashed", "corrupt", "wrong", "unread", "unwritten", "cut", "lost", "nan"]
 ResultKind = Literal["update", "sum"]
 OPEN, CLOSED, CLEARED = range(3)
 """A fault is closed once the run has got past it, and cleared if its worker turns out to have been right."""
@@ -176,7 +176,8 @@ class Fault(msgspec.Struct, frozen=True, array_like=True):
     wrong                   its update or its sum differed from a peer replica's
     unread, unwritten       it held up a restore or a checkpoint, for lack of the store
     cut                     it and the worker named in `call` could not reach each other
-    lost                    a message to or from it was lost or malformed
+    lost                    a message to or from it was lost, malformed or changed on its way
+    nan                     it was the first to get a number that is not finite
     """
 
     worker: str
@@ -353,6 +354,13 @@ class Agreed(_Message, frozen=True):
     seq: SequenceNumber
 
 
+class Barred(_Message, frozen=True):
+    """To workers that are left out, and so get no commands. They may be the only ones left to tell a successor why."""
+
+    generation: int
+    blame: BlameRecord
+
+
 class Probe(_Message, frozen=True):
     """To an evicted worker. It is admitted again once it can reach these peers, which are given with addresses."""
 
@@ -460,14 +468,18 @@ class Inventory(_Message, frozen=True):
     """The generation that gave it its state, unless it has heard that its peer replicas have the same. Otherwise 0."""
 
 
+Link = tuple[int, int]
+"""A model chunk and a micro-batch. It stands for that chunk's inputs, and for their gradients."""
+
+
 class Vote(_Message, frozen=True):
     """A worker is prepared to apply a step: its gradients are all-reduced, and its state still has its hashes."""
 
     stats: StepStats
     busy: float
     """Seconds that its quota of passes took, or would have taken without offloading."""
-    checksum: int = 0
-    """The checksum of the activations that it sent and received: see `Attempt.checksum`."""
+    checksums: dict[Link, int] = {}
+    """Of the activations that it sent and received: see `Attempt.checksums`."""
     held_out: Losses = {}
     layer_seconds: dict[int, float] = {}
     """By layer, the median time of one micro-batch's forward and backward pass."""
@@ -740,5 +752,5 @@ class Refusal(_Message, frozen=True):
 
 ToCoordinator = Report | Heartbeat | Disconnect | HostHeartbeat | StoreReply
 _AboutTheStore = Permit | TryStore | StoreRequest
-ToWorker = Quiesce | Assign | Work | Learn | Agreed | Probe | _AboutTheStore | Ping | Resend | Shutdown
+ToWorker = Quiesce | Assign | Work | Learn | Agreed | Barred | Probe | _AboutTheStore | Ping | Resend | Shutdown
 ToHost = EventBatch | Refusal | Resend

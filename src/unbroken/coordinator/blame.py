@@ -33,6 +33,7 @@ _RULES: dict[FaultKind, _Rule] = {
     "corrupt": _Rule(2, 3, 0.25, 48),
     "wrong": _Rule(2, 2, 3, 768),
     "lost": _Rule(3, 4, 1, 48),
+    "nan": _Rule(1),
     "unread": _Rule(2),
     "unwritten": _Rule(1),
     "cut": _Rule(math.inf),

@@ -19,6 +19,7 @@ state is held, whoever decided it, and two rival coordinators can waste time but
 """
 
 import math
+from collections import Counter
 from collections.abc import Iterable, Mapping, Set
 from dataclasses import dataclass, field
 from functools import cache, partial
@@ -74,11 +75,29 @@ def _norms(votes: Mapping[str, m.Vote]) -> Results:
 
 
 def _origin_of_non_finite(votes: Mapping[str, m.Vote]) -> str | None:
-    """In a run of several hosts. The step is not retried elsewhere, which would hide a host that computes wrongly."""
+    """In a run of several hosts."""
     if all(vote.stats.finite for vote in votes.values()) or len(set(map(m.host_of, votes))) == 1:
         return None
     causes = [(vote.stats.non_finite, worker) for worker, vote in votes.items() if vote.stats.non_finite]
     return min(causes)[1] if causes else None
+
+
+def _describe_own_nan(fault: m.Fault) -> str:
+    return (
+        f"worker {fault.worker} got a number that is not finite at step {fault.step}, in {fault.summary}, but a second "
+        "attempt at that step did not. Its host is faulty, or the job is not deterministic. Remove the host, or fix "
+        "the job."
+    )
+
+
+def _ends_of_bad_links(votes: Mapping[str, m.Vote]) -> set[str]:
+    """The senders and receivers of the tensors that, in a step or an evaluation, did not arrive as they were sent."""
+    if sum(sum(vote.checksums.values()) for vote in votes.values()) % 2**64 == 0:
+        return set()
+    totals = Counter[m.Link]()
+    for vote in votes.values():
+        totals.update(vote.checksums)
+    return {worker for worker, vote in votes.items() if any(totals[link] % 2**64 for link in vote.checksums)}
 
 
 @dataclass
@@ -153,8 +172,8 @@ class CommitProtocol:
                         self._after_votes(command)
                 case m.Work(evaluate=True) if difference := self._input_difference():
                     self._inputs_differ(difference)
-                case m.Work(evaluate=True) if not self._checksums_balance():
-                    self._recompute(_CHANGED_ON_THE_WAY)
+                case m.Work(evaluate=True) if ends := _ends_of_bad_links(self._votes()):
+                    self._garbled(ends)
                 case m.Work(evaluate=True):
                     self.out.emit(self._evaluation())
                     self._evaluated_at_end, self.owes_evaluation = True, False
@@ -213,14 +232,13 @@ class CommitProtocol:
         if difference := self._input_difference():
             return self._inputs_differ(difference)
         self._disputes.settle(self.state.step + 1)
-        if not self._checksums_balance():
-            return self._recompute(_CHANGED_ON_THE_WAY)
+        if ends := _ends_of_bad_links(votes):
+            return self._garbled(ends)
         if self.balancer.observe(votes):
             self.admission.plan_ahead(self.round.members, self.state.step, command.seq.generation)
         step, all_stats = self.state.step + 1, [vote.stats for vote in votes.values()]
-        if origin := _origin_of_non_finite(votes):
-            warning = f"The first number that is not finite came from worker {origin}. {_IF_FAULTY}"
-            self.out.emit(events.Warned(self.out.wall, warning))
+        if self._stops_for_non_finite(votes, step):
+            return None
         beyond_the_table = earlier_hashes(stats.rate_share for stats in all_stats if stats.rate_share)
         self.log.check_rates(step - 1, {stats.earlier_rates for stats in all_stats} | beyond_the_table)
         rates_before = self._rates.before(RateHashes(), step) or self.log.carried_rates(step - 1)
@@ -240,10 +258,28 @@ class CommitProtocol:
             self.out.emit(events.Warned(self.out.wall, describe_unhashed_rates(step)))
         return self._decide(command, result)
 
-    def _checksums_balance(self) -> bool:
-        """Whether the tensors that the voters received, in a step or an evaluation, are those that were sent."""
-        answers = (report.answer for report in self.round.reports().values())
-        return sum(answer.checksum for answer in answers if isinstance(answer, m.Vote)) % 2**64 == 0
+    def _garbled(self, ends: Set[str]) -> None:
+        if self.recovery.garbled(ends, self.round.command.seq.generation, _CHANGED_ON_THE_WAY):
+            return self.quiesce()
+        return self._recompute(f"{_CHANGED_ON_THE_WAY} (among {', '.join(sorted(ends)[:4])})")
+
+    def _stops_for_non_finite(self, votes: Mapping[str, m.Vote], step: int) -> bool:
+        """A step is tried once more, without the host that had a NaN. If that helps, the host computes wrongly."""
+        blame, origin = self.recovery.blame, _origin_of_non_finite(votes)
+        first = next((f for f in blame.faults if (f.kind, f.step, f.status) == ("nan", step, m.OPEN)), None)
+        if first and all(vote.stats.finite for vote in votes.values()):
+            self.halt_for(m.Finding(_describe_own_nan(first), step, step))
+            return True
+        if origin and not first and (cause := votes[origin].stats.non_finite):
+            blame.note(m.Fault(origin, "nan", step, self.round.command.seq.generation, summary=cause.text))
+            warning = f"The first number that is not finite came from worker {origin}. The step is tried once more."
+            self.out.emit(events.Warned(self.out.wall, warning))
+            self.recovery.may_repair = False
+            self.quiesce()
+            return True
+        if origin and first and m.host_of(origin) == m.host_of(first.worker):
+            self.out.emit(events.Warned(self.out.wall, f"It came from worker {origin} this time. {_IF_FAULTY}"))
+        return False
 
     def _votes(self) -> dict[str, m.Vote]:
         return {w: report.answer for w, report in self.round.reports().items() if isinstance(report.answer, m.Vote)}
@@ -280,7 +316,7 @@ class CommitProtocol:
                 raise
             return self._recompute(_UNLIKE_THE_HISTORY, dict.fromkeys(suspects))
         self._rates.applied(RateHashes(), step, result.carried_rates)
-        self.recovery.completed(step, members)
+        self.recovery.completed(step, members, command.seq.generation)
         keep = self.catch_up.updates_to_keep(self.membership.may_rejoin({*members, *self.catch_up.learners}), step)
         seconds, self.step_started_at = self.membership.now - self.step_started_at, self.membership.now
         evaluated = self._evaluation() if command.evaluate else None

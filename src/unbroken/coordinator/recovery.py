@@ -39,6 +39,8 @@ _NOTED_CUTS = 16
 """A partition cuts thousands of links, which would crowd all other faults out of the record."""
 _LOST_ATTEMPTS = 10
 """After so many attempts at a step have lost messages of a worker that is left out, its state is no longer fetched."""
+_GARBLED_ATTEMPTS = 8
+"""So many attempts at a step may go into finding out which end of a link garbles tensors."""
 _SWAPS = 8
 """At most so many workers change places to get a witness. If there are more, the job is more likely at fault."""
 _BESIDE = 16
@@ -243,6 +245,14 @@ class Recovery:
         message = self.failures.corruption(fault, self._log.progress)
         return message and message + self._way_past_a_tie()
 
+    def garbled(self, ends: Set[str], generation: int, what: str) -> bool:
+        """Tensors have changed between these workers. Returns whether leaving some of them out may yet help."""
+        self.failure, self.may_repair = None, False
+        for worker in sorted(ends):
+            self.blame.note(m.Fault(worker, "lost", self._log.progress + 1, generation, "garbled", what))
+        alike = (f for f in self.blame.faults if (f.kind, f.call, f.status) == ("lost", "garbled", m.OPEN))
+        return attempts(alike) <= _GARBLED_ATTEMPTS and self._is_replaceable((m.SLOT, m.slot_of(min(ends))))
+
     def _way_past_a_tie(self) -> str:
         return " To trust one host alone, resume with --from-save." if self.ties.between_hosts() else ""
 
@@ -336,11 +346,14 @@ class Recovery:
         self.may_repair = False
         return True
 
-    def completed(self, step: int, placed: Set[str]) -> None:
+    def completed(self, step: int, placed: Set[str], generation: int) -> None:
         """Only now that a step has completed without them is it known that faults were the hosts', not the job's."""
         self.loops.stepped(step)
         told: set[str] = set()
-        for bar, fault in self.blame.completed(step, placed):
+        bars = self.blame.completed(step, placed)
+        if wrong := {w for bar, _ in bars if bar.kind == "wrong" for w in within(bar.scope, self._membership.live)}:
+            self._out.send(wrong, m.Barred(generation, self.blame.record(self._out.wall)))
+        for bar, fault in bars:
             if fault.worker in told:
                 continue  # A wider scope has been barred for this fault.
             workers = within(bar.scope, self._membership.live)

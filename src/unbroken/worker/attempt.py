@@ -1,8 +1,9 @@
 """Runs single passes, and records them so that a step that a fault interrupts can be repaired instead of redone."""
 
-from collections.abc import Container
+from collections import Counter
+from collections.abc import Container, Mapping
 
-from unbroken.comm.messages import Progress
+from unbroken.comm.messages import Link, Progress
 from unbroken.device.host import memory_of
 from unbroken.numerics.digests import digest, keyed
 from unbroken.numerics.step import Step
@@ -24,17 +25,14 @@ class Attempt:
         self.sent: dict[Pass, Tensors] = {}
         """This worker's outputs, by the pass that consumes them. They are sent again if that pass's worker is lost."""
         self._layout, self._repairable = layout, repairable
-        self._checksum = 0
-        self._in_flight: dict[Pass, tuple[Tensors, int]] = {}
-        """For each forward pass whose backward pass has yet to run: its inputs, and what it added to the checksum."""
+        self.checksums = Counter[Link]()
+        """For each link, the hashes of the tensors sent, minus those of the tensors received.
 
-    @property
-    def checksum(self) -> int:
-        """The hashes of all tensors sent, minus those of all tensors received, modulo 2**64.
-
-        Over all workers these add up to 0, unless a lost worker had sent other bits than its replacement computed.
+        Over all workers these add up to 0, unless a tensor was changed on its way, or a lost worker had sent other bits
+        than its replacement computed.
         """
-        return self._checksum % 2**64
+        self._in_flight: dict[Pass, tuple[Tensors, dict[Link, int]]] = {}
+        """For each forward pass whose backward pass has yet to run: its inputs, and what it added to `checksums`."""
 
     def run(self, pass_: Pass, inputs: Tensors, split: Container[int] | None) -> tuple[Pass, Tensors] | None:
         """Runs a pass. Returns the next pass of that micro-batch and its inputs, if there is one.
@@ -48,31 +46,31 @@ class Attempt:
             self.deferred.remove(pass_)
             return None
         if pass_.kind == PassKind.FORWARD:
-            checksum = -self._hash(pass_, inputs) if pass_.chunk else 0  # The first chunk loads its own inputs.
+            hashes = {_link(pass_): -self._hash(pass_, inputs)} if pass_.chunk else {}  # Chunk 0 loads its own inputs.
             outputs = self.step.forward(layers, pass_.micro_batch, inputs)
         else:
             del self._in_flight[pass_._replace(kind=PassKind.FORWARD)]
-            checksum = -self._hash(pass_, inputs)
+            hashes = {_link(pass_): -self._hash(pass_, inputs)}
             outputs = self.step.backward(layers, pass_.micro_batch, inputs, split or ())
             self.deferred += [pass_._replace(kind=PassKind.WEIGHTS)] if split is not None else []
         self.done.add(pass_)
         if next_pass := successor(pass_, len(self._layout.chunks)):
             outputs = copies_to_send(outputs)
-            checksum += self._hash(next_pass, outputs)
+            hashes[_link(next_pass)] = hashes.get(_link(next_pass), 0) + self._hash(next_pass, outputs)
             if self._repairable:
                 self.sent[next_pass] = outputs
         if pass_.kind == PassKind.FORWARD:
-            self._in_flight[pass_] = inputs, checksum
-        self._checksum += checksum
+            self._in_flight[pass_] = inputs, hashes
+        self.checksums.update(hashes)
         return (next_pass, outputs) if next_pass else None
 
     def forget(self, forward: Pass) -> Tensors:
         """Undoes a forward pass, so that another worker can take over the micro-batch. Returns the pass's inputs."""
-        inputs, checksum = self._in_flight.pop(forward)
+        inputs, hashes = self._in_flight.pop(forward)
         self.step.forget(self._layout.chunks[forward.chunk].layers, forward.micro_batch)
         self.done.remove(forward)
         self.sent.pop(forward._replace(chunk=forward.chunk + 1), None)
-        self._checksum -= checksum
+        self.checksums.subtract(hashes)
         return inputs
 
     def progress(self) -> Progress | None:
@@ -83,6 +81,16 @@ class Attempt:
 
     def _hash(self, pass_: Pass, tensors: Tensors) -> int:
         return message_hash(tuple(map(int, pass_)), tensors)
+
+
+def _link(consumer: Pass) -> Link:
+    return consumer.chunk + (consumer.kind != PassKind.FORWARD), consumer.micro_batch
+
+
+def for_vote(*parts: Mapping[Link, int]) -> dict[Link, int]:
+    """Adds up checksums modulo 2**64, and leaves out the links that are balanced within this worker."""
+    sums = {link: sum(part.get(link, 0) for part in parts) % 2**64 for part in parts for link in part}
+    return {link: total for link, total in sums.items() if total}
 
 
 def copies_to_send(tensors: Tensors) -> Tensors:

@@ -4,14 +4,14 @@ A receiver acknowledges an input once it has used it, and a sender waits for tha
 stage's memory. This cannot deadlock: all workers go in rising order, so the lowest unfinished micro-batch has room.
 """
 
-from collections import deque
-from collections.abc import Iterable
+from collections import Counter, deque
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
 
 from unbroken.comm.backend import Backend
-from unbroken.comm.messages import SequenceNumber
+from unbroken.comm.messages import Link, SequenceNumber
 from unbroken.comm.transport import Key, Transport
 from unbroken.numerics.samples import Sampler, chosen_micro_batch
 from unbroken.numerics.step_result import Losses
@@ -40,7 +40,7 @@ class EvaluationShare(NamedTuple):
 
     losses: Losses
     """Of the micro-batches whose last chunk ran here."""
-    checksum: int = 0
+    checksums: Mapping[Link, int] = {}
     """Like an `Attempt`'s."""
     batches: tuple[tuple[int, int], ...] = ()
     """The number and the hash of each micro-batch that was loaded."""
@@ -57,7 +57,7 @@ class PipelineEvaluation:
         self._evaluation = replica.numerics.evaluation(replica.model, step, replica.evaluated)
         self._chunks, self._routes, self._device = layout.chunks, layout.routes(), replica.model.device.torch_device
         self._transport, self._backend, self._seq = transport, backend, seq
-        self._workers, self._checksum = layout.workers, 0
+        self._workers, self._checksums = layout.workers, Counter[Link]()
         self._limit = 1 if runs_in_lockstep(layout) else _IN_FLIGHT_LIMIT
 
     def run(self, disputed: Iterable[int]) -> EvaluationShare:
@@ -75,7 +75,7 @@ class PipelineEvaluation:
                 self._transport.take(generation, self._key("ack", queue.chunk, acknowledged), self._device)
                 queue.unacknowledged.remove(acknowledged)
         self._evaluation.witness({*self._witnessed(), *disputed})
-        return EvaluationShare(self._evaluation.losses, self._checksum % 2**64, tuple(self._evaluation.batch_hashes))
+        return EvaluationShare(self._evaluation.losses, self._checksums, tuple(self._evaluation.batch_hashes))
 
     def _witnessed(self) -> list[int]:
         """As in a step, two hosts load each micro-batch."""
@@ -101,20 +101,24 @@ class PipelineEvaluation:
         if chunk:
             key = self._key("inputs", chunk, micro_batch)
             inputs = self._transport.take(generation, key, self._device).tensors
-            self._checksum -= message_hash(key, inputs)
+            self._checksums[self._link(chunk, micro_batch)] -= message_hash(key, inputs)
         outputs = self._evaluation.forward(self._chunks[chunk].layers, micro_batch, inputs)
         del inputs
         if chunk:
             send(generation, self._owner(chunk - 1, micro_batch), self._key("ack", chunk - 1, micro_batch))
         if chunk + 1 < len(self._chunks):
             key, outputs = self._key("inputs", chunk + 1, micro_batch), copies_to_send(outputs)
-            self._checksum += message_hash(key, outputs)
+            self._checksums[self._link(chunk + 1, micro_batch)] += message_hash(key, outputs)
             send(generation, self._owner(chunk + 1, micro_batch), key, outputs)
             queue.unacknowledged.append(micro_batch)
 
     def _owner(self, chunk: int, micro_batch: int) -> str:
         route = self._routes[chunk]
         return route[micro_batch % len(route)]
+
+    def _link(self, chunk: int, micro_batch: int) -> Link:
+        """That of the training micro-batch which takes the same route."""
+        return chunk, micro_batch % len(self._routes[chunk])
 
     def _key(self, what: str, chunk: int, micro_batch: int) -> Key:
         return ("held-out", what, self._seq.number, chunk, micro_batch)

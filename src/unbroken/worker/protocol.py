@@ -171,6 +171,10 @@ class WorkerProtocol:
         if message.seq == self._unconfirmed:
             self._unconfirmed = None
 
+    def barred(self, message: m.Barred) -> None:
+        if message.generation >= self.seq.generation:
+            self._blame = (message.blame,)
+
     def report_problem(self, problem: m.Problem) -> None:
         """The first problem is kept, unless a later one means that some bits may be wrong."""
         if self._problem is None or problem.kind == "corrupt":

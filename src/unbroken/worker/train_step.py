@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from unbroken.checkpoint.records.logs import Evidence
 from unbroken.checkpoint.writer import Writer
 from unbroken.comm.messages import Decision, Vote
+from unbroken.worker.attempt import for_vote
 from unbroken.worker.evaluation import EvaluationShare
 from unbroken.worker.pipeline import StageRuntime
 from unbroken.worker.protocol import Compute
@@ -44,7 +45,7 @@ def train_step(
             spot_checks.submit_evaluation(replica, task.seq.generation)
 
     # Vote. When every worker has voted, the coordinator computes the global loss and norm, and commits the step.
-    vote = Vote(stats, checksum=(held_out.checksum + attempt.checksum) % 2**64, **times._asdict())
+    vote = Vote(stats, checksums=for_vote(held_out.checksums, attempt.checksums), **times._asdict())
     with trace("commit", "wait"):
         decision = yield replace(vote, held_out=held_out.losses, held_out_batches=held_out.batches)
 

@@ -17,6 +17,7 @@ from unbroken.comm.transport import Abandoned, Transport
 from unbroken.errors import CallRaised, Damaged, UnbrokenError
 from unbroken.numerics.state import State
 from unbroken.numerics.step_result import StepStats
+from unbroken.worker.attempt import for_vote
 from unbroken.worker.catch_up import StateTransfer, advance_learner, become_learner
 from unbroken.worker.loading import CheckpointReader, LayoutLoader
 from unbroken.worker.pipeline import StageRuntime
@@ -173,11 +174,11 @@ class Trainer:
 
     def _evaluate_only(self, stage: StageRuntime, task: Compute) -> m.Vote:
         """The evaluation after the last step. Earlier ones are part of the following step."""
-        losses, checksum, batches = stage.evaluate(task.seq, task.disputed)
+        losses, checksums, batches = stage.evaluate(task.seq, task.disputed)
         self.replica.verify()
         self.spot_checks.submit_evaluation(self.replica, task.seq.generation)
         stats = StepStats({}, {}, {}, fits=True, finite=True, non_finite=None)
-        return m.Vote(stats, busy=0.0, checksum=checksum, held_out=losses, held_out_batches=batches)
+        return m.Vote(stats, busy=0.0, checksums=for_vote(checksums), held_out=losses, held_out_batches=batches)
 
     def _snapshot(self, stage: StageRuntime, task: Snapshot) -> None:
         """Hands this worker's shards of a checkpoint to the writer, which copies them and uploads them later."""
