@@ -56,6 +56,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [SIGHUP ended a host with no checkpoint](hang-up-saves-nothing.md) | fixed |
 | [The flag for a change of token switched off the wait for a late mount](token-change-flag-begins-a-second-run.md) | fixed |
 | [The other side of a split trained on after a failed spot check, and deleted the checkpoint to go back to](split-deletes-the-safe-checkpoint.md) | fixed |
+| [The preflight's trials overwrote files that the job had open or mapped](trials-write-to-open-files.md) | fixed |
 | [With a clock that was a minute ahead, `run` trained in a live cluster's directory](clock-ahead-starts-a-second-run.md) | fixed |
 | [With a new etcd or token, an old copy beneath a late mount was resumed](old-copy-beneath-a-late-mount.md) | fixed |
 | [`--forget-run` on a host with a missing mount threw a live run out](forget-run-takes-a-live-run.md) | fixed |

@@ -8,7 +8,7 @@ Severity: broken promise. Status: fixed.
 
 **Cause.** The next host puts the manifest back, and `export` writes nothing to the store.
 
-**Fix.** It reads the copy that was set aside.
+**Fix.** It reads the copy that was set aside. A second tester found that damage in it must then still be reported as such.
 
 **Test.** `tests/checkpoint/test_edited_resume.py::test_a_run_that_was_killed_as_it_returned_to_a_checkpoint_can_be_exported`.
 

@@ -8,8 +8,8 @@ Severity: lost work. Status: fixed.
 
 **Cause.** Any file that `export` had written counted as an earlier export.
 
-**Fix.** Its step and hash must be in this run's history.
+**Fix.** Its step and hash must be in this run's history. A second tester found that retracted steps must count too.
 
-**Test.** `tests/checkpoint/test_edited_resume.py::test_an_export_replaces_an_earlier_one_only_of_its_own_run`.
+**Test.** `tests/checkpoint/test_edited_resume.py::test_an_export_replaces_an_earlier_one_only_of_its_own_run` and `tests/checkpoint/test_edited_resume.py::test_an_export_of_a_step_that_was_retracted_is_replaced`.
 
 **Cost.** To reuse a folder for another run, empty it first. An export reads the history back to the earlier export's step.

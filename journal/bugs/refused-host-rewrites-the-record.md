@@ -8,7 +8,7 @@ Severity: broken promise. Status: fixed.
 
 **Cause.** It added its rates to `run.json` before its token and its flags were checked.
 
-**Fix.** A host adds them after all checks.
+**Fix.** A host adds them after all checks. A second tester found the same with the hashes of later batches, which a host now adds only up to a live run's last step.
 
 **Test.** `tests/checkpoint/test_edited_resume.py::test_a_host_that_is_refused_leaves_the_run_s_record_alone`.
 

@@ -11,15 +11,16 @@ from msgspec.structs import replace
 
 from tests.support.checkpoint_runs import start
 from tests.support.harness import JOBS, Command, sets, unbroken
-from tests.support.servers import EtcdCluster
+from tests.support.servers import EtcdCluster, eventually
 from unbroken import events
 from unbroken.checkpoint.catalog import KEPT, go_back, reinstate, saved_steps
 from unbroken.checkpoint.manifest import folder
 from unbroken.checkpoint.records import logs
 from unbroken.checkpoint.records.mends import Mend
 from unbroken.checkpoint.records.results import binding_results
+from unbroken.checkpoint.records.run import read_status
 from unbroken.checkpoint.store import open_store
-from unbroken.errors import Refused
+from unbroken.errors import Damaged, Refused
 from unbroken.numerics.data_order import DataOrder
 from unbroken.observe.export import export
 from unbroken.observe.verify import verify
@@ -169,7 +170,8 @@ def job(steps: int = 25):
     for position, label in eval(os.environ.get("LABELS", "{}")).items():
         labels[order.example(position)] = label
     return unbroken.Job(
-        layers=[lambda: torch.nn.Linear(2, 3)], dataset=list(zip(torch.randn(100, 2), labels)),
+        layers=[lambda: torch.nn.Linear(2, 3), lambda: torch.nn.Linear(3, 3)],
+        dataset=list(zip(torch.randn(100, 2), labels)),
         loss=lambda output, target: (torch.nn.functional.cross_entropy(output, target, reduction="sum"), len(target)),
         optimizer=lambda named: torch.optim.Adam([p for _, p in named]), global_batch=4, micro_batch=2, steps=steps,
         learning_rate=lambda step: 0.01,
@@ -216,12 +218,14 @@ def test_a_host_that_is_refused_leaves_the_run_s_record_alone(tmp_path: Path) ->
     (job := tmp_path / "job.py").write_text(BAD_LABEL)
     with EtcdCluster(tmp_path, size=1) as etcd:
         line = tmp_path / "run", "--etcd", etcd.endpoints
-        join = partial(start, *line, "--workers", 0, command="join", job=job)
+        join = partial(start, *line, "--workers", 1, "--stages", 2, command="join", job=job)
         with join(steps=3) as live, ExitStack() as stack:
             live.wait_for("paused")
-            record = (tmp_path / "run" / "run.json").read_bytes()
+            eventually(lambda: read_status(open_store(str(tmp_path / "run"))), "a status")
+            record, hashes = (tmp_path / "run" / "run.json").read_bytes(), files(tmp_path / "run" / "fingerprints")
             assert "steps is 3" in stack.enter_context(join(steps=400)).wait(2).errors
             assert (tmp_path / "run" / "run.json").read_bytes() == record
+            assert set((tmp_path / "run" / "fingerprints").glob("steps-*")) <= hashes.keys()
 
 
 def test_an_export_replaces_an_earlier_one_only_of_its_own_run(original: Path, tmp_path: Path) -> None:
@@ -240,3 +244,13 @@ def test_a_run_that_was_killed_as_it_returned_to_a_checkpoint_can_be_exported(or
     for timeline, step in ((1, 8), (2, STEPS)):
         assert go_back(store, events.Started(0, "", step, None, STEPS, True, timeline))
     assert export(str(directory), str(tmp_path / "out")) == STEPS
+    next((directory / folder(STEPS)).glob("*.safetensors")).write_bytes(b"damaged")
+    with pytest.raises(Damaged):
+        export(str(directory), str(tmp_path / "out"))
+
+
+def test_an_export_of_a_step_that_was_retracted_is_replaced(original: Path, tmp_path: Path) -> None:
+    store = open_store(str(directory := shutil.copytree(original / "run", tmp_path / "run")))
+    export(str(directory), str(tmp_path / "out"))
+    assert go_back(store, events.Started(0, "", 8, None, STEPS, True, 1, retracts_from=9))
+    assert export(str(directory), str(tmp_path / "out")) == 8

@@ -2,6 +2,8 @@
 
 import re
 import runpy
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -128,3 +130,28 @@ def test_an_error_that_does_not_repeat_is_not_blamed_on_the_overlap(monkeypatch:
 def test_their_sound_twins_are_accepted() -> None:
     found = outcomes(path("subtle"), {case: {"case": case} for case in SUBTLE["ACCEPTED"]})
     assert {case: one for case, one in found.items() if one != (0, "")} == {}
+
+
+CONFINED = """
+import sys, numpy
+from unbroken.agent.preflight_runner import confinement, subprocesses
+
+confinement._COPIED_BYTES = int(sys.argv[2])
+mapped, file = numpy.memmap(sys.argv[1], "u1", "r+"), open(sys.argv[1], "r+b", 0)
+file.seek(1)
+subprocesses.limit_growth(1 << 20)
+confinement.confine()
+mapped[0] = 7
+assert file.read(1) == b"b" and list(mapped[:2]) == [7, ord("b")]
+try:
+    file.write(b"x")
+except OSError:
+    assert not confinement._COPIED_BYTES
+"""
+
+
+@pytest.mark.parametrize("copied_bytes", [0, 1 << 30])
+def test_a_trial_changes_no_file_that_the_job_has_open_or_mapped(tmp_path: Path, copied_bytes: int) -> None:
+    (path := tmp_path / "log").write_bytes(contents := b"ab" * (2 << 20))
+    subprocess.run([sys.executable, "-c", CONFINED, path, str(copied_bytes)], check=True)
+    assert path.read_bytes() == contents

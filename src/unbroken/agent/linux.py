@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import mmap
 import os
 import resource
 import signal
@@ -14,6 +15,7 @@ _PR_SET_SECCOMP = 22
 _PR_SET_CHILD_SUBREAPER = 36
 _PR_SET_NO_NEW_PRIVS = 38
 _SECCOMP_MODE_FILTER = 2
+_MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000
 _LOAD, _IF_EQUAL, _IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x45, 0x06  # BPF's instructions.
 _ALLOW, _DENY = 0x7FFF_0000, 0x0005_0000 | errno.EROFS
 
@@ -26,6 +28,15 @@ def die_with_parent(parent: int) -> None:
     _call_libc("prctl", _PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
     if os.getppid() != parent:
         os.kill(os.getpid(), signal.SIGKILL)
+
+
+def map_privately(address: int, size: int, descriptor: int, offset: int) -> None:
+    """Replaces a mapping of a file with one whose writes do not reach the file."""
+    flags, long = mmap.MAP_PRIVATE | _MAP_FIXED | _MAP_NORESERVE, ctypes.c_long
+    call = ctypes.CDLL(None, use_errno=True).mmap
+    call.restype = long
+    if call(long(address), long(size), mmap.PROT_READ | mmap.PROT_WRITE, flags, descriptor, long(offset)) == -1:
+        raise OSError(ctypes.get_errno(), "mmap failed")
 
 
 def fork_for(adopter: int) -> bool:

@@ -17,11 +17,10 @@ from unbroken.checkpoint.catalog import is_committed, newest_checkpoint, newest_
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import unmarked
 from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
-from unbroken.checkpoint.records.logs import read_backwards
+from unbroken.checkpoint.records.logs import read_steps_backwards
 from unbroken.checkpoint.records.run import RunRecord
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Damaged, Refused, UnbrokenError
-from unbroken.events import Stepped
 from unbroken.numerics import extra_state
 from unbroken.numerics.state import EXTRA, State
 from unbroken.observe.checked_tensors import read_checked
@@ -56,8 +55,8 @@ def export(
                 )
             return manifest.step
         except Damaged:
-            if is_committed(store, manifest.step):  # Otherwise a live run deleted it while it was being read.
-                raise
+            if is_committed(store, manifest.step) or manifest in set_aside(store):
+                raise  # Otherwise a live run deleted it while it was being read.
             if (overtaken := overtaken + 1) == _TRIES:
                 raise Refused(
                     f"The run has cleaned up {_TRIES} checkpoints in a row before they were read to the end. Export "
@@ -120,9 +119,8 @@ def _exported_state(path: Path) -> tuple[str, str] | None:
 def _refuse_another_run_s(files: list[Path], store: Store, manifest: Manifest) -> None:
     """An export may be all that is left of a run, or this run's initial weights."""
     unknown = {_exported_state(path) for path in files} - {(str(manifest.step), manifest.hash)}
-    for event in read_backwards(store, lambda _: None) if unknown else ():
-        if isinstance(event, Stepped):
-            unknown.discard((str(event.step), event.hash))
+    for event in read_steps_backwards(store) if unknown else ():
+        unknown.discard((str(event.step), event.hash))
         if not unknown:
             return
     if unknown:

@@ -7,12 +7,14 @@ import io
 import os
 import platform
 import resource
+import shutil
 import stat
 import sys
 from contextlib import suppress
 from functools import cache, partial
+from pathlib import Path
 
-from unbroken.agent.linux import deny_system_calls
+from unbroken.agent.linux import deny_system_calls, map_privately
 
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 _OPENING = {2: 1, 257: 2}
@@ -20,6 +22,7 @@ _OPENING = {2: 1, 257: 2}
 _CHANGING = (62, 76, 82, 83, 84, 85, 86, 87, 88, 258, 263, 264, 265, 266, 316, 437)
 """Those of kill, truncate, rename, mkdir, rmdir, creat, link, unlink and symlink, and of their variants."""
 _SOCKET = 41
+_COPIED_BYTES = 64 << 20
 _EVENTS = {f"os.{name}" for name in ("kill", "killpg", "link", "mkdir", "remove", "rename", "rmdir", "truncate")}
 _EVENTS |= {"os.symlink", "os.system", "os.posix_spawn", "subprocess.Popen"}
 """Python's audit events for the same, and for starting a program that could do it."""
@@ -35,10 +38,14 @@ def confine() -> None:
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with suppress(OSError):
             mode, link = fcntl.fcntl(descriptor, fcntl.F_GETFL), f"/proc/self/fd/{descriptor}"
-            # The preflight's own log of calls is appended to as well, but has no name.
-            writes = mode & os.O_ACCMODE == os.O_WRONLY or (mode & os.O_APPEND and "/memfd:" not in os.readlink(link))
-            if descriptor in (1, 2) or (writes and stat.S_ISREG(os.fstat(descriptor).st_mode)):
+            is_file = stat.S_ISREG(os.fstat(descriptor).st_mode)
+            has_name = "/memfd:" not in os.readlink(link)  # The preflight's own log of calls has none.
+            writes = mode & os.O_ACCMODE == os.O_WRONLY or (mode & os.O_APPEND and has_name)
+            if descriptor in (1, 2) or (writes and is_file):
                 os.dup2(null, descriptor)
+            elif is_file and has_name and mode & os.O_ACCMODE == os.O_RDWR:
+                _detach(descriptor)
+    _detach_mappings()
 
     def opener(path: str, flags: int) -> int:
         if flags & _WRITING:
@@ -56,6 +63,29 @@ def confine() -> None:
     # Fewer counts can be judged this way, since no file can be opened at all. But none is harmed.
     resource.setrlimit(resource.RLIMIT_NOFILE, (0, 0))
     sys.addaudithook(_deny_changes)
+
+
+def _detach(descriptor: int) -> None:
+    """Replaces an open file with a copy, or if it is large, makes it read-only."""
+    with open(f"/proc/self/fd/{descriptor}", "rb", buffering=0) as file, open(os.memfd_create("copy"), "r+b") as copy:
+        if is_small := os.fstat(descriptor).st_size <= _COPIED_BYTES:
+            shutil.copyfileobj(file, copy)
+        (other := copy if is_small else file).seek(os.lseek(descriptor, 0, os.SEEK_CUR))
+        other.flush()
+        os.dup2(other.fileno(), descriptor)
+
+
+def _detach_mappings() -> None:
+    """Keeps this process's writes to mapped files, as `numpy.memmap` makes them, in its own memory."""
+    for line in Path("/proc/self/maps").read_bytes().splitlines():
+        addresses, mode, offset, _, _, *path = line.split(maxsplit=5)
+        if mode == b"rw-s" and path and os.path.isfile(path[0]):
+            start, end = (int(address, 16) for address in addresses.split(b"-"))
+            soft, hard = resource.getrlimit(resource.RLIMIT_DATA)
+            with suppress(OSError, ValueError), open(path[0], "rb") as file:
+                if soft != resource.RLIM_INFINITY:  # Unlike a shared mapping, a private one counts.
+                    resource.setrlimit(resource.RLIMIT_DATA, (soft + end - start, hard))
+                map_privately(start, end - start, file.fileno(), int(offset, 16))
 
 
 def disconnect() -> None:

@@ -61,7 +61,10 @@ def check_inputs(role: DataCheckRole, timeout: float, answer: int) -> None:
         store = for_host(open_store(settings.directory), settings.deadline)
         check = InputCheck(store, settings.from_save, lambda text: report(DataFinding("warning", text)))
         check.check_rates(role.rates, role.live)
-        check.check_data(BatchReader(open_job(settings.job), timeout), role.is_new)
+        reader = BatchReader(open_job(settings.job), timeout)
+        if role.live and (status := read_status(store)):  # With more steps, this host may yet be refused.
+            reader.steps_of_first_epoch = min(reader.steps_of_first_epoch, status.steps)
+        check.check_data(reader, role.is_new)
         check.record_rates(role.rates, role.live)
     except StoreError as error:
         report(DataFinding("store error", str(error)))

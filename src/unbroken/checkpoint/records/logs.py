@@ -147,6 +147,12 @@ def read_backwards(store: Store, skip: Skip | None = None) -> Iterator[Event]:
         yield from reversed(events)
 
 
+def read_steps_backwards(store: Store) -> Iterator[Stepped]:
+    """All the steps that were ever recorded and can be read, even those that were retracted."""
+    for path in reversed(_list(store, "history")):
+        yield from (e for e in reversed(_read_events(store, path, lambda _: None)) if isinstance(e, Stepped))
+
+
 def last_reported_save(store: Store, timeline: int) -> int:
     """The step of the last `saved` in the history of `timeline`, or 0. Damage is left for `verify` to report."""
     logs = ((path, log.removeprefix("history/")) for path, log, _ in _segments(store))
