@@ -617,3 +617,20 @@ def test_a_host_that_lacks_etcd_is_reported_by_a_winner_that_has_lost_etcd_since
     script.cut([script.leader.name], ["etcd"])
     script.until(script.evicted, within=due - script.world.now)
     assert script.evicted() == {"h4-0-0"}
+
+
+@_jittered
+def test_a_successor_does_not_take_a_stall_that_has_just_ended_for_a_cut(seed: int) -> None:
+    """Seeds 10000000354 and 8000000362. The peer hears the worker a little later than the coordinator does."""
+    script = _training(seed, (0, 1, 1), stages=2)
+    script.declare("freeze_worker", "kill_coordinator", "cut_pair")
+    (worker := script.run.workers["h1-0-0"]).freeze()
+    script.until(script.evicted)
+    script.wait(0.2 * DEADLINE)
+    script.world.after(0.2 * DEADLINE, None, script.cut([worker.name], ["h2-0-0"], both_ways=False))
+    worker.thaw()
+    script.until(lambda: worker.name in script.leader.machine.membership.live)
+    script.wait(0.02 * DEADLINE)
+    script.leader.kill()
+    script.wait(2 * DEADLINE)
+    assert len(script.events(events.Evicted)) == 1

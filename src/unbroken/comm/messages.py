@@ -688,6 +688,8 @@ class Roster(msgspec.Struct, frozen=True):
     """See coordinator/eviction_handover.py."""
     cut_since: float | None = None
     """When the oldest cut between two responsive workers began."""
+    back_since: dict[str, float] = {}
+    """When workers came back that have yet to hear a peer, or to be heard by one. No cut counts from before that."""
     lacks_etcd: bool = False
     """Whether the coordinator would not notice that another has been elected. Its hosts then look for it."""
 

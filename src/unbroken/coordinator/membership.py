@@ -109,6 +109,8 @@ class Membership:
         """When each worker was evicted for silence. It is kept for a deadline, or until the eviction is reported."""
         self._missed_since: dict[str, float] = {}
         """Since when a responsive peer has missed each of the awaited workers."""
+        self.came_back_at: dict[str, float] = {}
+        """The previous coordinator's `back_since`."""
         self._cuts: dict[tuple[str, str], float] = {}
         """For each pair of workers of which one cannot hear the other, when that was first reported."""
         self.cut_since: float | None = None
@@ -310,11 +312,14 @@ class Membership:
         cuts: dict[tuple[str, str], float] = {}
         for worker, record in heard.items():
             for peer in record.missed_since.keys() & heard.keys():
-                since = max(record.missed_since[peer], record.in_touch_since, heard[peer].in_touch_since)
+                since = max(record.missed_since[peer], self._in_touch_since(worker), self._in_touch_since(peer))
                 if self.now - since > _RECENT * self._deadline:
                     pair = min(worker, peer), max(worker, peer)
                     cuts[pair] = min(since, cuts.get(pair, math.inf))
         return cuts
+
+    def _in_touch_since(self, worker: str) -> float:
+        return max(self._records[worker].in_touch_since, self.came_back_at.get(worker, -math.inf))
 
     def eviction_is_near(self) -> bool:
         long_ago = self.now - (SILENCE - _COMPLAINTS) * self._deadline
@@ -340,6 +345,12 @@ class Membership:
             if r.heard_at < late
         }
         return live | self.awaited | {w: self._lost_at[w] - SILENCE * self._deadline for w in self.evictions.withheld}
+
+    def back_since(self) -> dict[str, float]:
+        """When workers came back whose links have been silent since before. A successor must not take that for cuts."""
+        links = ((w, *missed) for w in self.live for missed in self._records[w].missed_since.items())
+        ends = ((end, since) for worker, peer, since in links if peer in self.live for end in (worker, peer))
+        return {end: back for end, since in ends if (back := self._in_touch_since(end)) > since}
 
     def head_count(self, seconds: float) -> tuple[int, int]:
         """How many workers were heard in the last `seconds`, and how many are missing or were just evicted for that."""

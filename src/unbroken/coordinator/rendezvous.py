@@ -99,6 +99,7 @@ class Rendezvous:
         silent = {worker: heard_at - (roster.time - since) for worker, since in roster.silent.items()}
         responsive = dict.fromkeys(roster.responsive, self._silent_since(heard_at) - _UNNOTICED * deadline)
         membership.wait_for(responsive | silent)
+        membership.came_back_at = {worker: self._began_at + time for worker, time in roster.back_since.items()}
         return True
 
     def inherit_layout(self, layout: Layout, first_quiesce: bool) -> None:
