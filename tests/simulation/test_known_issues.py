@@ -72,6 +72,20 @@ def test_a_one_way_cut_is_ended_in_time_although_its_last_reports_arrive_in_a_pa
     expect(happens(script, script.evicted, within=DEADLINE), "nobody was evicted within the deadline")
 
 
+def test_a_hiccup_that_begins_at_the_end_of_an_election_evicts_nobody(seed: int) -> None:
+    """Seed 46000000562."""
+    script = training(seed, (0, 1, 1, 1))
+    script.declare("freeze_coordinator", "hiccup")
+    script.leader.freeze()
+    for host in script.run.hosts:
+        host.may_stand = False
+    script.wait(0.35 * DEADLINE)
+    (worker := script.run.workers["h3-0-0"]).freeze()
+    script.world.after(0.45 * DEADLINE, None, worker.thaw)
+    script.elect(script.run.hosts[1])
+    expect(not happens(script, script.evicted, within=DEADLINE), "a stall of under half a deadline was reported")
+
+
 def test_a_hung_call_is_reported_within_its_timeout_although_the_coordinator_freezes_just_before(seed: int) -> None:
     script = training(seed, (0, 1, 1, 1))
     script.declare("hang", "freeze_coordinator")
