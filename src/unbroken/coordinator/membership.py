@@ -132,6 +132,9 @@ class Membership:
             record = self._records[worker] = _Record(report, self.now)
             if self.now - self.awaited.get(worker, -math.inf) > _GAP_IN_FAILOVER * self._deadline:
                 record.in_touch_since = self.now
+            elif max(report.peer_silences.values(), default=0.0) > self._deadline:
+                # So old a cut would have been ended. The peer may have been frozen with the last coordinator.
+                record.in_touch_since = self.now - (SILENCE - _COMPLAINTS) * self._deadline
         elif report.serial <= record.report.serial:
             return False
         if record.eviction or worker in self.suspected or report.seq != record.report.seq:
