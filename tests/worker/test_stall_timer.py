@@ -1,8 +1,11 @@
 """Stalls outside the calls into the user's code: between two calls, while a worker starts, and in a host's agent."""
 
+import gc
 import hashlib
+import linecache
 import os
 import queue
+import re
 import signal
 import subprocess
 import sys
@@ -159,3 +162,31 @@ def test_nobody_waits_for_a_host_whose_main_process_is_frozen(tmp_path: Path) ->
         assert max(later - earlier for earlier, later in pairwise(times)) < 2 * DEADLINE
         assert victim in pids(settled(run, 2))
         trial.finish(run, host)
+
+
+def test_no_garbage_is_collected_while_the_timer_walks_another_thread_s_frames() -> None:
+    timers, done, walkers = queue.SimpleQueue[StallTimer](), threading.Event(), list[str]()
+
+    def train(depth: int) -> None:
+        if depth:
+            return train(depth - 1)
+        timers.put(StallTimer(1.0))
+        done.wait(PATIENCE)
+        return None
+
+    def collecting(*_: object) -> None:
+        frame = sys._getframe(1)
+        if re.search("_current_frames|f_back", linecache.getline(frame.f_code.co_filename, frame.f_lineno)):
+            walkers.append(frame.f_code.co_name)
+
+    threading.Thread(target=train, args=(50,), daemon=True).start()
+    timer, thresholds = timers.get(timeout=PATIENCE), gc.get_threshold()
+    gc.callbacks.append(collecting)
+    gc.set_threshold(1)
+    try:
+        assert timer._is_in_job() and gc.get_threshold()[0] == 1
+    finally:
+        gc.set_threshold(*thresholds)
+        gc.callbacks.remove(collecting)
+        done.set()
+    assert not walkers

@@ -7,12 +7,12 @@ import _thread
 import os
 import sys
 import threading
-import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from unbroken.agent.linux import read_whole
+from unbroken.comm.stacks import stack_of
 
 _NOTE_SECONDS = 1.0
 _STACK_BYTES = 256 << 10  # The usual 8 MiB would stay mapped, and count towards a worker's footprint.
@@ -65,7 +65,7 @@ def explain_wait(descriptor: int, pid: int, seconds: float) -> None:
 
 def _places(thread: int) -> list[str]:
     """The outermost and the innermost calls that are not ours."""
-    frames = reversed(list(traceback.walk_stack(sys._current_frames()[thread])))
+    frames = [(frame, frame.f_lineno) for frame in reversed(stack_of(thread))]
     calls = [(frame.f_code, line) for frame, line in frames if not frame.f_code.co_filename.startswith(_INTERNAL)]
     places = [f"{code.co_filename}:{line} ({code.co_name})" for code, line in calls if code.co_filename != "<string>"]
     return places if len(places) <= 2 * _FRAMES else [*places[:_FRAMES], "...", *places[-_FRAMES:]]

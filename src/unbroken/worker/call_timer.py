@@ -5,13 +5,13 @@ counts neither against a call nor towards its measured time.
 """
 
 import re
-import sys
 import threading
 import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from unbroken.comm.messages import SlowCall
+from unbroken.comm.stacks import stack_of
 from unbroken.comm.timings import FIRST_CALL
 from unbroken.numerics.names import BUILDING
 from unbroken.preflight.profile import CallTimes
@@ -143,7 +143,4 @@ class CallTimer:
             self.slowest = SlowCall(name, seconds, _MARGIN * seconds)
 
     def _is_compiling(self) -> bool:
-        frame = sys._current_frames().get(self._thread)
-        while frame and not _COMPILERS.search(frame.f_code.co_filename):
-            frame = frame.f_back
-        return frame is not None
+        return any(_COMPILERS.search(frame.f_code.co_filename) for frame in stack_of(self._thread))

@@ -10,6 +10,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from unbroken.comm.stacks import stack_of
 from unbroken.comm.timings import FIRST_CALL
 
 _OVERRUN = 0.93
@@ -52,7 +53,5 @@ class StallTimer:
         return False
 
     def _is_in_job(self) -> bool:
-        frame = sys._current_frames().get(self._thread)
-        while frame and str(frame.f_globals.get("__name__")).partition(".")[0] in _OURS:
-            frame = frame.f_back
-        return frame is not None
+        names = (str(frame.f_globals.get("__name__")) for frame in stack_of(self._thread))
+        return any(name.partition(".")[0] not in _OURS for name in names)
