@@ -1215,6 +1215,10 @@ Not yet checked by a second reader.
 
 Three tests of `tests/observe/test_status.py` make a dead run by rewriting the status of one that has finished. [Such a run is now called finished](bugs/finished-run-is-called-dead.md), so the
 rewritten status says that one more step is to come. `test_a_pause_before_a_layout_is_no_part_of_the_attempt_that_ends_in_a_kill` now has its pause and its load in one generation, as a real run does.
+
+An independent tester read these changes, and those that came with [the links between checkpoints](bugs/late-hint-and-a-stale-listing.md). The three tests of `status` are as strict, and so is
+`test_a_host_that_measures_a_little_more_leads_and_joins_full_workers`, which now reads its file through the project's reader. The test of the pause is stricter, but does not cover the worker's own count of its loads.
+The seven tests that replace the late hint's expected failure are as strict: all fail on the earlier code, and the deleted one passes now.
 ## After the links between checkpoints
 
 [That fix](bugs/late-hint-and-a-stale-listing.md) moved the simulation's draws. No seed or limit was changed. Nobody else has checked these yet.

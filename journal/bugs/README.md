@@ -213,6 +213,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A coordinator that kept crashing was replaced for ever](crashing-coordinator-is-replaced-for-ever.md) | fixed |
 | [A deposed coordinator overwrote the status, even after the run had finished](deposed-coordinator-overwrites-the-status.md) | fixed |
 | [A firewall that rejects connections caused two elections a second](rejecting-firewall-makes-elections-endless.md) | fixed |
+| [A healthy worker crashed as it looked at its training thread's frames](stall-timer-reads-a-freed-frame.md) | fixed |
 | [A host of another version was not refused](host-of-another-version-waits-in-silence.md) | fixed |
 | [A host that missed the run's failure stayed paused for ever, and hid the failure](host-misses-the-failure.md) | fixed |
 | [A host that woke after --from-save made the run fail with "the checkpoint is damaged"](old-host-fails-the-run-after-from-save.md) | fixed |
