@@ -134,12 +134,10 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 
 Faults:
 
-- **An `evicted` event can be late, false or missing.** It can be late if the coordinator freezes together with the worker, and false if the coordinator is cut off. A new coordinator may miss a new worker that has stalled, or [a dead worker that only frozen workers know of](simulation.md#the-last-runs) ([failover.md](failover.md#a-suspected-worker-and-a-new-coordinator)).
-- **A large run's new coordinator can evict a healthy worker** that its predecessor was still waiting for, and so can one that has to restore ([changed-tests.md](changed-tests.md)).
-- **`make rehearse` has not passed as a whole.** It has never had a core for each host, and four of its checks misjudge a case each ([one-audit-harness.md](one-audit-harness.md#why-it-has-never-passed)).
+- **The open bugs** are in [the index of bugs](bugs/README.md), and under the README's [known issues](../README.md#known-issues).
+- **`make rehearse`, the cluster's audit on one machine, has not passed as a whole.** It has had too few cores for its time limits, and four of its checks each misjudge one case ([one-audit-harness.md](one-audit-harness.md)).
 - **One eviction is unexplained.** In a storm on 64 hosts, a worker that may have been healthy was evicted, and we have not examined why ([cluster-64.md](cluster-64.md#notes-on-the-runs-at-582e738)).
 - **A coordinator that gets too little processor time keeps the leadership,** even when another host is idle ([relays.md](relays.md#on-a-real-network)).
-- **A store can briefly hold a fifth checkpoint,** although room for four should be enough. A late upload from a silent writer can add one shard ([checkpoints.md](checkpoints.md#left-open)).
 - **A leak of threads is not ruled out.** In `make storm`, one worker once gained three threads, which never happened again, and most relays live too briefly to show a leak ([chaos.md](chaos.md#fewer-threads-and-descriptors)).
 - **The storm's check for leaked file descriptors can raise a false alarm.** A worker in a larger data-parallel group holds more descriptors, and the check cannot tell that from a leak ([chaos.md](chaos.md#still-open)).
 

@@ -83,3 +83,17 @@ No bit was wrong and no checkpoint was lost. Fifteen seeds had no finding.
 | 3909 | [Evictions after 2.24 and 2.36 s](bugs/election-outlasts-the-rest-of-a-deadline.md), at a deadline of 2 s. |
 | 3906 | The run paused while three starting hosts waited for a frozen etcd. The auditor judged the checker wrong to count them as survivors. |
 | 3911 | `export` found no checkpoint after `--from-save 0`. It had begun 3.2 s before the first, so the auditor judged the checker wrong. |
+
+## A second set of testers
+
+At 7c9c9b9, three new testers took the same three parts. They showed 31 new bugs on real processes: 6 in the core, 12 with jobs, and 13 in the operator's tools.
+
+The first also recorded seeds 4001 to 4014, seven on each store: 294 faults, 6,450 steps and 1,774 checkpoints. No bit was wrong and no checkpoint was lost, and twelve seeds had no finding.
+
+| seed | finding |
+|---|---|
+| 4014 | [Seven evictions after 2.22 to 2.77 s](bugs/election-outlasts-the-rest-of-a-deadline.md), at a deadline of 2 s, with the coordinator frozen or cut off. |
+| 4004 | The checker read a checkpoint 0.56 s after `--from-save` had abandoned it. The auditor judged the checker wrong. |
+
+P2, P19, P54, P56 to P58, P60, P63 and P67 held in small checks by other means. P49 was broken, since `verify` passed four of the wrong runs that this tester had caused with ties. P20 was not checked.
+The tester of the tools also cut the power of an ext4 store 28 times, filled a store, and flipped some 650 bits in the run's records. No exported step changed.
