@@ -212,7 +212,7 @@ class BlameRecord(msgspec.Struct, frozen=True):
     epoch: float = 0.0
 
 
-class Quiesce(_Message, frozen=True):
+class Quiesce(_Message, frozen=True, omit_defaults=True):
     """Starts a generation. Workers apply the current step if it is among `decisions`, stop, and send an `Inventory`."""
 
     seq: SequenceNumber
