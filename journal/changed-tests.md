@@ -1197,7 +1197,7 @@ By a reader who wrote none of them. The verdicts rest on reading, except where a
 
 ## A tie that loses one side
 
-Not yet checked by someone else. `test_a_wrong_update_that_one_replica_has_disputed_is_not_kept`, where the other host dies, and `test_a_host_does_not_confirm_its_own_side_of_a_tie` required the run to fail, which was [a bug](bugs/last-side-with-two-workers-ends-the-run.md).
+[Checked below](#a-reading-of-the-changes-to-the-simulation). `test_a_wrong_update_that_one_replica_has_disputed_is_not_kept`, where the other host dies, and `test_a_host_does_not_confirm_its_own_side_of_a_tie` required the run to fail, which was [a bug](bugs/last-side-with-two-workers-ends-the-run.md).
 They now require a pause of 20 deadlines, that a new host gets the run past the disputed step, and that the run finishes once the fault is mended. Every reported step is still compared with the reference.
 
 ## Trials at late counts
@@ -1221,7 +1221,7 @@ An independent tester read these changes, and those that came with [the links be
 The seven tests that replace the late hint's expected failure are as strict: all fail on the earlier code, and the deleted one passes now.
 ## After the links between checkpoints
 
-[That fix](bugs/late-hint-and-a-stale-listing.md) moved the simulation's draws. No seed or limit was changed. Nobody else has checked these yet.
+[That fix](bugs/late-hint-and-a-stale-listing.md) moved the simulation's draws. No seed or limit was changed. [Checked below](#a-reading-of-the-changes-to-the-simulation).
 
 | Test | Change |
 |---|---|
@@ -1264,5 +1264,27 @@ The job "common norm" of `test_a_job_that_becomes_inexact_is_stopped_within_100_
 It counts by the length of a text instead, and so still reaches the spot check. The step and all assertions are the same.
 ## Checksums by link, and a host's NaN
 
-Not yet checked by someone else. The planted bugs `_ignore_checksum` and `_forget_checksum`, and the simulation's check of the checksum, follow the new fields, and do what they did.
+[Checked below](#a-reading-of-the-changes-to-the-simulation). The planted bugs `_ignore_checksum` and `_forget_checksum`, and the simulation's check of the checksum, follow the new fields, and do what they did.
 `test_a_host_that_garbles_tensors_between_stages_is_left_out` added 1 to a worker's total, and now changes the tensors on their way.
+
+## A reading of the changes to the simulation
+
+By a reader who wrote none of them. It covers every change to an existing test in `tests/simulation` and `tests/coordinator` from 7c9c9b9 to cd626ae, also those that had no note.
+The verdicts rest on reading, except where a row names a run. One test had lost strictness, which is restored.
+
+| Test | Verdict |
+|---|---|
+| `PromiseCheck`, for seed 742 | Eased, and rightly: a host that lacked etcd could not find the winner, whether or not the winner still has etcd. The worker must never have reported, and its cut from etcd must still be recent. So it excuses nothing that was not already excused under a winner that kept etcd. |
+| `PromiseCheck`, for seed 5000000040, and `EvictionCheck`, for seed 1000000051 | The old checks were wrong, since their verdicts depended on when they looked. Each now concludes what a look at that moment always did, and no more. |
+| `test_a_worker_that_was_left_out_as_slow_writes_the_last_checkpoint_if_nobody_else_can` | As strict: the limit and the conditions are the same. The change hides no hang: we ran the old timing without the wait for a smaller layout, and it finishes with all three jitters. |
+| `test_a_script_passes_only_with_its_fix` | As strict. The named check must still catch the bug, and the run with the fix has every check on. |
+| `test_runs_with_wrong_hosts_end_and_report_no_wrong_bit` | Stricter: the old seeds and 20 more must pass. Only the search for the required paths has more tries. |
+| `test_a_report_that_comes_late_does_not_put_off_an_eviction`, and `_TRIED_FIRST` | As strict about the stamps: a seed must be late without them, and pass with them. It no longer shows that `unreported` can fail, which the planted bugs do. The changed seeds only begin a search. |
+| The two tests of a tie that loses one side | Rightly replaced, since they required the bug. They now require a pause, and a run that finishes with the reference's bits. |
+| `test_a_restarted_host_does_not_confirm_itself_against_another_on_its_machine`, which was expected to fail | **It was weaker.** It let the run fail in all 24 cases, and only the four with two hosts that keep differing do. [That failure is right](bugs/bad-host-that-cannot-be-singled-out.md), so the old test, which allowed none, was wrong. The other 20 must now finish. |
+| The expected failures for a last side with two workers, for two sound hosts, and for a hint that was set back | As strict. We ran their old forms, and they pass with all three jitters. The new ones for ties have one jitter, but many more layouts. |
+| `test_a_host_that_garbles_tensors_between_stages_is_left_out`, the planted bugs of the checksum, and its check | Stricter. The old test patched a field that is gone, and turned two checks off. The new one has all checks on, and requires that the right host is barred. The rest only follows the new fields. |
+| The expected failure for a host's NaN (no note) | As strict: it still requires that the run finishes. It turns spot checks on, since only then does a simulated coordinator mark a finding and end. Without that, the old form waits in vain and shows nothing. |
+| The expected failure for a mistake that a whole group shares (no note) | As strict: the same group makes the same mistake in step 9. We ran the old form, and it fails in the same way, by a wrong step. |
+| `test_a_newcomer_that_wins_while_the_run_lacks_etcd_evicts_no_healthy_worker` | Only its mark is gone. It requires that nobody is evicted, so the eased `PromiseCheck` cannot be why it passes. |
+| `tests/coordinator/test_inputs.py` | Stricter. The test of other rates keeps its cases and gains two. The expected failure asked for any hash beyond the table, and its replacement in `tests/agent/test_data_check.py` asks for the right one. |

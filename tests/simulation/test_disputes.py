@@ -400,7 +400,8 @@ def test_a_restarted_host_does_not_confirm_itself_against_another_on_its_machine
         script.leader.kill()
     for _ in range(stages if ends == "all hosts" else 1):
         script.run.add_host(1, machine="h0")
-    allow_failure(script)
+    if joins == 2 and ends != "all hosts":  # Two hosts that keep differing end the run.
+        allow_failure(script)
     script.wait(10 * DEADLINE)
     if not script.events(events.Failed) and not script.run.is_over():
         for _ in range(2 * stages):
