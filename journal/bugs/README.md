@@ -89,6 +89,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Another constant is accepted if the job raises with the run's, or if its object cannot be copied](constant-that-only-its-host-can-use.md) | **cannot be fixed** |
 | [Extra state that a checkpoint cannot hold was assumed constant, even if the optimizer changed it](extra-state-that-cannot-be-saved.md) | **cannot be fixed** |
 | [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | **cannot be fixed** |
+| [A `--from-save` that is refused still ends a tie](refused-going-back-ends-a-tie.md) | fixed |
 | [A batch lost its `requires_grad`, so layers with reentrant checkpointing were never trained](batch-loses-requires-grad.md) | fixed |
 | [A checkpoint's own `lm_head` was replaced by the embedding if its configuration tied the two](huggingface-head-discarded.md) | fixed |
 | [A cluster that was restarted within 30 s did not check its data](quick-restart-skips-the-data-check.md) | fixed |
@@ -99,6 +100,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A failed spot check was thrown away if its worker had died](finding-dies-with-the-worker.md) | fixed |
 | [A faulty host that is restarted during a tie confirms its own wrong update](restarted-host-confirms-itself.md) | fixed |
 | [A group's count of steps fell behind in a layer that some batches did not use](group-count-with-skipped-layer.md) | fixed |
+| [A hash that shows a wrong update is ignored if its worker is lost before the others report](reported-hash-is-lost-with-its-worker.md) | fixed |
 | [A host that is caught with a wrong update keeps the same step's update of another stage](outvoted-host-keeps-its-other-stage.md) | fixed |
 | [A host that slept while `steps` was raised reported the longer run as finished](old-host-reports-a-false-finish.md) | fixed |
 | [A host that was barred for wrong updates trains alone after a failover](barred-host-trains-alone-after-a-failover.md) | fixed |
@@ -130,9 +132,12 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A scheduler that read the weights or the gradients gave each layer another rate](scheduler-reads-weights.md) | fixed |
 | [A scheduler that went by its groups' positions after step 256 trained otherwise than the plain loop](scheduler-goes-by-position-late.md) | fixed |
 | [A scheduler that went by the model's size got each layer's size](scheduler-by-model-size.md) | fixed |
+| [A second host on a side's machine confirms its wrong update, if the first still runs](second-host-confirms-its-machine.md) | fixed |
+| [A short pause of the only other host lets a host with two workers keep its wrong update](hiccup-lets-one-host-keep-its-wrong-update.md) | fixed |
 | [A smaller host that slept through a restart with other flags led the run for a while](sleeper-takes-a-restarted-run.md) | fixed |
 | [A sparse gradient that came from no `nn.Embedding` reached the optimizer dense, or as whole rows](sparse-gradient-made-dense.md) | fixed |
 | [A state that the replicas' hashes had rejected was adopted by the next coordinator](rejected-state-adopted-after-failover.md) | fixed |
+| [A state that was reported as corrupt is adopted after a failover, if two workers of the faulty host hold it](two-condemned-workers-are-adopted.md) | fixed |
 | [A stop forgets an open tie, and one side then computes the disputed update alone](stop-forgets-an-open-tie.md) | fixed |
 | [A stop saved and exited without waiting for the spot checks](stop-skips-spot-checks.md) | fixed |
 | [A tied weight reached `optimizer` under another name than in the plain loop](tied-weight-has-another-name.md) | fixed |
@@ -155,6 +160,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [In a tie between two hosts on one machine, a restarted host confirms its own wrong update](restart-in-a-tie-on-one-machine.md) | fixed |
 | [Layer-wise decay gave every layer the full rate](layer-wise-decay-flat.md) | fixed |
 | [Layers that `add_param_group` added late were never trained](late-unfreezing-never-happens.md) | fixed |
+| [Machines with different long or dotted host names count as one](long-host-names-forget-a-tie.md) | fixed |
+| [Many later faults make the run forget a tie, and the faulty machine then finishes alone](restart-loop-forgets-a-tie.md) | fixed |
 | [NumPy and PyTorch drew the same random numbers in every call](numpy-and-torch-draw-the-same-numbers.md) | fixed |
 | [One side of a tie repeats its wrong update alone, and it is kept](last-side-of-a-tie-decides-it.md) | fixed |
 | [Optimizers that look across parameters were accepted, and then worked on each layer by itself](coupled-optimizers-accepted.md) | fixed |
@@ -166,6 +173,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [The last evaluation used a cached copy of the weights of the step before](last-evaluation-used-stale-weights.md) | fixed |
 | [The layers' schedulers took milestones out of one list](schedulers-share-their-milestones.md) | fixed |
 | [The preflight missed a fault in the fourth of like layers, and a gradient between two ranges of layers](preflight-skips-layers-and-ranges.md) | fixed |
+| [Two hosts of one faulty machine outvote another machine](two-joins-outvote-another-machine.md) | fixed |
 | [Two hosts with different schedules trained one model together](hosts-with-other-rates.md) | fixed |
 | [Two new hosts on a side's machine confirm its wrong update](two-joins-confirm-their-machine.md) | fixed |
 | [What a scheduler set in an optimizer's attribute was not saved](scheduler-sets-an-attribute.md) | fixed |
@@ -237,6 +245,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A tie ends the run if the other hosts cannot hold the pipeline alone](pair-with-one-other-host-stays-tied.md) | fixed |
 | [A training thread that stalled outside a timed call was never evicted](stall-between-calls.md) | fixed |
 | [A worker that hung while it loaded the job was never replaced](worker-hangs-as-it-starts.md) | fixed |
+| [After one tie, a restart of the larger host pauses the run for good](restart-after-a-tie-pauses-sound-hosts.md) | fixed |
 | [After one tie, the loss of the faulty host pauses two sound hosts](sound-hosts-pause-after-a-tie.md) | fixed |
 | [An input's gradient that was sparse, or zeros without memory, crashed the preflight](sparse-or-zero-input-gradient.md) | fixed |
 | [An optimizer that copied a tied weight saw another initial value on a later stage](tied-weight-wrong-start.md) | fixed |

@@ -16,7 +16,8 @@ The limit was at first on reading the whole history. That takes a request for ea
 **What remains.** The store is back in time for the successor, and was not away for long before. The survivor and the store are then exactly as after a sound update during which the
 coordinator's host was lost. To distrust that state would break the promise that a run restores only if it has lost the last holder of a layer. Nor would it make two replicas safe: if the other replica dies a moment earlier,
 before it reports its hash, nobody ever sees the tie. Applying the update on one replica after the other only moves that moment, and to recompute it takes a second copy of all state.
-Like a stage's only worker, such a survivor [has no witness](sampling-misses-rare-faults.md). Three replicas leave one.
+Like a stage's only worker, such a survivor [has no witness](sampling-misses-rare-faults.md). Replicas on three machines leave one.
+It is the same if the coordinator's host, with the other replica, is only frozen or cut off until it is replaced: the successor goes on without it, as it does between two updates.
 
 **Test.** `tests/simulation/test_ties.py::test_a_tie_counts_although_all_who_knew_of_it_died_with_the_store_away`,
 `tests/simulation/test_ties.py::test_a_history_that_takes_long_to_read_is_waited_for`, and

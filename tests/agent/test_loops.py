@@ -2,6 +2,7 @@
 
 import math
 import os
+import re
 import signal
 import time
 from collections.abc import Iterable, Iterator
@@ -17,7 +18,7 @@ from tests.support.fault_trial import Firing, Trial, pids, settled
 from tests.support.harness import Command, sets, unbroken
 from tests.support.servers import EtcdCluster, eventually
 from unbroken.agent.setbacks import OutOfMemoryKills, Setbacks
-from unbroken.agent.worker_processes import WorkerProcesses
+from unbroken.agent.worker_processes import WorkerProcesses, machine_name
 from unbroken.cli import flags
 from unbroken.cli.main import command_line
 from unbroken.comm.messages import HOST, Setback
@@ -387,3 +388,11 @@ def test_a_host_whose_coordinators_crash_leaves_the_elections_to_another(tmp_pat
         with join(tmp_path, etcd, {}, "--stages", 2):
             step_on(bad, 20)
             assert "planted" in bad.errors and bad.all("failed") == []
+
+
+def test_different_host_names_are_different_machines() -> None:
+    long = "gke-training-cluster-default-pool-5f3a9c1e-"
+    hosts = ["node1", "node1.rack1.example", "node1.rack2.example", f"{long}x7k2", f"{long}m4q9", "node_1", "", "ü"]
+    names = [machine_name(host) for host in hosts]
+    assert len(set(names)) == len(hosts) and names[0] == "node1"
+    assert all(re.fullmatch(r"[A-Za-z0-9-]{1,40}", name) for name in names)

@@ -169,3 +169,16 @@ def test_leaving_out_hundreds_of_hosts_takes_few_questions_to_the_planner(hosts:
         record.blame.note(m.Fault(worker, "raised", 1, 1))
     avoided = record.blame.avoided(record.workers, lambda rest: questions.append(rest) or record.usable(rest))
     assert len(record.workers - avoided) == kept and len(questions) < 80
+
+
+@pytest.mark.parametrize("kind", ["wrong", "lost"])
+def test_no_number_of_later_faults_pushes_a_side_of_an_open_tie_out_of_the_record(kind: m.FaultKind) -> None:
+    blame = Record().blame
+    good, bad = (m.DisputedResult(30, "update", "0", value) for value in ("right", "wrong"))
+    blame.note(m.Fault("bad-a-0-0", "wrong", 31, 1, claim=bad))
+    blame.note(m.Fault("good-a-0-0", "wrong", 31, 1, claim=good))
+    for start in range(2, 40):
+        for slot in range(16):
+            blame.note(m.Fault(f"bad-{start}-{slot}-0", kind, 31, start, claim=bad if kind == "wrong" else None))
+    for kept, limit in ((blame.faults, 256), (blame.record(0).faults, 64)):
+        assert {good, bad} <= {fault.claim for fault in kept} and len(kept) == limit and kept[-1].generation == 39

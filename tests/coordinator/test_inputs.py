@@ -311,3 +311,14 @@ def test_a_step_gets_the_hash_of_the_workers_own_rates_if_nobody_has_carried_one
     for worker, stage in stages.items():
         harness.say(worker, None, _state(4, stage))
     assert (last := harness.machine.log.last) and (last.step, last.rates) == (4, 2**32 + 100 + 7 * 5)
+
+
+@pytest.mark.parametrize(("odd", "is_outvoted"), [("b-x", False), ("a-x", True)])
+def test_the_hosts_of_one_machine_share_its_copy(odd: str, is_outvoted: bool) -> None:
+    disputes, workers = Disputes(), ["a-x-0-0", "a-y-0-0", "b-x-0-0"]
+    disputes.laid_out(workers, 0)
+    difference = Difference(("batch", 1), "", [(worker, str(host_of(worker) == odd)) for worker in workers])
+    disputes.open(10, difference)
+    assert disputes.outvoted(difference) == ({odd} if is_outvoted else set())
+    left = dict.fromkeys(workers[:2], Vote(StepStats({}, {}, {}, True, True, None), 1.0))
+    assert bool(disputes.unsettled(10, left)) != is_outvoted

@@ -426,3 +426,11 @@ def test_one_wrong_update_on_one_machine_is_got_past_although_hosts_are_restarte
     if restarted == "all":
         script.leader.kill()
     script.finish()
+
+
+@pytest.mark.parametrize("then", ["nothing", "a refusal", "a checkpoint and a refusal"])
+def test_a_going_back_ends_a_tie_unless_it_is_refused(then: str) -> None:
+    claims = (events.Claim("h0-a-0-0", 1, 9, "update", "0", "x"), events.Claim("h1-a-0-0", 1, 9, "update", "0", "y"))
+    history: list[events.Event] = [events.Warned(0, "", claims), events.Started(0, None, 4, None, 14, timeline=1)]
+    history += [events.Saved(0, 6, "")] * ("checkpoint" in then) + [events.Failed(0, "", 2)] * ("refusal" in then)
+    assert binding_results(history).claims == list(claims) * (then == "a refusal")

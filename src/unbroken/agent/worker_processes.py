@@ -5,6 +5,7 @@ import re
 import secrets
 import signal
 import socket
+import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Literal
@@ -52,6 +53,14 @@ class _Slot:
         self.child, self.watchdog, self.due = None, None, now + self.backoff
 
 
+def machine_name(host_name: str) -> str:
+    """Short and plain, since workers' names end up in file names. Different host names still give different ones."""
+    plain = re.sub(r"\..*|[^A-Za-z0-9-]", "", host_name)
+    if plain == host_name and 0 < len(plain) <= 40:
+        return plain
+    return f"{plain[:31] or 'host'}-{zlib.crc32(host_name.encode(errors='replace')):08x}"
+
+
 class WorkerProcesses:
     """All of a host's workers. `name` identifies the host, and is the prefix of their names."""
 
@@ -62,8 +71,7 @@ class WorkerProcesses:
         role: Callable[[str], WorkerRole],
         warn: Callable[[str], None] = lambda _: None,
     ) -> None:
-        host = re.sub(r"\..*|[^A-Za-z0-9-]", "", socket.gethostname())[:40]  # Workers' names end up in file names.
-        self.name = f"{host or 'host'}-{secrets.token_hex(3)}"
+        self.name = f"{machine_name(socket.gethostname())}-{secrets.token_hex(3)}"
         self._settings, self._fork_client, self._role, self._warn = settings, fork_client, role, warn
         self._slots = [_Slot(f"{self.name}-{index}") for index in range(settings.workers)]
         self._route: Route | None = None

@@ -78,12 +78,27 @@ def sole_attempts(faults: Iterable[Fault]) -> Counter[Scope]:
     return Counter(scope for scopes in common.values() for scope in sorted(scopes))
 
 
+def _evidence(faults: Sequence[Fault]) -> list[int]:
+    """The indices of the claims in open disputes. Those that only repeat a claim of their machine come last."""
+    steps = {fault.claim.step for fault in faults if fault.claim and fault.status == m.OPEN}
+    seen, repeats = Counter[object](), {}
+    for index, fault in enumerate(faults):
+        if fault.claim and fault.status != m.CLOSED and fault.claim.step in steps:
+            seen[key := (m.machine_of(fault.worker), fault.claim)] += 1
+            repeats[index] = seen[key]
+    return sorted(repeats, key=repeats.__getitem__)
+
+
 def _thinned(faults: Sequence[Fault], limit: int) -> list[Fault]:
-    """The latest faults. But an attempt that hit many workers keeps only a share, so that attempts can be counted."""
+    """The latest faults. But an attempt that hit many workers keeps only a share, so that attempts can be counted.
+
+    Up to half of the room goes to the claims of open disputes, however old they are.
+    """
     seen, ranks = Counter[tuple[str, int]](), {}
     for index, fault in reversed(list(enumerate(faults))):
         seen[fault.kind, fault.generation] += 1
         ranks[index] = max(seen[fault.kind, fault.generation], limit // _ATTEMPTS_KEPT)
+    ranks |= dict.fromkeys(_evidence(faults)[: limit // 2], 0)
     return [faults[index] for index in sorted(sorted(ranks, key=ranks.__getitem__)[:limit])]
 
 
@@ -160,12 +175,17 @@ class Blame:
         scopes = [scope for scope, bar in self._bars.items() if bar.kind == "wrong" and scope[0] == m.HOST]
         return {worker for scope in scopes for worker in within(scope, workers)}
 
+    def party_of(self, worker: str) -> str:
+        """Its host. But hosts that were barred for wrong results along with their machine cannot check each other."""
+        bars = [self._bars.get(scope) for scope in scopes_of(worker)[: m.SLOT]]
+        return m.machine_of(worker) if all(bar and bar.kind == "wrong" for bar in bars) else m.host_of(worker)
+
     def unwitnessed(self, dp_groups: Iterable[Collection[str]]) -> set[str]:
         """The doubted workers that no replica would check. A host has one vote, however many of a group it has."""
         groups = list(dp_groups)
         alone = [worker for group in groups if len(group) == 1 for worker in group]
-        on_one_host = [worker for group in groups if len(set(map(m.host_of, group))) == 1 for worker in group]
-        return self.doubted(alone) | self.on_doubted_hosts(on_one_host)
+        of_one_party = [worker for group in groups if len(set(map(self.party_of, group))) == 1 for worker in group]
+        return self.doubted(alone) | self.on_doubted_hosts(of_one_party)
 
     def cuts(self, present: Iterable[tuple[str, str]]) -> Callable[[str], list[int]]:
         """Counts how many hosts a worker's host is or was lately cut off from, and how many workers it itself."""

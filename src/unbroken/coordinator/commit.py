@@ -49,6 +49,7 @@ from unbroken.coordinator.inputs import (
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.open_checks import OpenCheckTracker
+from unbroken.coordinator.parties import count_parties
 from unbroken.coordinator.recovery import Recovery, agree, disputed
 from unbroken.coordinator.rendezvous import Rendezvous
 from unbroken.coordinator.round import Round
@@ -65,7 +66,7 @@ _UNCONFIRMED = "it may be, since no replica is left to confirm its last update, 
 _UNSETTLED = f"{events.HASHES_DIFFER}, and no other worker confirms this side of the tie"
 _IF_FAULTY = "If a resume without its host gets past this step, that host is faulty, and earlier steps may be wrong."
 _SMALL_GROUP = 3
-"""Up to this size, a data-parallel group may well lose all workers but one along with the coordinator."""
+"""With up to so many parties, a data-parallel group may well lose all but one along with the coordinator."""
 _STOP_PATIENCE, _HAND_OVER_PATIENCE = 0.02, 0.25
 """The fractions of --stop-timeout for which a step may go on, if the run is stopping and if a member is leaving."""
 
@@ -217,13 +218,13 @@ class CommitProtocol:
         self.round.start(command)
 
     def _workers_in_pairs(self) -> list[str]:
-        """The workers in data-parallel groups of two, which must show that they still respond before a decision.
+        """The workers in groups of two parties, which must show that they still respond before a decision.
 
         After a decision, both hashes of a pair are needed to check the update, so the run would have to wait for a
         stalled worker until its eviction. Before the decision, the run can continue without that worker at once.
         """
         assert self.balancer.layout is not None
-        return [worker for dp_group in self.balancer.layout.dp_groups if len(dp_group) == 2 for worker in dp_group]
+        return [worker for group in self.balancer.layout.dp_groups if count_parties(group) == 2 for worker in group]
 
     def _after_votes(self, command: m.Work) -> None:
         """Checks that the votes are consistent, and decides the step."""
@@ -336,7 +337,7 @@ class CommitProtocol:
         if sides := self._unsettled(agreement.state):
             return self._discard_state(tuple(sides), _UNSETTLED, sides)
         groups = self.balancer.layout.dp_groups if self.balancer.layout else ()
-        if workers := [worker for group in groups if 1 < len(group) <= _SMALL_GROUP for worker in group]:
+        if workers := [worker for group in groups if 1 < count_parties(group) <= _SMALL_GROUP for worker in group]:
             self.out.send(workers, m.Agreed(self.round.command.seq))  # See `Recovery.unconfirmed`.
         self._publish(agreement.state)
         for learner, command in self.catch_up.agreed(self.state, self.log.unrecorded()).items():
@@ -351,7 +352,7 @@ class CommitProtocol:
         except Diverged as error:
             self.end(events.Failed(self.out.wall, str(error), error.status, rejected=state.step))
             return
-        self.state = state
+        self.state, self.round.applied = state, {}
         self.recovery.loops.agreed(state.step)
         self.checkpointing.agreed(state)
         for event in self.log.publish(state, self.out.wall):
@@ -370,7 +371,7 @@ class CommitProtocol:
         return self._hashes_at(step) if of == "update" else _norms(self._votes())
 
     def _hashes_at(self, step: int) -> Results:
-        held = {worker: own.digests for worker, own in self.round.state_hashes().items() if own.step == step}
+        held = {worker: own.digests for worker, own in self.round.hashes_to_compare().items() if own.step == step}
         return {worker: {name: one.state for name, one in own.items()} for worker, own in held.items()}
 
     def _rescale(self, command: m.Work, step: int) -> None:
@@ -477,6 +478,8 @@ class CommitProtocol:
         self.evict_awaited()
         if rendezvous.awaits_evictions(self.balancer.layout, state_is_held=state is not None):
             return None
+        if self.round.applied:
+            agreement = agree(self.config.profile.layer_states(), self.round.hashes_to_compare(), known=self.state)
         if agreement.dissenters:
             return self._discard_state(agreement.dissenters)
         is_new = state and state.step > max(self.state.step, self.log.saved)
@@ -714,7 +717,7 @@ class CommitProtocol:
         sides: Mapping[str, m.DisputedResult | None] | None = None,
     ) -> None:
         """Tells the workers whose hashes are wrong to drop their state."""
-        reported, claims = self.round.state_hashes(), dict(sides or {})
+        reported, claims = self.round.hashes_to_compare(), dict(sides or {})
         self.recovery.discard_state(dissenters, reported, self.state)
         self.recovery.condemn(dict.fromkeys(sorted(self.recovery.corrupt), self.round.command.seq.generation))
         for step in sorted({reported[worker].step for worker in dissenters}):
@@ -722,6 +725,7 @@ class CommitProtocol:
         for worker in dissenters:
             self.membership.evictions.announce(worker, Eviction(Reason.CORRUPT, why))
         self._recompute(why, {worker: claims.get(worker) for worker in dissenters})
+        self.round.applied = {}
 
     # The end of the run.
 

@@ -8,7 +8,8 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Literal, NamedTuple
 
-from unbroken.comm.messages import Disputed, Vote, host_of
+from unbroken.comm.messages import Disputed, Vote, host_of, slot_of
+from unbroken.coordinator.parties import count_parties, party_among
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.step_result import data_hash
 
@@ -63,19 +64,22 @@ class Disputes:
             self._subjects = {subject: found._replace(values=[]) for subject, found in self._subjects.items()}
 
     def unsettled(self, step: int, votes: Mapping[str, Vote]) -> Difference | None:
-        """A difference that is gone only because one host is left, which still has what no other host had."""
-        if step != self._step or len(hosts := {*map(host_of, votes)}) > 1:
+        """A difference that is gone only because one party is left, which still has what no other had."""
+        if step != self._step:
             return None
         for subject, difference in self._subjects.items():
-            own = {value for worker, value in difference.values if host_of(worker) in hosts}
-            others = {value for worker, value in difference.values if host_of(worker) not in hosts}
+            party = party_among([worker for worker, _ in difference.values])
+            if party is slot_of or len(left := {*map(party, votes)}) > 1:
+                continue
+            own = {value for worker, value in difference.values if party(worker) in left}
+            others = {value for worker, value in difference.values if party(worker) not in left}
             now = {value for _, value in _loads(votes).get(subject, ())} or own
             if own and others and now == own and own.isdisjoint(others):
                 return difference
         return None
 
     def outvoted(self, difference: Difference) -> set[str]:
-        """The hosts that differ from most hosts. Newcomers may share a stale copy, so they outvote no earlier host."""
+        """The hosts that differ from most parties. Newcomers may share a stale copy, and outvote no earlier host."""
         seen: dict[str, set[str]] = defaultdict(set)
         for worker, value in difference.values:
             seen[host_of(worker)].add(value)
@@ -83,6 +87,9 @@ class Disputes:
         if difference.subject not in self._subjects or len(common) > 1 or 2 * count <= len(seen):
             return set()
         odd = {host for host, values in seen.items() if values != common}
+        voters = [worker for worker, _ in difference.values]
+        if 2 * count_parties([w for w in voters if host_of(w) not in odd], among=voters) <= count_parties(voters):
+            return set()
         since = min(self._first_steps[host] for host in seen.keys() - odd)
         return odd if all(self._first_steps[host] >= since for host in odd) else set()
 

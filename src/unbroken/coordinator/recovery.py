@@ -23,6 +23,7 @@ from unbroken.coordinator.failure_counter import FailureCounter
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.loops import LoopDetector
 from unbroken.coordinator.membership import Membership
+from unbroken.coordinator.parties import count_parties, party_among
 from unbroken.coordinator.repair import RepairPlan, plan_repair
 from unbroken.coordinator.restore import Restore
 from unbroken.coordinator.round import Round
@@ -60,10 +61,10 @@ class Agreement(NamedTuple):
 
 
 def _majority(votes: Mapping[str, T]) -> T | None:
-    """The result of most hosts, since the workers of one host may share a mistake. On one host, of most workers."""
+    """The result of most parties."""
     if len(counts := Counter(votes.values())) == 1:
         return next(iter(counts))
-    party = m.host_of if len(set(map(m.host_of, votes))) > 1 else str
+    party = party_among(votes)
     backers = Counter(value for _, value in {(party(worker), value) for worker, value in votes.items()})
     first, second, *_ = sorted(counts, key=lambda value: (backers[value], counts[value]), reverse=True)
     is_ahead = (backers[first], counts[first]) > (backers[second], counts[second])
@@ -117,6 +118,15 @@ def _beside(worker: str, others: Iterable[str]) -> tuple[str, ...]:
     return tuple(islice((host for host in hosts if host != m.host_of(worker)), _BESIDE))
 
 
+def _holders(reports: Mapping[str, m.Report], workers: Iterable[str]) -> dict[str, set[str]]:
+    """By layer state, those of the `workers` that hold it."""
+    found: dict[str, set[str]] = defaultdict(set)
+    for worker in workers:
+        for name in reports[worker].state_hashes.digests:
+            found[name].add(worker)
+    return found
+
+
 def _renewed_in(inventory: m.Inventory) -> int:
     """The last generation in which the worker had no state, or one that a coordinator had accepted."""
     return max(inventory.stateless_in, inventory.as_of.generation)
@@ -157,8 +167,10 @@ class Recovery:
         if isinstance(current.command, m.Assign):
             holders -= self._perhaps_freed(current.command, members - unresponsive)
         if any(decision.result.step > agreed_step for decision in self._log.decisions.values()):
-            # An update has yet to be checked, and only a second holder could show that it went wrong.
-            needed.update({name for worker in unresponsive for name in live[worker].state_hashes.digests})
+            # An update has yet to be checked, and only a second party could show that it went wrong.
+            shared = (own for own in _holders(live, members).values() if not own.isdisjoint(unresponsive))
+            if any(count_parties(own - unresponsive, among=own) < 2 for own in shared):
+                return False
         return holders >= needed and bool(self._balancer.usable(members - unresponsive))
 
     @cached_property
@@ -265,9 +277,12 @@ class Recovery:
             self._out.request(Record(events.Warned(self._out.wall, warning, claims)))
 
     def recall_ties(self, claims: Sequence[events.Claim], saved: int) -> None:
+        together: dict[int, list[str]] = defaultdict(list)
+        for claim in claims:
+            together[claim.generation].append(claim.worker)
         for c in (claim for claim in claims if claim.step > max(saved, self._log.progress)):
             side, what = m.DisputedResult(c.step, c.of, c.name, c.value), f"replicas got different {c.of}s"
-            beside = _beside(c.worker, (other.worker for other in claims if other.generation == c.generation))
+            beside = _beside(c.worker, together[c.generation])
             self.blame.note(m.Fault(c.worker, "wrong", c.step + 1, c.generation, "", what, side, beside=beside))
 
     @property
@@ -298,18 +313,24 @@ class Recovery:
         return not self.corrupt.isdisjoint(reports)
 
     def unconfirmed(self, reports: Mapping[str, m.Report], step: int) -> list[str]:
-        """The workers that alone hold a state of `step` whose hashes an earlier coordinator was about to compare.
+        """The workers whose party alone holds a state of `step` whose hashes an earlier coordinator was to compare.
 
         That coordinator may have found a tie, and died along with the workers that had heard so. Only the history
         would then show it.
         """
         current = {worker: report for worker, report in reports.items() if report.state_hashes.step == step}
-        holders = Counter(name for report in current.values() for name in report.state_hashes.digests)
+        holders, layout = _holders(current, current), self._balancer.layout
+        stages = {worker: stage for stage, group in enumerate(layout.dp_groups if layout else ()) for worker in group}
+
+        @cache
+        def is_lone(name: str, stage: int | None) -> bool:
+            return count_parties(holders[name], among=[w for w in stages if stages[w] == stage]) == 1
+
         return [
             worker
             for worker, report in current.items()
             if isinstance(report.answer, m.Inventory) and 0 < report.answer.unconfirmed_in < self._first_generation
-            if any(holders[name] == 1 for name in report.state_hashes.digests)
+            if any(is_lone(name, stages.get(worker)) for name in report.state_hashes.digests)
         ]
 
     def awaits_history(self) -> bool:
@@ -398,10 +419,11 @@ class Recovery:
         avoided: Container[str] = (),
     ) -> tuple[Layout, m.Repair | None] | None:
         """The layout that follows a quiesce. None if a worker that needs a witness would have to train without one."""
-        risk, lone = partial(self._risk, self.ties, state.step + 1), set[str]()
+        risk, lone, first = partial(self._risk, self.ties, state.step + 1), set[str](), None
         while True:
             present = {w: report for w, report in reports.items() if w not in avoided and w not in lone}
             layout, repair = self._choose_layout(workers, present, state)
+            first = first or layout
             alone = (found := risk(layout)).unchecked | found.on_trial
             if not (alone and (workers := self._balancer.usable(set(workers) - alone))):
                 break
@@ -409,9 +431,12 @@ class Recovery:
             self.may_repair = False
         if any(found) and risk(other := self._least_risky(layout, reports, state, risk)).rank < found.rank:
             layout, repair = other, None
-        if (unchecked := risk(layout).unchecked) and not self._history_can_check(unchecked, state.step + 1):
-            self._wait_for_a_witness(min(unchecked))
-            return None
+        if (unchecked := risk(layout).unchecked) and not self._history_can_check(unchecked, layout, state.step + 1):
+            # Leaving workers out has not helped. With them, the run may have the pair that the disputed step will need.
+            if not self._history_can_check(risk(first).unchecked, first, state.step + 1):
+                self._wait_for_a_witness(min(unchecked))
+                return None
+            layout, repair = first, None
         self.blame.lacks_witness(sorted((lone | alone).difference(layout.workers)), state.step)
         return layout, repair
 
@@ -423,13 +448,13 @@ class Recovery:
     def _risk(self, ties: Ties, step: int, layout: Layout) -> Risk:
         return ties.risk(layout.dp_groups, cache(lambda s: self._profile.layer_states(layout.layers_of(s))), step)
 
-    def _history_can_check(self, workers: Set[str], step: int) -> bool:
+    def _history_can_check(self, workers: Set[str], layout: Layout, step: int) -> bool:
         """Whether the history is to stand in for these workers' replicas. It does until they first contradict it."""
         slots, faults = set(map(m.slot_of, workers)), self.blame.faults
         failed = any((f.kind, f.status) == ("corrupt", m.OPEN) and m.slot_of(f.worker) in slots for f in faults)
         if failed or not ((recorded := self._log.recorded_step(step)) and recorded.state):
             return False
-        return self.ties.third_party_could_decide(step) and not self._stalemate()
+        return self.ties.could_be_decided(step, layout.dp_groups) and not self._stalemate()
 
     def _stalemate(self) -> str | None:
         ties = self.ties
@@ -462,7 +487,7 @@ class Recovery:
         doubted, sides = self.blame.doubted(layout.workers), self.blame.in_dispute(layout.workers)
         for one in [worker for workers in risk(layout) for worker in sorted(workers)][:_SWAPS]:
             kinds = {
-                (stage, worker in doubted, worker in sides, m.host_of(worker) == m.host_of(one)): worker
+                (stage, worker in doubted, worker in sides, party_among([worker, one])): worker
                 for stage, group in enumerate(layout.dp_groups)
                 for worker in group
                 if one not in group

@@ -19,6 +19,8 @@ class Round:
         self.unanswered: set[str] = set()
         self.unapplied: set[str] = set()
         """The members that have not yet reported their state hashes after applying the command's decision."""
+        self.applied: dict[str, m.StateHashes] = {}
+        """The hashes that were reported after that update. They count until they are compared, whoever is lost."""
         self.confirming: set[str] = set()
         """The members whose answer counts only once they show that they still hear the coordinator."""
         self.accepts_newcomers = True
@@ -41,6 +43,7 @@ class Round:
         self.command, self.unanswered, self.confirming = command, set(self.members), set()
         self.assigned = command.layout if isinstance(command, m.Assign) else self.assigned
         self.unapplied = set(self.members) if isinstance(command, m.Work) and command.decision else set()
+        self.applied = self.applied if isinstance(command, m.Quiesce) else {}
         self._out.send(self.members, command)
 
     def add(self, workers: Collection[str]) -> None:
@@ -56,8 +59,9 @@ class Round:
         worker = report.peer.id
         if report.seq != self.command.seq:
             return False
-        if report.state_hashes.step > agreed_step:
-            self.unapplied.discard(worker)
+        if report.state_hashes.step > agreed_step and worker in self.unapplied:
+            self.unapplied.remove(worker)
+            self.applied[worker] = report.state_hashes
         if answered := report.answer is not None and worker in self.unanswered:
             self.unanswered.remove(worker)
             self.request_confirmation(self.confirming & {worker})
@@ -79,3 +83,7 @@ class Round:
 
     def state_hashes(self) -> dict[str, m.StateHashes]:
         return {worker: self._membership.live[worker].state_hashes for worker in self.members}
+
+    def hashes_to_compare(self) -> dict[str, m.StateHashes]:
+        """Those of the members, and of the workers that were lost after an update that has yet to be checked."""
+        return self.applied | self.state_hashes()

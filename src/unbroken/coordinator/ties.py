@@ -1,9 +1,8 @@
 """Judges the results about which replicas have disagreed, by the claims in the record of blame.
 
-One rule: a disputed result counts only once two *parties* have computed it. The parties are hosts, since the workers of
-one host may share a mistake. Only in a dispute within one host are they its workers. In one between machines, a host
-remains the same party when it is restarted. On one machine, nothing shows which host has been restarted. So two hosts
-count as two there only if they have run at the same time.
+One rule: a disputed result counts only once two parties have computed it. The claimants decide what a party is: see
+parties.py. In a dispute between machines, a host thus remains the same party when it is restarted. On one machine,
+nothing shows which host has been restarted. So two hosts count as two there only if they have run at the same time.
 
 A *side* is a worker whose claim has not been confirmed. Until the disputed step it needs a replica of another party, or
 else the history's hash of the state. In that step it may be alone, but its results then count only if it proves to have
@@ -17,6 +16,7 @@ from typing import NamedTuple
 
 from unbroken.comm import messages as m
 from unbroken.coordinator.blame import Blame, attempts
+from unbroken.coordinator.parties import Party, party_among
 
 Results = Mapping[str, Mapping[str, str]]
 """By worker and layer state, the hash after an update or the norm of a summed gradient."""
@@ -42,9 +42,7 @@ class Risk(NamedTuple):
 class _Dispute:
     """All that has been claimed about one result: the sum or the update of one layer state in one step."""
 
-    def __init__(
-        self, claims: Mapping[m.Fault, m.DisputedResult], party: Callable[[str], str], live: Collection[str]
-    ) -> None:
+    def __init__(self, claims: Mapping[m.Fault, m.DisputedResult], party: Party, live: Collection[str]) -> None:
         self.claims, self.party, self._live = claims, party, live
         self.about = next(iter(claims.values()))
         self.right = next((claim.value for fault, claim in claims.items() if fault.status == m.CLEARED), None)
@@ -65,15 +63,17 @@ class _Dispute:
         return tested and {m.machine_of(fault.worker) for fault in self.claims if fault.status == m.OPEN} - tested
 
     def successors(self, slots: Collection[str]) -> set[str]:
-        """The workers that may be the same side as one of these, now that its host has ended."""
-        gone, found = _gone((w for w in self.claimants if m.slot_of(w) in slots), self._live), set[str]()
-        if self.party is not m.host_of:
-            parties = self.parties(gone)
-            return {worker for worker in self._live if self.party(worker) in parties}
-        for fault in (fault for fault in self.claims if fault.worker in gone):
-            machine = m.machine_of(fault.worker)
-            found |= {w for w in self._live if m.machine_of(w) == machine and m.host_of(w) not in fault.beside}
-        return found
+        """The workers that may be the same side as one of these: their host came later, or the side's has ended."""
+        faults = [fault for fault in self.claims if fault.worker and m.slot_of(fault.worker) in slots]
+        gone, distinct = _gone((fault.worker for fault in faults), self._live), dict[str, set[str]]()
+        for fault in faults:
+            others = set(fault.beside) if self.party is m.host_of else set[str]()
+            if fault.worker not in gone:
+                others = {m.host_of(fault.worker), *fault.beside}
+            if self.party is m.machine_of or (self.party is m.host_of and fault.worker in gone):
+                machine = m.machine_of(fault.worker)
+                distinct[machine] = distinct.get(machine, others) & others
+        return {w for w in self._live if m.machine_of(w) in distinct and m.host_of(w) not in distinct[m.machine_of(w)]}
 
     def untested(self, holders: Iterable[str]) -> set[str]:
         """The sides' successors whose party has none of the `holders`, and so cannot show that it is right now."""
@@ -97,10 +97,12 @@ class _Dispute:
     def best(self, values: Mapping[str, str]) -> str | None:
         """The value that the most parties have had, now or earlier, if those are at least two."""
         had = [*values.items(), *((fault.worker, claim.value) for fault, claim in self.claims.items())]
-        parties, disputing = {worker: self.party(worker) for worker, _ in had}, set(map(m.host_of, self.claimants))
-        if self.party is m.slot_of and not set(map(m.host_of, values)) <= disputing:
-            # All claims are one host's, but other hosts have a result. Against those it has one vote.
-            parties |= {worker: m.host_of(worker) for worker in parties if m.host_of(worker) in disputing}
+        parties = {worker: self.party(worker) for worker, _ in had}
+        for wider in (m.host_of, m.machine_of):
+            # If all claims are one host's or one machine's, it has one vote against others that have a result.
+            if len(disputing := set(map(wider, self.claimants))) == 1 and not set(map(wider, values)) <= disputing:
+                inside = [worker for worker in parties if wider(worker) in disputing]
+                parties |= dict.fromkeys(inside, self.party(min(self.claimants)))
         backers: dict[str, set[str]] = defaultdict(set)
         for worker, value in had:
             backers[value].add(parties[worker])
@@ -110,8 +112,8 @@ class _Dispute:
     def accepts(self, values: Mapping[str, str]) -> bool:
         """Whether the value on which these workers agree counts."""
         hosts, disputing = set(map(m.host_of, values)), set(map(m.host_of, self.claimants))
-        if (is_shared := len(hosts) > 1 and len(self.parties(values)) > 1) or self.right is not None:
-            return is_shared or self.right in values.values()
+        if self.right is not None:
+            return self.right in values.values() or party_among(values) is m.machine_of
         # A host that disagrees only with itself says nothing against another.
         return len(self.parties(values)) > 1 or (len(disputing) == 1 and hosts != disputing)
 
@@ -120,7 +122,7 @@ def _values(results: Results, name: str) -> dict[str, str]:
     return {worker: own[name] for worker, own in results.items() if name in own}
 
 
-def _lone(results: Results, party: Callable[[str], str]) -> set[str]:
+def _lone(results: Results, party: Party) -> set[str]:
     """The workers that have a result which no other party has computed."""
     holders = Counter(name for _, name in {(party(worker), name) for worker, own in results.items() for name in own})
     return {worker for worker, own in results.items() if any(holders[name] == 1 for name in own)}
@@ -132,15 +134,6 @@ def _gone(workers: Iterable[str], live: Iterable[str]) -> set[str]:
     return {worker for worker in workers if m.host_of(worker) not in hosts}
 
 
-def _party(claimants: Set[str], live: Collection[str]) -> Callable[[str], str]:
-    """A restarted host has a new name, so it goes by its machine's. Hosts that run beside a claimant keep their own."""
-    if len(set(map(m.machine_of, claimants))) <= 1:
-        return m.slot_of if len(set(map(m.host_of, claimants))) == 1 else m.host_of
-    hosts = Counter({m.host_of(worker): m.machine_of(worker) for worker in live}.values())
-    shared = {machine for machine, count in hosts.items() if count > 1} - set(map(m.machine_of, _gone(claimants, live)))
-    return lambda worker: m.host_of(worker) if m.machine_of(worker) in shared else m.machine_of(worker)
-
-
 class Ties:
     """A view of the open disputes. It is out of date once the record of blame has changed."""
 
@@ -150,7 +143,7 @@ class Ties:
         for fault, claim in blame.claims().items():
             found[claim.step, claim.of, claim.name][fault] = claim
             claimants[claim.step].update([fault.worker] if fault.worker else [])
-        parties = {step: _party(workers, live) for step, workers in claimants.items()}
+        parties = {step: party_among(workers) for step, workers in claimants.items()}
         self._all = [_Dispute(own, parties[step], live) for (step, _, _), own in found.items()]
         self._blame, self._disputes = blame, [dispute for dispute in self._all if dispute.sides]
         self._live = live
@@ -169,10 +162,14 @@ class Ties:
         """Whether too few are left to compare their results. Then the loss of a host is to blame, and not the job."""
         return max((len(one.parties(self._live)) for one in self._disputes if one.right is None), default=2) < 2
 
-    def third_party_could_decide(self, step: int) -> bool:
-        """Whether all disputes are undecided ones about later steps, and each has a live party that has had no say."""
+    def could_be_decided(self, step: int, groups: Sequence[Sequence[str]]) -> bool:
+        """Whether all disputes are undecided ones about later steps, and the run has the means to decide each.
+
+        That takes a live party that has had no say, or enough workers for two parties to share one of the `groups`.
+        """
         return bool(self._disputes) and all(
-            one.about.step > step and one.right is None and one.parties(self._live) - one.parties(one.claimants)
+            (one.about.step > step and one.right is None)
+            and (one.parties(self._live) - one.parties(one.claimants) or any(len(one.parties(g)) > 1 for g in groups))
             for one in self._disputes
         )
 
@@ -186,12 +183,12 @@ class Ties:
         slots = {slot for dispute in self._disputes if dispute.right is not None for slot in dispute.sides}
         return {worker for worker in workers if m.slot_of(worker) in slots}
 
-    def _early(self, step: int) -> dict[Callable[[str], str], set[str]]:
+    def _early(self, step: int) -> dict[Party, set[str]]:
         """By kind of party, the slots that need a replica in `step` because of a dispute about a later one.
 
         A side needs none if it has since been proved right against all the others.
         """
-        found: dict[Callable[[str], str], set[str]] = defaultdict(set)
+        found: dict[Party, set[str]] = defaultdict(set)
         for dispute in (dispute for dispute in self._disputes if dispute.about.step > step):
             since = max(fault.generation for fault in dispute.claims)
             won = [other for other in self._all if other.winners(since)]
@@ -233,7 +230,7 @@ class Ties:
         found = self._blame.doubted(workers)
         found = found and found & _lone(results(), m.slot_of)
         if on_doubted_hosts := self._blame.on_doubted_hosts(workers):
-            found |= on_doubted_hosts & _lone(results(), m.host_of)
+            found |= on_doubted_hosts & _lone(results(), self._blame.party_of)
         for party, slots in self._early(step).items():
             found |= {worker for worker in _lone(results(), party) if m.slot_of(worker) in slots}
         return tuple(sorted(found))
@@ -246,7 +243,7 @@ class Ties:
         if not self._disputes:
             return Risk(unchecked, deadlocked, on_trial)
 
-        def lone(party: Callable[[str], str], slots: Collection[str]) -> set[str]:
+        def lone(party: Party, slots: Collection[str]) -> set[str]:
             return {w for group in groups if len(set(map(party, group))) == 1 for w in group if m.slot_of(w) in slots}
 
         for party, slots in self._early(step).items():

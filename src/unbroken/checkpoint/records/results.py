@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from unbroken.errors import JobFailed, Refused
-from unbroken.events import Claim, Evaluated, Event, Evicted, Failed, LaidOut, Started, Stepped, Warned
+from unbroken.events import Claim, Evaluated, Event, Evicted, Failed, LaidOut, Saved, Started, Stepped, Warned
 from unbroken.numerics.digests import Digests, model_hash
 from unbroken.numerics.step_result import StepResult
 
@@ -50,9 +50,9 @@ class RecordedResults:
 
 def binding_results(history: Iterable[Event]) -> RecordedResults:
     """The results that the run must reproduce: all but those in doubt. `history` is in the order it was written."""
-    found = RecordedResults()
+    history = list(history)
+    found = RecordedResults(claims=_open_claims(history))
     for event in history:
-        found.claims = _open_claims(found.claims, event)
         match event:
             case Stepped():
                 found.steps[event.step], found.held_out = event, event.held_out
@@ -68,15 +68,26 @@ def binding_results(history: Iterable[Event]) -> RecordedResults:
     return found
 
 
-def _open_claims(claims: list[Claim], event: Event) -> list[Claim]:
-    match event:
-        case Warned() if event.claims:
-            return list(dict.fromkeys([*claims, *event.claims]))
-        case Stepped():
-            return [claim for claim in claims if claim.step > event.step]
-        case Started() if event.timeline:  # A failure ends no tie, since a supervisor may start one side again.
-            return []
-    return claims
+def _open_claims(history: Iterable[Event]) -> list[Claim]:
+    """A failure ends no tie, since a supervisor may start one side again. A going back does, unless that fails."""
+    claims: dict[Claim, None] = {}
+    ended: dict[Claim, None] = {}
+    laid_out = False
+    for event in history:
+        match event:
+            case Warned():
+                claims |= dict.fromkeys(event.claims)
+            case Stepped():
+                claims, ended = ({claim: None for claim in own if claim.step > event.step} for own in (claims, ended))
+            case Started() if event.timeline:
+                claims, ended, laid_out = {}, ended | claims, False
+            case LaidOut():
+                laid_out = True
+            case Saved():
+                ended = {}
+            case Failed(in_doubt=None) if event.status == Refused.status or not laid_out:
+                claims, ended = ended | claims, {}
+    return list(claims)
 
 
 def condemned_in(log: Iterable[Event], generation: int) -> dict[str, int]:
