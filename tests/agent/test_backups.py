@@ -251,6 +251,49 @@ def test_a_coordinator_that_has_lost_the_store_turns_no_host_away(etcd: Etcd, mo
     check_beside(etcd, monkeypatch, "log").refuse_a_copy()
 
 
+def test_nor_does_a_dead_one_whose_pulse_etcd_has_prolonged(etcd: Etcd, monkeypatch: pytest.MonkeyPatch) -> None:
+    """So it is after a loss of power, if etcd has a long election timeout."""
+    go_live(etcd, saved=10)
+    etcd.swap(f"/unbroken/pulses/run/{(lease := etcd.grant(600))}", 0, b"", lease)
+    check_beside(etcd, monkeypatch, "log").refuse_a_copy()
+
+
+@pytest.mark.parametrize("lacking", ["checkpoint", "steps", "status"])
+def test_a_gap_in_the_pulse_lets_no_snapshot_in_at_the_live_run_s_own_path(
+    etcd: Etcd, monkeypatch: pytest.MonkeyPatch, lacking: str
+) -> None:
+    save(store := Files(), 0, 10)
+    history_log(store, 1).flush(always=True)
+    go_live(etcd, saved=20 if lacking == "checkpoint" else 10)
+    if lacking == "steps":
+        (log := history_log(Files(), 1)).append(events.Stepped(0, 11, 1.0, 1.0, 1, "hash", 1.0))
+        log.flush()
+        assert log.end
+        Registration(etcd, TOKEN, "/run").register(Registered("run", 0, 10, unsaved=Unsaved((0, 10), log.end)))
+    pulses, check = [True] * (lacking == "status"), copy_check(etcd, store, "/run")
+    monkeypatch.setattr(pulse, "is_elsewhere", lambda *_: bool(pulses and pulses.pop()))
+    for _ in range(2):
+        with pytest.raises(StoreError, match="mounted"):
+            check.refuse_a_copy()
+
+
+def test_nor_does_an_election_but_the_end_of_the_run_does(etcd: Etcd, monkeypatch: pytest.MonkeyPatch) -> None:
+    def end_the_claim() -> None:
+        for entry in etcd.under(""):
+            if "directories" not in entry.key:
+                etcd.delete(entry.key)
+
+    save(store := Files(), 0, 10)
+    check, elections = copy_check(etcd, store, "/run"), [lambda: go_live(etcd, saved=20)]
+    monkeypatch.setattr("unbroken.agent.copies.time", SimpleNamespace(sleep=lambda _: elections and elections.pop()()))
+    go_live(etcd, saved=20)
+    for _ in range(2):
+        with pytest.raises(StoreError, match="mounted"):
+            check.refuse_a_copy()
+        end_the_claim()
+    check.refuse_a_copy()
+
+
 def test_a_host_at_a_new_path_waits_for_the_end_of_an_election(etcd: Etcd, monkeypatch: pytest.MonkeyPatch) -> None:
     check, elections = check_beside(etcd, monkeypatch), [lambda: go_live(etcd, saved=10)]
     Binding(etcd, "run", Keys(TOKEN, "run")).renew("salt")

@@ -521,6 +521,19 @@ def test_a_vote_says_which_rates_came_before_it_even_beyond_the_table(scheduler:
         assert share and model.rates.end == 10 and earlier_hashes([share]) == {whole.after(step - 1)}
 
 
+@pytest.mark.parametrize("in_table", [0.01, 0.02], ids=["as in the table", "unlike the table"])
+def test_a_step_s_own_rate_is_the_last_that_is_asked_for_before_its_update(in_table: float) -> None:
+    """A job may note that step, for a schedule of the momentum."""
+    asked = list[int]()
+    model = empty_model(replace(JOB, learning_rate=lambda step: asked.append(step) or 0.01))
+    model.rates = rates_of(replace(JOB, steps=10, learning_rate=lambda _: in_table))
+    for number in (10, 11, 12, 20, 13):
+        step = Step(model, [], number)
+        for _ in range(2):
+            step.stats()
+            assert asked[-1] == number - 1
+
+
 def test_slow_rates_are_no_hang(monkeypatch: pytest.MonkeyPatch) -> None:
     """Each takes 0.1 s, and no block may take `SECONDS`."""
     calls = list[int]()

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
+from unbroken.agent.startup_checks import lacks
 from unbroken.checkpoint.catalog import has_reached, last_confirmed
 from unbroken.checkpoint.records.logs import has_history_log
 from unbroken.checkpoint.records.run import read_status, status_time
@@ -39,6 +40,8 @@ class CopyCheck:
         self._store, self._election, self._registration, self._directory = store, election, registration, directory
         self._binding, self._last_written = binding, last_written
         self._is_settled = False
+        self._left_behind_by: int | None = None
+        """The generation of the last coordinator at this host's own path whose files this host lacked."""
 
     def refuse_a_copy(self) -> None:
         """Raises `Refused` if the live run is in another directory, or `StoreError` if a mount may yet bring it."""
@@ -57,7 +60,7 @@ class CopyCheck:
                 self._is_settled = has_files and self._is_written()
                 if self._is_settled or (has_files and not self._is_a_new_path()):
                     return None
-            elif claim is None and not self._is_a_new_path():
+            elif claim is None and self._left_behind_by is None and not self._is_a_new_path():
                 return None
             time.sleep(_POLL_SECONDS if polls_left else 0)
         return None
@@ -77,12 +80,23 @@ class CopyCheck:
 
     def _wait_if_left_behind_by(self, claim: Claim) -> None:
         """For the coordinator's own path."""
-        if (claim.has_log and self._lacks_the_log_of(claim)) or (not self._is_ahead() and self._misses_the_status()):
+        if self._is_left_behind_by(claim):
+            self._left_behind_by = claim.generation
             raise StoreError(
                 f"This run is live in {self._directory}, but on this host that lacks its latest files: check that "
                 "it is mounted. If it is a copy or a backup, give it another etcd, or stop the original first."
             )
         self._is_settled = True
+
+    def _is_left_behind_by(self, claim: Claim) -> bool:
+        entry = self._registration.look()
+        if entry and entry.run == self._election.run and lacks(self._store, entry):  # Even with --forget-run.
+            return True
+        if claim.has_log and self._lacks_the_log_of(claim):
+            return True
+        if self._is_ahead() or self._is_written():
+            return False
+        return claim.generation == self._left_behind_by or self._misses_the_status()  # A pulse can have gaps.
 
     def _is_a_new_path(self) -> bool:
         """Whether etcd knows the run, but only elsewhere. It may be between two coordinators there."""

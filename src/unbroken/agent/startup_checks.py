@@ -188,10 +188,10 @@ def forgotten_timeline(store: Store, registration: Registration, settings: Setti
     last = _remembered(store, registration, settings) if settings.forget_run else None
     if last is None or (last.name, last.run) != (settings.forget_run, stored_run(store)):
         return None
-    return last.timeline if _lacks(store, last) else None
+    return last.timeline if lacks(store, last) else None
 
 
-def _lacks(store: Store, entry: Registered) -> str:
+def lacks(store: Store, entry: Registered) -> str:
     """What the store's copy of the run lacks, or ""."""
     if not has_reached(store, entry.timeline, entry.step):
         return f"the checkpoint of step {entry.step}"
@@ -261,7 +261,7 @@ def _compare(store: Store, registered: Registered | None, settings: Settings) ->
         return
     if found != registered.run:
         holds, name = f"run {found}" if found else "no run", registered.run
-    elif lacking := _lacks(store, registered):
+    elif lacking := lacks(store, registered):
         holds, name = f"a copy from before {lacking}", registered.name
     else:
         return

@@ -17,15 +17,18 @@ def learning_rate(model: Model, step: int) -> float | None:
         return float(schedule(step - 1))
 
 
-def hashes_before(model: Model, step: int, terms: tuple[int | None, ...]) -> tuple[int | None, ...]:
-    """Each schedule's running hash up to the previous step. `terms` are those of `step`, as in `RateShare`."""
-    if step <= model.rates.end or not model.rates.last:
+def hashes_before(model: Model, step: int) -> tuple[int | None, ...]:
+    """Each schedule's running hash up to the previous step. This may call `learning_rate` for earlier steps."""
+    if step <= model.rates.end:
         return ()
-    found = tuple(running_hash(model, schedule, step - 1) for schedule in range(len(terms)))
-    for schedule, (before, term) in enumerate(zip(found, terms, strict=True)):
+    return tuple(running_hash(model, schedule, step - 1) for schedule in range(len(model.rates.last)))
+
+
+def extend(model: Model, step: int, earlier: tuple[int | None, ...], terms: tuple[int | None, ...]) -> None:
+    """Adds `step` to the running hashes. `earlier` and `terms` are as in `RateShare`."""
+    for schedule, (before, term) in enumerate(zip(earlier, terms, strict=False)):
         if before is not None and term is not None:  # A second attempt at the step replaces a bad read.
             model.own_rates[schedule][step - model.rates.end :] = array("I", [next_hash(before, step, term)])
-    return found
 
 
 def running_hash(model: Model, schedule: int, step: int) -> int | None:

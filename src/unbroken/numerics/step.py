@@ -190,7 +190,8 @@ class Step:
         fits = all(fixed_point.fits(view.scale, view.amax) for view in views)
         norms = {name: math.hypot(*(view.norm for view in self.views_of(name))) for name in self._model.layer_states}
         cause = self._first_non_finite(losses, finite)
-        inputs = tuple(self._batch_hashes), self._rate, self._model.rates.after(self.number), self._rate_share()
+        share = self._rate_share()  # Before `_rate`, since a job may note the last step that it was asked for.
+        inputs = tuple(self._batch_hashes), self._rate, self._model.rates.after(self.number), share
         earlier_rates = self._model.rates.after(self.number - 1)
         return StepStats(losses, self.examples, norms, fits, finite, cause, self.beyond_range(), *inputs, earlier_rates)
 
@@ -237,6 +238,11 @@ class Step:
         """Asked for only once, so that the update uses the rate that the workers have compared."""
         return own_rates.learning_rate(self._model, self.number)
 
+    @cached_property
+    def _earlier_hashes(self) -> tuple[int | None, ...]:
+        """Only once, so that no other step's rate is asked for between `_rate` and the update."""
+        return own_rates.hashes_before(self._model, self.number)
+
     def _rate_share(self) -> RateShare | None:
         model, known = self._model, self._model.rates
         if not (due := trial_steps_due(model, self.number)):
@@ -244,8 +250,9 @@ class Step:
         scheduled = tuple(trial_settings(model, name, due) for name in known.owners)
         if not known.has_ended(self.number):
             return None
+        earlier = self._earlier_hashes
         terms = scheduled if self._rate is None else (rate_hash(self._rate),)
-        earlier = own_rates.hashes_before(model, self.number, terms)
+        own_rates.extend(model, self.number, earlier, terms)
         return RateShare(model.carried_rates.before(known, self.number), terms, earlier)
 
     def _load(self, micro_batch: int) -> Batch:
