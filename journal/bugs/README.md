@@ -60,6 +60,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [With a clock that was a minute ahead, `run` trained in a live cluster's directory](clock-ahead-starts-a-second-run.md) | fixed |
 | [With a new etcd or token, an old copy beneath a late mount was resumed](old-copy-beneath-a-late-mount.md) | fixed |
 | [`--forget-run` on a host with a missing mount threw a live run out](forget-run-takes-a-live-run.md) | fixed |
+| [`--forget-run` on a snapshot of a live run threw that run out](snapshot-takes-a-live-run.md) | fixed |
 | [`export` deleted the earlier export and reported success before anything was on the disk](export-is-not-durable.md) | fixed |
 | [`export` deleted the files of another model in OUT](export-deletes-another-model.md) | fixed |
 | [`export` replaced another run's export in silence](export-replaces-another-run-s.md) | fixed |
@@ -153,6 +154,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An outvoted host with most of the workers was never doubted, and later trained alone](outvoted-host-clears-itself.md) | fixed |
 | [An update that swapped a function or hooked a parameter resumed with other bits](update-swaps-a-function.md) | fixed |
 | [Another constant went unnoticed within a read-only mapping](constant-in-a-read-only-mapping.md) | fixed |
+| [Beyond the table of rates, `learning_rate` was asked for earlier steps just before an update](rate-asked-out-of-order.md) | fixed |
 | [Beyond the table of rates, a resume compared only samples of the rates](rates-beyond-the-table.md) | fixed |
 | [Beyond the table of rates, hosts with different schedules can still take turns unnoticed](schedules-take-turns-beyond-the-table.md) | fixed |
 | [Gradients of float64 parameters near 1e-316 became 0](tiny-float64-gradients-become-0.md) | fixed |
@@ -320,6 +322,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A process id or a host's name in a batch's own dictionaries or tensors was taken for other data](process-id-outside-an-object.md) | fixed |
 | [A rank, a folder or a random id that collate put into a batch's own dictionary was taken for other data](other-mark-of-a-process-in-a-batch.md) | fixed |
 | [A refused `--from-save` closed a run to the earlier release](refused-from-save-leaves-the-marker.md) | fixed |
+| [A restarted worker held the run up while it computed every rate since its host had started](restarted-worker-recomputes-rates.md) | fixed |
 | [A run that ended on a borrowed store was shown as dead, and its history lacked the end](borrowed-store-misses-the-end.md) | fixed |
 | [A run whose `steps` was lowered to its saved step finished without evaluating it](lowering-steps-skips-the-last-evaluation.md) | fixed |
 | [A run's end was not recorded if the host that lent its store failed just then](lender-fails-at-the-end.md) | fixed |
@@ -341,6 +344,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [After --from-save, the metrics named a checkpoint that was set aside, and ignored the new ones](metrics-name-a-checkpoint-that-was-set-aside.md) | fixed |
 | [After a clean stop, status could say that the run was killed](clean-stop-reported-as-killed.md) | fixed |
 | [After a coordinator's crash, a worker was evicted for under a second of silence](healthy-worker-evicted-after-a-crash.md) | fixed |
+| [After a loss of power, a dead coordinator's pulse got the real directory refused as a copy](pulse-outlives-a-loss-of-power.md) | fixed |
 | [After a refused --from-save, `status` said that a finished run was at step 0](status-after-a-refused-going-back.md) | fixed |
 | [After a return to a checkpoint that was set aside, the steps in between were not read](detour-hides-recorded-steps.md) | fixed |
 | [An `optimizer` that gives each matrix a random sparse mask was refused by chance](random-mask-refused.md) | fixed |

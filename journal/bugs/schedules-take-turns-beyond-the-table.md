@@ -14,4 +14,4 @@ Comparing only the previous step's rate would have missed two schedules that dif
 
 **Test.** `tests/agent/test_data_check.py::test_a_vote_says_which_rates_came_before_it_even_beyond_the_table`, `tests/coordinator/test_inputs.py::test_a_run_does_not_go_on_from_a_step_that_was_trained_with_other_rates`
 
-**Cost.** One more number in such a vote for each schedule, and 4 bytes for each step. A worker that starts beyond its table calls `learning_rate` for each step that it has missed. That holds the run up unless it is a learner.
+**Cost.** One more number in such a vote for each schedule, and 4 bytes for each step. A worker that starts beyond its table calls `learning_rate` for each step that it has missed, [unless the worker that it replaces has](restarted-worker-recomputes-rates.md). That holds the run up unless it is a learner.

@@ -534,6 +534,25 @@ def test_a_step_s_own_rate_is_the_last_that_is_asked_for_before_its_update(in_ta
             assert asked[-1] == number - 1
 
 
+@pytest.mark.parametrize("last_rate", [0.01, 0.02], ids=["the same", "another"])
+def test_a_restarted_worker_computes_the_rates_again_only_if_the_last_was_another(
+    tmp_path: Path, last_rate: float
+) -> None:
+    asked = list[int]()
+    job = replace(JOB, learning_rate=lambda step: asked.append(step) or 0.01)
+    dead, new = empty_model(replace(JOB, learning_rate=lambda n: last_rate if n == 79 else 0.01)), empty_model(job)
+    whole, dead.rates = rates_of(job), rates_of(replace(job, steps=10))
+    with open(tmp_path / "rates", "w+b") as file:
+        new.rates, dead.rates_file, new.rates_file = dead.rates, file.fileno(), file.fileno()
+        for number in (11, 90, 79, 80):
+            Step(dead, [], number).stats()
+        asked.clear()
+        for number in (81, 70, 71):
+            share = Step(new, [], number).stats().rate_share
+            assert share and earlier_hashes([share]) == {whole.after(number - 1)}
+    assert (asked == [79, 80, 69, 70]) == (last_rate == 0.01)
+
+
 def test_slow_rates_are_no_hang(monkeypatch: pytest.MonkeyPatch) -> None:
     """Each takes 0.1 s, and no block may take `SECONDS`."""
     calls = list[int]()

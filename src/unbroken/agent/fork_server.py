@@ -20,7 +20,7 @@ from unbroken.agent.job_processes import ignore_sigterm, let_forks_be_terminated
 from unbroken.agent.linux import fork_for, read_whole
 from unbroken.agent.preflight_runner.data_check import check_inputs
 from unbroken.agent.preflight_runner.late_trials import earlier_step
-from unbroken.agent.preflight_runner.runner import open_profiled, preflight
+from unbroken.agent.preflight_runner.runner import has_other_sources, open_profiled, preflight
 from unbroken.agent.relay import relay_for_others
 from unbroken.agent.spot_checks.checker import check_samples
 from unbroken.agent.spot_checks.source_snapshot import import_from
@@ -123,7 +123,9 @@ def run_role(role: Role, agent: socket.socket, descriptors: list[int]) -> None:
             timeout = _call_timeout(settings)
             job = open_profiled(settings.job, role.preflight, timeout, settings.memory, role.restarted, allow)
             forbid_eager_fallback(stop=True)  # Otherwise a job could compile at every step, for ever.
-            work(job, role.preflight, settings, role.credentials, role.name, role.restarted, agent, descriptors[0])
+            if os.fstat(descriptors[1]).st_size and has_other_sources(role.preflight):
+                os.ftruncate(descriptors[1], 0)  # The last worker's rates may not be this one's.
+            work(job, role.preflight, settings, role.credentials, role.name, role.restarted, agent, *descriptors)
         case fork_client.CheckerRole(settings, profiled, sources):
             profiled = import_from(sources, profiled)
             load = partial(

@@ -7,7 +7,7 @@ import signal
 import socket
 import zlib
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 from unbroken.agent.core_rotation import CoreRotation
@@ -47,6 +47,7 @@ class _Slot:
     backoff: float = _FIRST_BACKOFF
     overrun: int = 0  # How many whole timeouts the worker's current call had taken at the last check.
     start_timeouts: int = 1  # How many a start may take. It doubles with each that was killed, which may just be slow.
+    rates_file: int = field(default_factory=lambda: os.memfd_create("unbroken-rates"))  # See numerics/own_rates.py.
 
     def vacate(self, now: float) -> None:
         self.backoff = min(2 * self.backoff, _MAX_BACKOFF) if now - self.started < _SHORT_LIFE else _FIRST_BACKOFF
@@ -123,7 +124,8 @@ class WorkerProcesses:
 
     def _start(self, slot: _Slot, now: float) -> None:
         slot.watchdog = CallWatchdog()
-        slot.child = self._fork_client.start(self._role(f"{slot.name}-{slot.starts}"), slot.watchdog.descriptor)
+        role = self._role(f"{slot.name}-{slot.starts}")
+        slot.child = self._fork_client.start(role, slot.watchdog.descriptor, slot.rates_file)
         slot.starts, slot.started, slot.loads = slot.starts + 1, now, 0
         if self._route:
             slot.child.tell(encode(self._route))

@@ -63,6 +63,8 @@ class Model:
         self.carried_rates = CarriedRates()
         self.own_rates: dict[int, array[int]] = {}
         """For own_rates.py: each schedule's running hashes, from the table's last step on."""
+        self.rates_file: int | None = None
+        """The descriptor of a file that passes those of `learning_rate` on to the worker that replaces this one."""
         self.scheduler_trials: dict[str, tuple[LayerState, array[int]]] = {}
         """For `trial_settings`: miniatures, each with the hashes of its steps so far."""
         self.saved_step = 0

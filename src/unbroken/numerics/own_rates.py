@@ -3,11 +3,13 @@
 The hash that the votes carry on says what the run has used. Only this one shows that a host would have used the same.
 """
 
+import os
 from array import array
+from contextlib import suppress
 
 from unbroken.numerics.miniatures import trial_settings
 from unbroken.numerics.model import Model
-from unbroken.numerics.rate_hashes import next_hash, rate_hash
+from unbroken.numerics.rate_hashes import WIDTH, next_hash, rate_hash
 
 
 def learning_rate(model: Model, step: int) -> float | None:
@@ -29,16 +31,40 @@ def extend(model: Model, step: int, earlier: tuple[int | None, ...], terms: tupl
     for schedule, (before, term) in enumerate(zip(earlier, terms, strict=False)):
         if before is not None and term is not None:  # A second attempt at the step replaces a bad read.
             model.own_rates[schedule][step - model.rates.end :] = array("I", [next_hash(before, step, term)])
+            _pass_on(model, step - model.rates.end)
 
 
 def running_hash(model: Model, schedule: int, step: int) -> int | None:
     """None if this process lacks the schedule, or if that does not agree with the table's last entry."""
     end, (at_the_end, last_term) = model.rates.end, model.rates.last[schedule]
-    hashes = model.own_rates.setdefault(schedule, array("I"))
+    if schedule not in model.own_rates:
+        model.own_rates[schedule] = _inherited(model)
+    hashes = model.own_rates[schedule]
     while (due := end + len(hashes)) <= step:
         rate = learning_rate(model, due)
         term = trial_settings(model, model.rates.owners[schedule], due) if rate is None else rate_hash(rate)
         if term is None or (due == end and term != last_term):
             return None
         hashes.append(next_hash(hashes[-1], due, term) if hashes else at_the_end)
+        _pass_on(model, len(hashes) - 1)
     return hashes[step - end]
+
+
+def _pass_on(model: Model, changed: int) -> None:
+    """Writes the hashes from index `changed` on. Whenever this process dies, the file has no gap."""
+    if (file := model.rates_file) is not None and model.job.learning_rate is not None:
+        with suppress(OSError):
+            kept = min(os.fstat(file).st_size // WIDTH, changed)
+            os.ftruncate(file, WIDTH * kept)
+            os.pwrite(file, model.own_rates[0][kept:].tobytes(), WIDTH * kept)
+
+
+def _inherited(model: Model) -> "array[int]":
+    """The hashes of the worker that this one replaces, unless its last rate, which may be a bad read, is another."""
+    hashes = array("I")
+    if (file := model.rates_file) is not None and model.job.learning_rate is not None:
+        with suppress(OSError):
+            hashes.frombytes(os.pread(file, os.fstat(file).st_size // WIDTH * WIDTH, 0))
+    step = model.rates.end + len(hashes) - 1
+    rate = learning_rate(model, step) if len(hashes) > 1 else None
+    return hashes if rate is not None and hashes[-1] == next_hash(hashes[-2], step, rate_hash(rate)) else array("I")

@@ -69,11 +69,12 @@ def work(
     restarted: bool,
     agent: socket.socket,
     watchdog: int,
+    rates_file: int,
 ) -> None:
     """Runs a worker until it is told to exit.
 
     Over `agent` the host's agent says where the coordinator is, and answers spot checks. `watchdog` is the file
-    descriptor of the page that the worker shares with it.
+    descriptor of the page that the worker shares with it. `rates_file` is for `Model.rates_file`.
     """
     profile, deadline = preflight.profile, settings.deadline
     network = Network(Keys(credentials.token, credentials.run, credentials.salt), settings)
@@ -88,7 +89,7 @@ def work(
     model = Model(job, Calls(job.seed, device, training.announce_call), device)
     model.calls.retries_loads, model.allowed_uses = False, profile.allowed_uses
     model.hasher.hashed, model.hasher.notes, model.rates = preflight.hashed, preflight.notes, preflight.rates
-    model.hasher.constants = Constants(preflight.constants)
+    model.hasher.constants, model.rates_file = Constants(preflight.constants), rates_file
     model.sparse_dims, model.order = profile.sparse_dims, profile.order
     model.held_out_size = profile.held_out.size if profile.held_out else 0
     store = open_registered(settings.directory, credentials.run)

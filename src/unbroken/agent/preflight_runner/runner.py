@@ -259,6 +259,10 @@ def _private_bytes(process: psutil.Process) -> int:
     return int(used.rss - used.shared)
 
 
+def has_other_sources(profiled: PreflightResult) -> bool:
+    return any(source_digest(path) != digest for path, digest in profiled.sources.items())
+
+
 def open_profiled(
     file: JobFile,
     profiled: PreflightResult,
@@ -272,7 +276,7 @@ def open_profiled(
     `allow` is told how many seconds may pass from then on. 0 means that the preflight times its own calls.
     """
     allow(seconds := call_timeout + _LOAD_MARGIN * profiled.call_times.get(STARTING, CallTimes(0, 0)).longest)
-    if any(source_digest(path) != digest for path, digest in profiled.sources.items()):
+    if has_other_sources(profiled):
         allow(0)
         now = preflight(file, call_timeout, memory)
         differences = [*job_differences(profiled.job, now.job), *bits_differences(profiled.bits, now.bits)]
