@@ -2,20 +2,26 @@
 
 import re
 from contextlib import nullcontext
+from dataclasses import replace
 from itertools import islice
 from pathlib import Path
+from threading import Event
 from typing import Any
 
 import pytest
+import torch
 
 from tests.checkpoint.test_optimizer_state import checkpoint, hashes, restored
 from tests.support.inprocess import load, path, planned, probe
 from tests.support.preflight import outcomes
 from unbroken import Job
+from unbroken.agent.preflight_runner import late_trials
+from unbroken.agent.spot_checks.confined import ConfinedTrials
 from unbroken.errors import Refused
 from unbroken.numerics import reference
 from unbroken.numerics.batches import data_order
 from unbroken.numerics.model import empty_model
+from unbroken.numerics.optimizer_plan import OptimizerPlan
 from unbroken.numerics.planned_optimizer import with_plan
 from unbroken.numerics.samples import UpdateSample
 from unbroken.preflight.checks.other_layers import check_other_layers
@@ -29,6 +35,10 @@ OUTCOMES: list[tuple[dict[str, Any], str]] = [
     ({"optimizer": "head first", "scheduler": "adds"}, "0.weight would never be trained"),
     ({"optimizer": "ruled", "at": 200}, "would lose"),
     ({"optimizer": "prunes", "at": 200}, "would lose"),
+    ({"optimizer": "never swaps", "scheduler": "swaps", "at": 200}, "lr_scheduler .* would lose"),
+    ({"scheduler": "prunes", "at": 200}, "lr_scheduler .* would lose"),
+    ({"optimizer": "never swaps", "scheduler": "swaps, and is replayed", "at": 200, "steps": 400}, ""),
+    ({"scheduler": "watches", "at": 200, "steps": 400}, ""),
     ({"scheduler": "by size"}, "other rates at step 5.* the size of the parameters"),
     ({"count": "learnt"}, r"count\.detach"),
     *(({"optimizer": name}, "") for name in ("clips each layer", "logs, and trains the head", "watches", "averages")),
@@ -75,6 +85,13 @@ def test_idle_steps_that_do_no_harm_are_allowed(optimizer: str, steps: tuple[int
     hashes(empty_model(watched(optimizer=optimizer, idle="weight and bias", idle_steps=steps)), 0, 10)
 
 
+@pytest.mark.parametrize("optimizer", ["thaws a group", "thaws half of a group", "thaws a group, with one count"])
+def test_a_thaw_stops_the_run_only_if_the_plain_loop_has_counted_on(optimizer: str) -> None:
+    job = watched(optimizer=optimizer, at=4)
+    with nullcontext() if optimizer == "thaws a group" else pytest.raises(Refused, match="before step 5"):
+        hashes(empty_model(job), 0, 8)
+
+
 @pytest.mark.parametrize(
     ("arguments", "is_sound"),
     [
@@ -87,7 +104,12 @@ def test_idle_steps_that_do_no_harm_are_allowed(optimizer: str, steps: tuple[int
     ids=str,
 )
 def test_a_spot_check_tries_the_real_state_beside_another_layer(arguments: dict[str, Any], is_sound: bool) -> None:
-    job, name = load("across", at=1, **arguments), "1"
+    job = load("across", at=1, **arguments)
+    with nullcontext() if is_sound else pytest.raises(Inexact, match="depends on other parameters"):
+        assert not spot_check(job)
+
+
+def spot_check(job: Job, name: str = "1") -> str:
     run = reference.train(model := empty_model(job))
     list(islice(run, 125))
     tensors = {key: tensor.clone() for key, tensor in model.layer_states[name].state().items()}
@@ -96,9 +118,36 @@ def test_a_spot_check_tries_the_real_state_beside_another_layer(arguments: dict[
     sample = UpdateSample(result, name, [(v.scale, v.amax) for v in views], before[name].state, after[name].state)
     tensors |= {f"sum {place}": view.copy_of_totals() for place, view in enumerate(views)}
     layers = (LayerProfile("Linear", Cost(864, 288, 576), 24, 24, 0.001, 0.002),) * 3
-    recomputer = Recomputer(empty_model(job), JobProfile(layers, (), data_order(job), job.steps, None, {}, 0), 1 << 20)
-    with nullcontext() if is_sound else pytest.raises(Inexact, match="depends on other parameters"):
-        assert not recomputer.difference(sample, tensors)
+    profile = JobProfile(layers, (), data_order(job), job.steps, None, {}, 0)
+    return Recomputer(empty_model(job), profile, 1 << 20, ConfinedTrials()).difference(sample, tensors)
+
+
+def test_a_spot_check_lets_no_hook_save_the_other_layer(tmp_path: Path) -> None:
+    def optimizer(named: list[tuple[str, Any]]) -> Any:
+        def save(*_: object) -> None:
+            (tmp_path / " ".join(sorted({name[0] for name, _ in named}))).touch()
+
+        (made := job.optimizer(named)).register_step_post_hook(save)
+        return made
+
+    job = load("across")
+    assert not spot_check(replace(job, optimizer=optimizer))
+    assert sorted(file.name for file in tmp_path.iterdir()) == ["0", "1", "2"]
+
+
+def test_a_confined_trial_that_waits_is_given_up_for_good() -> None:
+    confined = ConfinedTrials()
+    assert [confined(trial) for trial in (lambda: True, Event().wait, lambda: True)] == [True, False, False]
+
+
+def test_late_trials_compile_nothing(monkeypatch: pytest.MonkeyPatch) -> None:
+    def check(*_: object, **__: object) -> OptimizerPlan:
+        compiled = torch.compile(lambda x: x + torch.compiler.is_compiling(), backend="eager")
+        return OptimizerPlan(left_out=f"compiled: {compiled(torch.zeros(())).item()}")
+
+    monkeypatch.setattr(late_trials, "check_other_layers", check)
+    trials = late_trials.LateTrials(load("across", scheduler="logs"), [], 1, 1 << 30, 0)
+    assert trials.check_optimizers(int).left_out == "compiled: 0.0"
 
 
 @pytest.mark.parametrize(
@@ -106,6 +155,7 @@ def test_a_spot_check_tries_the_real_state_beside_another_layer(arguments: dict[
     [
         {"scheduler": "resets", "at": 4},
         {"optimizer": "counts always", "scheduler": "resets", "at": 4},
+        {"optimizer": "weights first", "scheduler": "adds biases", "at": 4},
         {"optimizer": "averages"},
         pytest.param(
             {"optimizer": "touchy"},

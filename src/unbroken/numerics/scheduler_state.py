@@ -17,7 +17,7 @@ import torch
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
-from unbroken.errors import Refused
+from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.calls import Calls
 from unbroken.numerics.containers import from_plain, to_plain
 from unbroken.numerics.hidden_state import outline
@@ -27,6 +27,8 @@ from unbroken.numerics.state import State, can_flatten, flatten, nested, savable
 
 _Key = tuple[int, str]
 """The place of a scheduler in `members`, and the name of its attribute."""
+_Members = list[tuple[dict[str, Any], list[torch.Tensor]]]
+"""Each parameter group, with the parameters that it had at some time."""
 
 
 class _Notes(msgspec.Struct, frozen=True):
@@ -44,7 +46,7 @@ class SchedulerState:
     def __init__(self, name: str, make: Callable[[], LRScheduler], optimizer: Optimizer, calls: Calls) -> None:
         """`name` is the layer state's, and `make` builds a scheduler for `optimizer`."""
         self._name, self._make, self._optimizer, self._calls = name, make, optimizer, calls
-        self._unscheduled = _copy_settings(optimizer)
+        self._unscheduled, self._first_members = _copy_settings(optimizer), _members(optimizer)
         self._build()
         self._initial = [copy.deepcopy(savable(vars(member))) for member in self.members]
         self._initial_json = [{key: _as_text(value) for key, value in own.items()} for own in self._initial]
@@ -128,7 +130,13 @@ class SchedulerState:
         else:
             noted = msgspec.convert(notes, _Notes)
         if repeats := noted.hidden is None or self.has_hidden_changes:
-            self._repeat(noted.steps if noted.hidden is None else 0, noted.hidden is None and is_only_setter)
+            steps, compare = noted.steps if noted.hidden is None else 0, noted.hidden is None and is_only_setter
+            try:
+                self._repeat(steps, compare)
+            except (JobFailed, Refused):
+                if _ids(_members(self._optimizer)) == _ids(self._first_members):
+                    raise
+                self._repeat(steps, compare, ungrouped=True)  # It may be the scheduler that changed the groups.
         hidden = self._hidden()
         for place, (member, initial, changed) in enumerate(zip(self.members, self._initial, saved, strict=True)):
             for key in savable(vars(member)):
@@ -139,19 +147,26 @@ class SchedulerState:
         self._steps = noted.steps
         return repeats
 
-    def _repeat(self, steps: int, compare: bool) -> None:
-        """Makes what is hidden as it was after `steps`. The optimizer keeps its settings."""
-        groups = self._optimizer.param_groups
+    def _repeat(self, steps: int, compare: bool, ungrouped: bool = False) -> None:
+        """Makes what is hidden as it was after `steps`. The optimizer keeps its settings.
+
+        With `ungrouped` it begins with the groups that the optimizer was made with.
+        """
+        groups, members = self._optimizer.param_groups, _members(self._optimizer)
         restored, expected = [dict(group) for group in groups], settings_hash(groups)
         try:
-            _set_settings(self._optimizer, self._unscheduled if self._steps else self._first_settings)
-            if self._steps:
+            if ungrouped:
+                _set_members(self._optimizer, self._first_members)
+            _set_settings(self._optimizer, self._unscheduled if self._steps or ungrouped else self._first_settings)
+            if self._steps or ungrouped:
                 self._build()
             with catch_warnings(action="ignore"):  # PyTorch warns that no update was made.
                 for step in range(1, steps + 1):
                     self.step_after(step)
             differs = settings_hash(groups) != expected
         finally:
+            if len(groups) != len(members):  # If not, they stay, since the scheduler may hold one that it has added.
+                _set_members(self._optimizer, members)
             for group, settings in zip(groups, restored, strict=True):
                 group.clear()
                 group.update(settings)
@@ -197,6 +212,20 @@ class SchedulerState:
 
 def _holds_function(value: object) -> bool:
     return any(map(callable, value if isinstance(value, list) else [value]))
+
+
+def _members(optimizer: Optimizer) -> _Members:
+    return [(group, list(group["params"])) for group in optimizer.param_groups]
+
+
+def _set_members(optimizer: Optimizer, members: _Members) -> None:
+    optimizer.param_groups[:] = [group for group, _ in members]
+    for group, parameters in members:
+        group["params"][:] = parameters
+
+
+def _ids(members: _Members) -> list[list[int]]:
+    return [list(map(id, parameters)) for _, parameters in members]
 
 
 def _copy_settings(optimizer: Optimizer) -> list[dict[str, Any]]:

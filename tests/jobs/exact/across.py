@@ -118,6 +118,24 @@ class Counting(Optimizer):
                 parameter.detach().sub_(parameter.grad, alpha=group["lr"] / group["step"])
 
 
+def thawing(named: Named, at: int, frozen: str = "01", has_one_count: bool = False) -> Optimizer:
+    """The backbone has a group of its own. The `frozen` layers are thawed after `at` updates."""
+
+    def hook(optimizer: Any, *_: object) -> None:
+        optimizer.updates += 1
+        for parameter in later if optimizer.updates == at else ():
+            parameter.requires_grad_(True)
+        for group in optimizer.param_groups if has_one_count else ():
+            group["step"] = max(one["step"] for one in optimizer.param_groups)
+
+    optimizer: Any = Counting(named, at)
+    for group, layers in zip(optimizer.param_groups, ("01", "2"), strict=True):
+        group["params"] = [p for name, p in named if name[0] in layers]
+    later, optimizer.updates = [p.requires_grad_(False) for name, p in named if name[0] in frozen], 0
+    optimizer.register_step_post_hook(hook)
+    return optimizer
+
+
 def averaging(named: Named, at: int) -> Optimizer:
     def average(optimizer: Any, _: Named) -> None:
         optimizer.last.append([p.detach().clone() for _, p in named])
@@ -166,6 +184,25 @@ def reset(scheduler: Any) -> None:
         parameter.detach().mul_(0.9)
 
 
+def add_biases(scheduler: Any) -> None:
+    if scheduler.last_epoch == scheduler.at:
+        scheduler.optimizer.add_param_group({"params": scheduler.optimizer.biases})
+
+
+def weights_first(named: Named, at: int) -> Optimizer:
+    optimizer: Any = AdamW([p for _, p in named if p.ndim == 2])
+    optimizer.biases = [p for _, p in named if p.ndim == 1]
+    return optimizer
+
+
+def swap(scheduler: Any) -> None:
+    scheduler.optimizer.param_groups[0]["rule"] = torch.sign
+
+
+def hook_members(act: Callable[[Any, Named], object], scheduler: Any) -> None:
+    act(None, [("", parameter) for parameter in members(scheduler.optimizer)])  # type: ignore[misc]
+
+
 def by_size(optimizer: Optimizer, at: int) -> LRScheduler:
     size = sum(parameter.numel() for parameter in members(optimizer))
     return LambdaLR(optimizer, lambda step: 1 / (1 + max(step - at, 0) / size))
@@ -195,6 +232,11 @@ OPTIMIZERS: dict[str, Callable[..., Optimizer]] = {
     "skips spikes": SkipsSpikes,
     "counts if used": Counting,
     "counts always": partial(Counting, skips=False),
+    "thaws a group": thawing,
+    "thaws half of a group": partial(thawing, frozen="0"),
+    "thaws a group, with one count": partial(thawing, has_one_count=True),
+    "weights first": weights_first,
+    "never swaps": lambda named, at: Ruled(named, 0),
     "averages": averaging,
     "orthogonal": orthogonal,
 }
@@ -205,6 +247,11 @@ SCHEDULERS: dict[str, Callable[..., LRScheduler]] = {
     "adds": partial(Acting, lambda scheduler: add(scheduler.optimizer, scheduler.optimizer.named)),
     "resets": partial(Acting, reset, is_replayed=True),
     "bounds": partial(Acting, lambda scheduler: setattr(scheduler.optimizer, "bound", 0.01)),
+    "adds biases": partial(Acting, add_biases, is_replayed=True),
+    "swaps": partial(Acting, swap),
+    "swaps, and is replayed": partial(Acting, swap, is_replayed=True),
+    "prunes": partial(Acting, partial(hook_members, prune)),
+    "watches": partial(Acting, partial(hook_members, watch)),
     "by size": by_size,
 }
 

@@ -10,6 +10,7 @@ from functools import partial
 from typing import Any
 
 import msgspec
+import torch
 
 from unbroken.agent.preflight_runner.confinement import confine, disconnect
 from unbroken.agent.preflight_runner.subprocesses import CallLog, in_child, limit_growth
@@ -50,6 +51,8 @@ class LateTrials:
         for index in layers:
             self._try(index, late_updates.check_late_resumes)
             self._try(index, late_updates.check_late_changes)
+        for index in (index for index, probe in enumerate(self.probes) if probe.schedules):
+            self._try(index, late_updates.check_scheduled_changes)
         with suppress(JobFailed):  # The store's threads and modules must not stay in this process.
             asked = in_child(lambda: "the store", lambda: [earlier_step()], int, 1, _STORE_SECONDS)
             for step in filter(None, list(asked) if layers and self.saved_step else ()):
@@ -76,6 +79,7 @@ class LateTrials:
             if index is not None:
                 model.sparse_dims, model.saved_step = self.probes[index].sparse_dims, self.saved_step
                 build_layer(model, index)
+            torch.compiler.set_stance("force_eager")  # Miniatures are compared only with each other.
             disconnect()
             confine()
             with suppress(JobFailed, MemoryError):

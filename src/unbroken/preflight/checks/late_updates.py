@@ -6,6 +6,7 @@ leave a cache stale, so a difference counts only if it comes again after a long 
 
 import dis
 import sys
+import warnings
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from itertools import islice
@@ -19,8 +20,9 @@ from torch import Tensor
 from unbroken.device.host import tensor_digest
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.layer_state import LayerState, without_held_state
-from unbroken.numerics.model import Model
+from unbroken.numerics.model import Model, describe_state
 from unbroken.numerics.optimizer_attributes import CARRIED
+from unbroken.numerics.optimizer_state import optimizers_within
 from unbroken.preflight.checks.optimizers import cannot_be_exact, kinds_of_gradient, miniature, trial_update
 from unbroken.preflight.checks.skipping import Place, SkippingTrial, around
 from unbroken.preflight.spot_checks.side_effects import is_library_name
@@ -32,15 +34,20 @@ _STRETCH, _MOST_STRETCHES = 5000, 3
 class _Trial(SkippingTrial):
     """A miniature of one layer state."""
 
-    def __init__(self, model: Model, state: LayerState, sparse: bool, counts: Iterable[Place] = ()) -> None:
-        super().__init__(miniature(model, state), counts)
+    def __init__(
+        self, model: Model, state: LayerState, sparse: bool, counts: Iterable[Place] = (), scheduled: bool = False
+    ) -> None:
+        super().__init__(miniature(model, state, scheduled=scheduled), counts)
         self._model, self._real, self._sparse = model, state, sparse
 
     def update(self, number: int) -> None:
         trial_update(self._model, self.state, number, self._sparse)
+        if self.state.scheduler:
+            with warnings.catch_warnings(action="ignore"), self.state.scheduling():
+                self._model.step_scheduler(self.state, number)
 
     def new(self) -> "_Trial":
-        return _Trial(self._model, self._real, self._sparse, self._counts)
+        return _Trial(self._model, self._real, self._sparse, self._counts, self.state.scheduler is not None)
 
     def resumes_differently(self, updates: Iterable[int], is_earlier: bool = False) -> bool:
         """`is_earlier` makes the checkpoint one of an earlier version."""
@@ -73,6 +80,12 @@ class _Trial(SkippingTrial):
         with suppress(JobFailed):
             return any(len(hook_numbers(a)) != len(hook_numbers(b)) and hooked(a) != hooked(b) for a, b in pairs)
         return False
+
+    def code(self) -> list[object]:
+        """The functions that the optimizer and its groups hold, and the numbers of the parameters' hooks."""
+        holders = [one for own in optimizers_within(self.state.optimizer) for one in (vars(own), *own.param_groups)]
+        functions = [value for holder in holders for value in holder.values() if callable(value)]
+        return [*functions, *(hook_numbers(one.parameter) for one in self.state.trainables)]
 
     def weights(self) -> list[tuple[str, bool]]:
         return [(tensor_digest(one.parameter), one.parameter.requires_grad) for one in self.state.trainables]
@@ -137,6 +150,29 @@ def check_late_changes(model: Model) -> None:
                     f"{cannot_be_exact(scout.state)}: by update {count + 2} it has made a change that a checkpoint "
                     "would lose, as by swapping a function or hooking a parameter. Make functions and hooks together "
                     "with the optimizer, and let them go by a flag or a mask in `state` or an attribute."
+                )
+
+
+def check_scheduled_changes(model: Model) -> None:
+    """The same for a scheduler that changes the optimizer's code. A restore that replays it makes the change again."""
+
+    def differs(count: int, stretch: int) -> bool:
+        (trial := scout.new()).run([1])
+        before = trial.code()
+        trial.run([2, *range(count - stretch, count - 1), *around([count])])
+        if trial.code() == before or not trial.state.scheduler or trial.state.scheduler.is_slow_to_restore:
+            return False
+        return trial.resumes_differently([count + 3, count + 4])
+
+    for state in [state for state in model.layer_states.values() if state.scheduler and not state.scheduler.is_stock]:
+        with suppress(JobFailed):
+            scout = _Trial(model, state, kinds_of_gradient(state)[0], scheduled=True)
+            suspects = (count for count in scout.scout(model.job.steps - 1) if differs(count, 2))
+            for count in (count for count in islice(suspects, _MOST_STRETCHES) if differs(count, _STRETCH)):
+                raise Refused(
+                    f"The lr_scheduler of {describe_state(state.name)} cannot be made exact: by step {count + 2} it "
+                    "has made a change that a checkpoint would lose, as by swapping a function or hooking a parameter. "
+                    "Make those together with the optimizer, and let them go by a flag or a mask in an attribute."
                 )
 
 

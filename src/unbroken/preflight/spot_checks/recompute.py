@@ -4,10 +4,11 @@ A sample may also trigger the more costly tests in chain_check.py and side_effec
 """
 
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from copy import deepcopy
 from functools import partial
+from operator import call
 
 import torch
 from torch import nn
@@ -49,15 +50,20 @@ class Inexact(UnbrokenError):
 class Recomputer:
     """Checks one sample after another. `difference` is the entry point."""
 
-    def __init__(self, model: Model, profile: JobProfile, memory: int) -> None:
-        """`model` starts empty. It caches layers for later samples, as long as they take less than `memory` bytes."""
+    def __init__(
+        self, model: Model, profile: JobProfile, memory: int, confined: Callable[[Callable[[], bool]], bool] = call
+    ) -> None:
+        """`model` starts empty. It caches layers for later samples, as long as they take less than `memory` bytes.
+
+        `confined` runs a trial with false weights, which the job's hooks must not be able to save or send.
+        """
         self.setup_seconds = 0.0
         """The processor time of all layers' first samples, which build a layer and may compile it."""
         self.side_effects: set[str] = set()
         """The kinds of write to shared state that forward passes have made so far."""
         self.omission = ""
         """Why a chain check was left out or cut short, if one was."""
-        self._model, self._profile, self._memory = model, profile, memory
+        self._model, self._profile, self._memory, self._confined = model, profile, memory, confined
         # Use the libraries' own seeding, so that the workers' faster seeding is checked too.
         model.calls.seed_generators = model.device.seed
         model.sparse_dims = profile.sparse_dims
@@ -253,10 +259,11 @@ class Recomputer:
         sizes = {index: layer.cost.gradient for index, layer in enumerate(self._profile.layers) if layer.cost.gradient}
         size = sizes.pop(int(sample.layer_state.partition(".")[0]), 0)
         fitting = [index for index in sizes if sizes[index] <= max(size, _SMALL_LAYER_BYTES)]
+        if not (updates and fitting):
+            return False
+        other = min(fitting, key=lambda index: abs(sizes[index] - size))
         with suppress(Exception):  # The state of one layer need not fit an optimizer for two.
-            if updates and fitting:
-                other = min(fitting, key=lambda index: abs(sizes[index] - size))
-                return weights_beside(other, 1e-3, 0.01) != weights_beside(other, -100.0, 2.0)
+            return self._confined(lambda: weights_beside(other, 1e-3, 0.01) != weights_beside(other, -100.0, 2.0))
         return False
 
     def _new_state(self, sample: UpdateSample) -> tuple[Model, LayerState]:
