@@ -1,5 +1,6 @@
 """What an optimizer, a scheduler or a count does across layers is found, however late or rare. Mere logs are fine."""
 
+import os
 import re
 from contextlib import nullcontext
 from dataclasses import replace
@@ -140,14 +141,19 @@ def test_a_confined_trial_that_waits_is_given_up_for_good() -> None:
     assert [confined(trial) for trial in (lambda: True, Event().wait, lambda: True)] == [True, False, False]
 
 
-def test_late_trials_compile_nothing(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_late_trials_compile_nothing_and_reach_no_helper(monkeypatch: pytest.MonkeyPatch) -> None:
     def check(*_: object, **__: object) -> OptimizerPlan:
+        os.write(writing, b"false")
         compiled = torch.compile(lambda x: x + torch.compiler.is_compiling(), backend="eager")
         return OptimizerPlan(left_out=f"compiled: {compiled(torch.zeros(())).item()}")
 
+    reading, writing = os.pipe()
     monkeypatch.setattr(late_trials, "check_other_layers", check)
     trials = late_trials.LateTrials(load("across", scheduler="logs"), [], 1, 1 << 30, 0)
     assert trials.check_optimizers(int).left_out == "compiled: 0.0"
+    os.close(writing)
+    with open(reading, "rb") as helper:
+        assert not helper.read()
 
 
 @pytest.mark.parametrize(

@@ -15,6 +15,7 @@ from functools import cache, partial
 from pathlib import Path
 
 from unbroken.agent.linux import deny_system_calls, map_privately
+from unbroken.agent.preflight_runner.subprocesses import ANSWER_PIPES
 
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 _OPENING = {2: 1, 257: 2}
@@ -89,11 +90,12 @@ def _detach_mappings() -> None:
 
 
 def disconnect() -> None:
-    """For trials that need no data. A hook could upload a miniature, or tell a tracker of a step that has not come."""
+    """For trials that need no data. A hook could upload a miniature, or tell a helper of a step that has not come."""
     null = os.open(os.devnull, os.O_RDWR)
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with suppress(OSError):
-            if stat.S_ISSOCK(os.fstat(descriptor).st_mode):
+            mode = os.fstat(descriptor).st_mode
+            if stat.S_ISSOCK(mode) or (stat.S_ISFIFO(mode) and descriptor not in ANSWER_PIPES):
                 os.dup2(null, descriptor)
     if platform.machine() == "x86_64":
         with suppress(OSError):  # If not, `confine` lets no socket be opened.

@@ -22,6 +22,9 @@ from unbroken.agent.linux import die_with_parent, read_whole
 from unbroken.errors import JobFailed, Refused, UnbrokenError
 from unbroken.preflight.profile import CallTimes
 
+ANSWER_PIPES: set[int] = set()
+"""In a process that `in_child` has made, the descriptors that carry its results."""
+
 
 class CallLog:
     """Times the calls into the user's code, in a file that all the preflight's processes append to."""
@@ -91,6 +94,7 @@ def in_child(
         die_with_parent(parent)
         signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent decides how to stop.
         unshare_file_offsets()
+        ANSWER_PIPES.add(theirs.fileno())
         torch.set_num_threads(threads)
         _produce(describe, produce, theirs)
     theirs.close()

@@ -2,7 +2,6 @@
 
 import os
 import signal
-import stat
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -32,7 +31,11 @@ class ConfinedTrials:
         if (child := os.fork()) == 0:
             try:
                 die_with_parent(parent)
-                _isolate()
+                torch.set_num_threads(1)  # The parent's pool of threads is gone.
+                torch.compiler.set_stance("force_eager")
+                unshare_file_offsets()
+                disconnect()
+                confine()
                 os._exit(_FOUND if trial() else 0)
             finally:
                 os._exit(0)
@@ -45,16 +48,3 @@ class ConfinedTrials:
                 os.kill(child, signal.SIGKILL)
             time.sleep(_POLL_SECONDS)
         return os.waitstatus_to_exitcode(ended[1]) == _FOUND
-
-
-def _isolate() -> None:
-    torch.set_num_threads(1)  # The parent's pool of threads is gone.
-    torch.compiler.set_stance("force_eager")
-    unshare_file_offsets()
-    null = os.open(os.devnull, os.O_RDWR)
-    for descriptor in map(int, os.listdir("/proc/self/fd")):
-        with suppress(OSError):
-            if stat.S_ISFIFO(os.fstat(descriptor).st_mode):  # A helper process may do the writing.
-                os.dup2(null, descriptor)
-    disconnect()
-    confine()
