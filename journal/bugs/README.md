@@ -34,7 +34,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A resume believed a listing that lacked the newest checkpoint](short-listing-restores-an-older-save.md) | fixed |
 | [A run from before commit eed2d49 was refused by later versions](runs-of-early-commits.md) | fixed |
 | [A run that failed on a bad example could not go on, if the fingerprint had sampled that example](mended-example-is-refused.md) | fixed |
+| [A scheduler with hidden state that added a parameter group could not be restored](replay-adds-a-group-again.md) | fixed |
 | [A spent --retract was obeyed again after a refused going back](spent-retract-acts-again.md) | fixed |
+| [A spot check overwrote the weights that a hook had saved](spot-check-overwrites-saved-weights.md) | fixed |
 | [A spot check that failed late left no checkpoint to go back to, or named one that was in doubt](late-finding-has-no-checkpoint.md) | fixed |
 | [A stop saved nothing if one forward or backward pass outlasted --stop-timeout](stop-in-a-long-pass-saves-nothing.md) | fixed |
 | [A stop saved nothing if the coordinator was gone and etcd was away](stop-with-no-coordinator-saves-nothing.md) | fixed |
@@ -131,6 +133,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A run that fails in a tie forgets it, and the faulty side then finishes alone](failure-forgets-an-open-tie.md) | fixed |
 | [A run whose directory was moved away saved into a new run at that path, which then loaded its weights](old-run-writes-into-a-new-run.md) | fixed |
 | [A scheduler that read the weights or the gradients gave each layer another rate](scheduler-reads-weights.md) | fixed |
+| [A scheduler that swapped the optimizer's function or hooked a parameter resumed with other bits](scheduler-swaps-a-function.md) | fixed |
 | [A scheduler that went by its groups' positions after step 256 trained otherwise than the plain loop](scheduler-goes-by-position-late.md) | fixed |
 | [A scheduler that went by the model's size got each layer's size](scheduler-by-model-size.md) | fixed |
 | [A second host on a side's machine confirms its wrong update, if the first still runs](second-host-confirms-its-machine.md) | fixed |
@@ -240,6 +243,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A read error under a large spilled shard killed the worker](disk-error-under-a-large-spill.md) | fixed |
 | [A restarted host could not rejoin once the checkpoint of its --from-save had been pruned](from-save-locks-a-restarted-host-out.md) | fixed |
 | [A run never ends if only workers that were left out as slow can write its last checkpoint](slow-worker-is-not-called-in-to-write.md) | fixed |
+| [A sound job was stopped when it thawed a whole parameter group](frozen-group-stops-the-run.md) | fixed |
 | [A stop took twice --stop-timeout, or never ended if nobody read the output](stop-overruns-its-timeout.md) | fixed |
 | [A temporary folder that hung under a spilled shard stopped all checkpoints](hung-temporary-folder-stops-checkpoints.md) | fixed |
 | [A temporary folder that was missing, cleaned or read-only crashed the host](temporary-folder-crashes-the-host.md) | fixed |
@@ -313,6 +317,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A host that was refused had already bound the run to its later rates](refused-host-rewrites-the-record.md) | fixed |
 | [A host that woke during a failover put off other workers' evictions](frozen-host-s-roster-delays-an-eviction.md) | fixed |
 | [A job that sends large tensors between stages was refused with a `--memory` that it would keep to](plan-far-above-the-peak.md) | fixed |
+| [A job with a compiled update took almost three times as long to start](compiled-update-starts-slowly.md) | fixed |
 | [A late dataclass that two places referred to stopped the run](record-held-twice-stops-the-run.md) | fixed |
 | [A layer whose spot checks always raised got no warning if another stage on its host passed](layer-that-always-raises-in-checks.md) | fixed |
 | [A new coordinator evicts an awaited worker at once in a large run, or before a restore](awaited-worker-evicted-at-once.md) | fixed |
@@ -369,6 +374,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [The coordinator stepped down if the whole store vanished while it wrote a manifest](needless-failover-during-a-commit.md) | fixed |
 | [The documented alert never fired for a run that had never saved](no-alert-before-the-first-save.md) | fixed |
 | [The export of a model with `checkpoint_wrapper` did not load into that model](export-of-wrapped-layers.md) | fixed |
+| [The trials at late counts sent false entries to a helper process](late-trials-reach-a-helper.md) | fixed |
 | [Under an S3 prefix with a backslash, a run seemed to have no history](s3-prefix-with-a-backslash.md) | fixed |
 | [What a data set put into its own objects in only some loads was taken for a cache](attribute-taken-for-a-cache.md) | fixed |
 | [What a layer cached in a data set's objects was taken for other data](cache-in-a-data-set-s-object.md) | fixed |

@@ -24,7 +24,7 @@ class NonFinite(msgspec.Struct, frozen=True, order=True):
     text: str
 
 
-class StepStats(msgspec.Struct, frozen=True):
+class StepStats(msgspec.Struct, frozen=True, omit_defaults=True):
     """What one worker knows once the gradients of a step are summed."""
 
     losses: Losses
@@ -51,7 +51,7 @@ class StepStats(msgspec.Struct, frozen=True):
     """The `OptimizerPlan.group_bits` of the parameters that have a gradient."""
 
 
-class StepResult(msgspec.Struct, frozen=True):
+class StepResult(msgspec.Struct, frozen=True, omit_defaults=True):
     """The result of a step, which is all that a worker needs to apply it."""
 
     step: int
