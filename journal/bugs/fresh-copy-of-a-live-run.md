@@ -12,7 +12,7 @@ coordinator, and some did [at the original's own path](copy-at-the-same-path.md)
 **Cause.** Such a host looks like one that mounts the run's store at another path, while the coordinator has lost it.
 
 **Fix.** In part. After each write of its status, a coordinator renews a lease of 3 s in etcd, its *pulse* (`coordinator/pulse.py`). If the pulse lasts for 6 s while a host's status stands still, that host has another directory.
-It exits 2, or at the original's path waits as for a late mount. A coordinator that lacks the store has no pulse, and so [turns nobody away](copies-of-a-run-share-their-keys.md).
+It waits as for a late mount, and then exits 2. A coordinator that lacks the store has no pulse, and so [turns nobody away](copies-of-a-run-share-their-keys.md).
 A host at a path that is new to etcd also waits up to 5 s for an election to end.
 
 **What remains.** In two cases, a copy's host sees exactly what a host sees that must be let in.
@@ -24,4 +24,4 @@ A host at a path that is new to etcd also waits up to 5 s for an election to end
 `tests/agent/test_backups.py::test_so_is_a_copy_whose_original_stays_without_a_coordinator` is expected to fail, and so is one case of `tests/agent/test_backups.py::test_a_fresh_copy_at_the_live_run_s_own_path_is_known_by_its_status`.
 
 **Cost.** One more request to etcd each second, which adds no revision. A host that starts just after its coordinator has died waits up to 3.5 s for the pulse to end. The first start of a moved directory takes 5 s longer.
-A mount that shows an old `status.json` for over 6 s looks like a copy.
+A mount that shows an old `status.json` [is waited for](cached-mount-looks-like-a-backup.md).

@@ -5,7 +5,7 @@ import signal
 import threading
 from collections.abc import Iterator
 from contextlib import nullcontext
-from itertools import takewhile
+from itertools import count, takewhile
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -22,7 +22,7 @@ from tests.support.servers import EtcdCluster, eventually
 from unbroken import events
 from unbroken.agent import going_back
 from unbroken.agent.copies import CopyCheck
-from unbroken.agent.startup_checks import forgotten_timeline, require_registered_run
+from unbroken.agent.startup_checks import forgotten_timeline, register, require_registered_run
 from unbroken.checkpoint import catalog, timelines
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import Evidence, history_log, read_recorded_results
@@ -292,6 +292,43 @@ def test_nor_does_an_election_but_the_end_of_the_run_does(etcd: Etcd, monkeypatc
             check.refuse_a_copy()
         end_the_claim()
     check.refuse_a_copy()
+
+
+@pytest.mark.parametrize("path", ["/run", "/other"])
+def test_a_cached_mount_of_the_live_directory_is_waited_for_and_is_no_backup(
+    etcd: Etcd, monkeypatch: pytest.MonkeyPatch, path: str
+) -> None:
+    save(store := Files(), 0, 10)
+    history_log(store, 1).flush(always=True)
+    go_live(etcd, saved=10)
+    (log := history_log(Files(), 1)).append(events.Stepped(0, 11, 1.0, 1.0, 1, "hash", 1.0))
+    log.flush()
+    assert log.end
+    registration = Registration(etcd, TOKEN, path)
+    registration.register(Registered("run", 0, 10, unsaved=Unsaved((0, 10), log.end)))
+    monkeypatch.setattr(pulse, "is_elsewhere", lambda *_: True)
+    monkeypatch.setattr("unbroken.agent.startup_checks.stored_run", lambda _: "run")
+    settings: Any = SimpleNamespace(directory=path, forget_run=None)
+    require_registered_run(store, registration, settings)
+    with pytest.raises(StoreError, match="mounted"):
+        (check := copy_check(etcd, store, path)).refuse_a_copy()
+    assert not check.is_live()
+    monkeypatch.setattr("unbroken.agent.copies.status_time", lambda _: 1.0)
+    check.refuse_a_copy()
+    register(store, registration, Registered("run"), settings, check.is_live())
+    settings.forget_run = "run-0-10"
+    assert forgotten_timeline(store, registration, settings, check.is_live()) is None
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_so_it_is_if_its_host_started_first(etcd: Etcd, monkeypatch: pytest.MonkeyPatch, is_copy: bool) -> None:
+    (check := check_beside(etcd, monkeypatch, "log")).refuse_a_copy()
+    go_live(etcd, saved=10)
+    looks = count()
+    monkeypatch.setattr(pulse, "is_elsewhere", lambda *_: True)
+    monkeypatch.setattr("unbroken.agent.copies.status_time", lambda _: next(looks) > 20 and not is_copy)
+    check.watch((refusals := list[Refused]()).append)
+    assert bool(refusals) == is_copy
 
 
 def test_a_host_at_a_new_path_waits_for_the_end_of_an_election(etcd: Etcd, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -26,6 +26,10 @@ _PATIENCE = 10  # Polls. A coordinator that has just been elected, or a mount's 
 _WATCH = 120  # Polls.
 
 
+class _StatusStandsStill(StoreError):
+    """At another path than the coordinator's. That is a copy, or a mount whose cache has yet to expire."""
+
+
 class CopyCheck:
     def __init__(
         self,
@@ -41,7 +45,7 @@ class CopyCheck:
         self._binding, self._last_written = binding, last_written
         self._is_settled = False
         self._left_behind_by: int | None = None
-        """The generation of the last coordinator at this host's own path whose files this host lacked."""
+        """The generation of the last coordinator whose files this host lacked."""
 
     def refuse_a_copy(self) -> None:
         """Raises `Refused` if the live run is in another directory, or `StoreError` if a mount may yet bring it."""
@@ -51,8 +55,9 @@ class CopyCheck:
                 return self._wait_if_left_behind_by(claim)
             if claim and claim.has_log:
                 has_files = self._has_files_of(claim)
-                if self._misses_the_status() if has_files else not polls_left:
-                    raise Refused(
+                if self._misses_the_status(claim) if has_files else not polls_left:
+                    self._left_behind_by = claim.generation
+                    raise (_StatusStandsStill if has_files else Refused)(
                         f"This run is live in another directory, and {self._directory} lacks its latest files. If that "
                         "is a copy, give it another etcd, or stop the original first. Otherwise check that it is "
                         "mounted."
@@ -67,16 +72,24 @@ class CopyCheck:
 
     def watch(self, refuse: Callable[[Refused], None]) -> None:
         """Needs a thread. Checks the first coordinator, for a host that started before there was one."""
-        for _ in range(_WATCH):
-            if self._is_settled:
-                return None
+        polls = doubts = 0
+        while not self._is_settled and polls < _WATCH:
+            polls += 1
             time.sleep(_POLL_SECONDS)
             with suppress(EtcdAway, UnbrokenError):
                 try:
                     self.refuse_a_copy()
                 except Refused as error:
                     return refuse(error)
+                except _StatusStandsStill as error:
+                    polls, doubts = polls - 1, doubts + 1
+                    if doubts == _WATCH:
+                        return refuse(Refused(str(error)))
         return None
+
+    def is_live(self) -> bool:
+        """Whether this is the directory of a live coordinator, however much a cache may hide of its history."""
+        return self._is_written() and self._election.look().claim is not None
 
     def _wait_if_left_behind_by(self, claim: Claim) -> None:
         """For the coordinator's own path."""
@@ -90,13 +103,11 @@ class CopyCheck:
 
     def _is_left_behind_by(self, claim: Claim) -> bool:
         entry = self._registration.look()
-        if entry and entry.run == self._election.run and lacks(self._store, entry):  # Even with --forget-run.
-            return True
+        if entry and entry.run == self._election.run and lacks(self._store, entry, self._is_written()):
+            return True  # Even with --forget-run.
         if claim.has_log and self._lacks_the_log_of(claim):
             return True
-        if self._is_ahead() or self._is_written():
-            return False
-        return claim.generation == self._left_behind_by or self._misses_the_status()  # A pulse can have gaps.
+        return not self._is_ahead() and self._misses_the_status(claim)
 
     def _is_a_new_path(self) -> bool:
         """Whether etcd knows the run, but only elsewhere. It may be between two coordinators there."""
@@ -106,8 +117,11 @@ class CopyCheck:
     def _is_written(self) -> bool:
         return status_time(self._store) > self._last_written
 
-    def _misses_the_status(self) -> bool:
-        return not self._is_written() and pulse.is_elsewhere(self._election.etcd, self._election.run, self._store)
+    def _misses_the_status(self, claim: Claim) -> bool:
+        if self._is_written():
+            return False
+        is_known = claim.generation == self._left_behind_by  # A pulse can have gaps.
+        return is_known or pulse.is_elsewhere(self._election.etcd, self._election.run, self._store)
 
     def _is_ahead(self) -> bool:
         """Whether a lone host has resumed from an earlier checkpoint than this one has. That host then gives way."""

@@ -158,10 +158,10 @@ def run_agent(
             salt = retry(lambda: finish.run_unless_finished(bind)) or ""
             retry(lambda: finish.run_unless_finished(deliver_findings))
             forgotten = partial(checks.forgotten_timeline, store, registration, settings)
-            if (left := retry(lambda: finish.run_unless_finished(forgotten))) is not None:
+            if (left := retry(lambda: finish.run_unless_finished(lambda: forgotten(copy_check.is_live())))) is not None:
                 retry(lambda: going_back.resume_backup(store, started, left))
             register = partial(checks.register, store, registration, Registered(run.id, provisional=is_new), settings)
-            retry(lambda: finish.run_unless_finished(register))
+            retry(lambda: finish.run_unless_finished(lambda: register(copy_check.is_live())))
             if finish.event:
                 retry(lambda: _announce(started, flag, settings.retract, store, feed))
                 feed.put(finish.event)

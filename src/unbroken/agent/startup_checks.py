@@ -165,37 +165,42 @@ def require_registered_run(store: Store, registration: Registration, settings: S
             raise
         return  # The run may have finished, and its etcd with it. Otherwise `register` makes the comparison.
     if not _gives_way(registered, store, registration, settings):
-        _compare(store, registered, settings)
+        # Beside a coordinator, the history is left to the check for copies, and to `register`.
+        _compare(store, registered, settings, bool(registered and registration.has_coordinator(registered.run)))
 
 
-def register(store: Store, registration: Registration, own: Registered, settings: Settings) -> None:
+def register(
+    store: Store, registration: Registration, own: Registered, settings: Settings, is_live: bool = False
+) -> None:
     # Only against a lone host, or one host with a private copy that is further could stop a whole cluster.
     if (found := registration.look()) and found.run == own.run and (found.alone or found.name == settings.forget_run):
         own = Registered(own.run, *last_confirmed(store))
     if (remembered := _remembered(store, registration, settings)) and (found is None or remembered.is_ahead_of(found)):
-        _compare(store, remembered, settings)
+        _compare(store, remembered, settings, is_live)
     registered = registration.register(own._replace(alone=True), settings.forget_run)
     if _gives_way(registered, store, registration, settings):
         registered = registration.register(own, forget=registered.run)
-    _compare(store, registered, settings)
+    _compare(store, registered, settings, is_live)
     registration.note(seen := Registered(own.run, *last_confirmed(store)))
     note_mount(settings.directory, mount_of(settings.directory), seen)
     registration.note_return()
 
 
-def forgotten_timeline(store: Store, registration: Registration, settings: Settings) -> int | None:
+def forgotten_timeline(
+    store: Store, registration: Registration, settings: Settings, is_live: bool = False
+) -> int | None:
     """If --dir holds a backup that --forget-run allows, the timeline that the run had reached."""
     last = _remembered(store, registration, settings) if settings.forget_run else None
     if last is None or (last.name, last.run) != (settings.forget_run, stored_run(store)):
         return None
-    return last.timeline if lacks(store, last) else None
+    return last.timeline if lacks(store, last, is_live) else None
 
 
-def lacks(store: Store, entry: Registered) -> str:
-    """What the store's copy of the run lacks, or ""."""
+def lacks(store: Store, entry: Registered, is_live: bool) -> str:
+    """What the store's copy of the run lacks, or "". A live history grows all the time, so a cache may lack its end."""
     if not has_reached(store, entry.timeline, entry.step):
         return f"the checkpoint of step {entry.step}"
-    return "its latest steps" if entry.unsaved and entry.unsaved.is_missing_from(store) else ""
+    return "its latest steps" if not is_live and entry.unsaved and entry.unsaved.is_missing_from(store) else ""
 
 
 def _remembered(store: Store, registration: Registration, settings: Settings) -> Registered | None:
@@ -255,13 +260,13 @@ def _may_be_a_leftover(status: Status | None, settings: Settings) -> bool:
     return status.etcd != settings.etcd and machines == {socket.gethostname()}
 
 
-def _compare(store: Store, registered: Registered | None, settings: Settings) -> None:
+def _compare(store: Store, registered: Registered | None, settings: Settings, is_live: bool) -> None:
     found = stored_run(store)
     if registered is None or registered.is_forgotten(settings.forget_run, found):
         return
     if found != registered.run:
         holds, name = f"run {found}" if found else "no run", registered.run
-    elif lacking := lacks(store, registered):
+    elif lacking := lacks(store, registered, is_live):
         holds, name = f"a copy from before {lacking}", registered.name
     else:
         return
