@@ -1288,3 +1288,8 @@ The verdicts rest on reading, except where a row names a run. One test had lost 
 | The expected failure for a mistake that a whole group shares (no note) | As strict: the same group makes the same mistake in step 9. We ran the old form, and it fails in the same way, by a wrong step. |
 | `test_a_newcomer_that_wins_while_the_run_lacks_etcd_evicts_no_healthy_worker` | Only its mark is gone. It requires that nobody is evicted, so the eased `PromiseCheck` cannot be why it passes. |
 | `tests/coordinator/test_inputs.py` | Stricter. The test of other rates keeps its cases and gains two. The expected failure asked for any hash beyond the table, and its replacement in `tests/agent/test_data_check.py` asks for the right one. |
+
+## A wait that ended too soon
+
+`test_a_host_with_an_old_copy_trains_on_it_only_if_told_to` waited for any checkpoint in etcd. Since etcd also has the history's end, that could be step 2, which the copy has.
+The host was then refused for its missing steps, in other words than the test requires. It now waits for a later checkpoint, and asserts the same. Nobody else has checked this change yet.

@@ -236,7 +236,7 @@ def test_a_host_with_an_old_copy_trains_on_it_only_if_told_to(tmp_path: Path) ->
         copy = shutil.copytree(directory, tmp_path / "copy")
         registration = Registration(Etcd(etcd.endpoints, PATIENCE), "the secret of a test", directory)
         with start(directory, *join, "--save-every", 5, command="join") as first:
-            eventually(lambda: (found := registration.look()) and found.step, "a checkpoint to be registered")
+            eventually(lambda: (found := registration.look()) and found.step > 2, "a new checkpoint to be registered")
             first.signal_all(signal.SIGKILL)
             first.wait(-signal.SIGKILL)
         Path(directory).rename(tmp_path / "disk")
