@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+import torch
 from torch import nn, optim
 
 from tests.numerics.test_meaning import assert_plain
@@ -256,3 +257,31 @@ def test_a_parameter_that_is_zeroed_at_random_is_not_taken_for_a_difference() ->
     job = load("recipes", optimizer="prunes rows at random")
     layers = [partial(nn.Linear, 6, 64), *[partial(nn.Linear, 64, 64)] * 48, partial(nn.Linear, 64, 6)]
     assert plan_of(planned(dataclasses.replace(job, layers=layers))).whole_model == ()
+
+
+@pytest.mark.parametrize(
+    ("factor", "reads_values"),
+    [
+        *((1.0, False), (0.5, False)),
+        pytest.param(
+            0.5,
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bugs/random-mask-hides-a-factor.md"
+            ),
+        ),
+    ],
+)
+def test_a_random_mask_does_not_hide_a_factor_for_the_last_layer(factor: float, reads_values: bool) -> None:
+    def optimizer(named: list[tuple[str, nn.Parameter]]) -> optim.Optimizer:
+        matrices = [p.detach() for _, p in named if p.ndim == 2]
+        for matrix in matrices:
+            matrix.fill_(float(matrix.any()) if reads_values else 1).mul_(torch.rand(len(matrix), 1) < 0.5)
+        matrices[-1].mul_(factor)
+        return optim.SGD([p for _, p in named], 0.1)
+
+    layers = [partial(nn.Linear, *shape) for shape in ((6, 32), (32, 32), (32, 6))]
+    job = planned(dataclasses.replace(load("recipes"), optimizer=optimizer, layers=layers))
+    reference.build_whole(model := empty_model(job))
+    assert [layer.weight.max().item() for layer in model.layers.values()] == [1, 1, factor]
+    assert bool(plan_of(job).whole_model) == (factor != 1)

@@ -163,12 +163,36 @@ def _on_real_parameters(model: Model, specs: Specs, on_stand_ins: _Comparison) -
     if not on_stand_ins.difference and any(_is_by_layer(model, specs, real, *view) for view in views):
         return _Comparison(whole, is_by_layer=True)
     difference = on_stand_ins.difference or _first_difference(own, whole)
+    is_random = any(settings.get(NORM, "").startswith(_ABOUT) for settings in whole.values())
+    if is_random and not difference and not real.are_cut:  # Each draw builds every layer.
+        difference = _in_the_mean(model, specs, real)
     is_open = real.are_cut and on_stand_ins.has_written and not difference  # It may write only to large parameters.
     if is_open and (difference := _at_real_sizes(model, specs, on_stand_ins.writes_differ)):
         return _Comparison(whole, difference)
     if difference and model.device.revision >= 2 and not _plan_gives(whole, model, real):
         raise _cannot_be_planned(difference)
     return _Comparison(whole, difference)
+
+
+def _in_the_mean(model: Model, specs: Specs, real: RealParameters) -> str | None:
+    """A random mask can hide a factor in one draw. Compares mean norms, if the stand-ins' histories give a reason."""
+
+    def norms(of: Specs) -> dict[str, list[float]]:
+        draws = [_settings(model, [_state(model, str(seed), of, real)], with_effects=True) for seed in range(_DRAWS)]
+        return {spec.name: [float(draw[spec.name][NORM]) for draw in draws] for spec in of}
+
+    suspects, is_by_layer = _with_other_histories(model, specs)
+    if is_by_layer or not suspects:
+        return None
+    with suppress(JobFailed):
+        in_whole = norms(specs)
+        for state in dict.fromkeys(suspects):
+            for name, alone in norms([spec for spec in specs if spec.layer_state == state]).items():
+                own, whole = numpy.mean(alone), numpy.mean(in_whole[name])
+                error = math.sqrt((numpy.var(alone) + numpy.var(in_whole[name])) / (_DRAWS - 1))
+                if abs(own - whole) > max(_NOISE_FACTOR * error, _LEAST_DIFFERENCE * whole):
+                    return _first_difference({name: {NORM: f"{own:.3g}"}}, {name: {NORM: f"{whole:.3g}"}})
+    return None
 
 
 def _at_real_sizes(model: Model, specs: Specs, writes_differ: bool) -> str | None:
