@@ -1202,7 +1202,7 @@ They now require a pause of 20 deadlines, that a new host gets the run past the 
 
 ## Trials at late counts
 
-Not yet checked by a second reader.
+An independent tester read these, and found each as strict or stricter. Two remarks were acted on: a new expected failure now names its exception, and the test of a layer that is not among the samples compares the losses again.
 
 | Test | Change |
 |---|---|
@@ -1234,7 +1234,7 @@ The seven tests that replace the late hint's expected failure are as strict: all
 | `test_a_report_that_comes_late_does_not_put_off_an_eviction` | Its search now ends at a late eviction that either `unreported` or `deadline` catches. In 1,150 seeds, `deadline` caught four and `unreported` none. That seed must still pass with the stamps. The seeds that this search and two others try first were updated. |
 ## Copies, backups and older hosts
 
-Not yet checked by someone else. Five expected failures described a fix that was left to try, and not the bug. Each now tests the bug, with the fix that was made.
+An independent tester read these, and found four as strict or stricter. The one for a backup is narrower, but its old form stays as an expected failure. Five expected failures described a fix that was left to try, and not the bug. Each now tests the bug, with the fix that was made.
 
 | test | change |
 |---|---|
@@ -1258,7 +1258,7 @@ once at 12372a0, where it **passed**. So the five bugs are gone, and not only hi
 | `no_alert_if_the_first_save_never_ends` | It waits for the warning's new wording. | `test_until_the_first_checkpoint_the_age_counts_from_the_start` was **weaker**, since it scrapes no run. The new `test_a_live_run_that_has_never_saved_has_an_age_for_the_alert` does, and fails without the fix. Its run has no checkpoint because none is due, where the script's store refused them. |
 ## Optimizers that look across layers late
 
-Not yet checked by a second reader.
+An independent tester read this, and found it as strict.
 
 The job "common norm" of `test_a_job_that_becomes_inexact_is_stopped_within_100_steps` counted in a number, so [the preflight now refuses it](bugs/late-coupling-accepted.md).
 It counts by the length of a text instead, and so still reaches the spot check. The step and all assertions are the same.

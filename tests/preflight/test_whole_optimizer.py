@@ -138,6 +138,7 @@ def test_any_layer_of_a_large_model_is_compared_if_it_seems_to_differ(monkeypatc
     layers = [partial(nn.Linear, *sizes) for sizes in [(6, 6), (6, 64), (64, 6), (6, 6), (6, 6)]]
     job = dataclasses.replace(load("recipes", optimizer="scales one wide layer"), layers=layers)
     assert plan_of(planned(job)).whole_model
+    assert_plain(job)
 
 
 def test_a_large_model_s_layers_are_compared_at_their_real_sizes(monkeypatch: Any) -> None:
