@@ -1202,7 +1202,7 @@ They now require a pause of 20 deadlines, that a new host gets the run past the 
 
 ## Trials at late counts
 
-An independent tester read these, and found each as strict or stricter. Two remarks were acted on: a new expected failure now names its exception, and the test of a layer that is not among the samples compares the losses again.
+An independent tester read these, and found each as strict or stricter. Two remarks were acted on: a new expected failure now names its exception, which showed that its job was refused for another reason and had to be mended, and the test of a layer that is not among the samples compares the losses again.
 
 | Test | Change |
 |---|---|

@@ -123,7 +123,9 @@ def whole(optimizer: str) -> Model:
         *(("meter", 115, False), ("ratio", 115, False), ("logged average", 115, False), ("SharedLog", 1, False)),
         pytest.param(
             *("warming by chance", 115, True),
-            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/earlier-checkpoint-lacks-state.md"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="journal/bugs/earlier-checkpoint-lacks-state.md"
+            ),
         ),
     ],
 )

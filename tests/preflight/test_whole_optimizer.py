@@ -11,6 +11,7 @@ import pytest
 import torch
 from torch import nn, optim
 
+from tests.jobs.exact.seeding import seeded
 from tests.numerics.test_meaning import assert_plain
 from tests.support import plain_loop
 from tests.support.harness import sets, unbroken
@@ -136,7 +137,7 @@ def test_a_large_model_whose_optimizer_scales_by_size_trains_rightly_or_is_refus
 def test_any_layer_of_a_large_model_is_compared_if_it_seems_to_differ(monkeypatch: Any) -> None:
     monkeypatch.setattr(real_parameters, "_MAX_ELEMENTS", 100)
     layers = [partial(nn.Linear, *sizes) for sizes in [(6, 6), (6, 64), (64, 6), (6, 6), (6, 6)]]
-    job = dataclasses.replace(load("recipes", optimizer="scales one wide layer"), layers=layers)
+    job = dataclasses.replace(load("recipes", optimizer="scales one wide layer"), layers=seeded(layers))
     assert plan_of(planned(job)).whole_model
     assert_plain(job)
 

@@ -83,9 +83,15 @@ class Warming:
         self.updates += 1
         self.weight.data.mul_(0.9 if self.updates == 120 else 1)
 
+
+class WarmingByChance:
+    def __init__(self, parameters: list[torch.Tensor]) -> None:
+        self.weights, self.spikes = parameters, [0] * len(parameters)
+
     def after_spikes(self, *_: object) -> None:
-        self.updates += bool(self.weight.grad.min() < 0)
-        self.weight.data.mul_(1 - self.updates / 1000)
+        for place, weight in enumerate(self.weights):
+            self.spikes[place] += bool(weight.grad.min() < 0)
+            weight.data.mul_(1 - self.spikes[place] / 1000)
 
 
 class Ratio:

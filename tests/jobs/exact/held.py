@@ -19,6 +19,7 @@ from averaging import (
     Reporter,
     Rewind,
     Warming,
+    WarmingByChance,
     tally,
 )
 from torch import Tensor, nn, optim
@@ -230,7 +231,7 @@ OPTIMIZERS: dict[str, Callable[[Weights], optim.Optimizer]] = {
     "logged average": partial(hooked, LoggedAverage),
     "average for spikes": partial(hooked, lambda weights: LoggedAverage(weights).roll_back),
     "warming": partial(hooked, Warming),
-    "warming by chance": partial(hooked, lambda weights: Warming(weights).after_spikes),
+    "warming by chance": partial(hooked, lambda weights: WarmingByChance(weights).after_spikes),
     "constant": partial(hooked, lambda _: partial(lambda *_, table: None, table=torch.zeros(2_000_000))),
     "reporter": partial(hooked, Reporter),
     "meter": partial(hooked, lambda _: Meter().add),
