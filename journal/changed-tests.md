@@ -1293,3 +1293,10 @@ The verdicts rest on reading, except where a row names a run. One test had lost 
 
 `test_a_host_with_an_old_copy_trains_on_it_only_if_told_to` waited for any checkpoint in etcd. Since etcd also has the history's end, that could be step 2, which the copy has.
 The host was then refused for its missing steps, in other words than the test requires. It now waits for a later checkpoint, and asserts the same. Nobody else has checked this change yet.
+## Mixed groups
+
+Written by one developer. Another has read these changes, and found them as strict.
+The expected failure for a group's shared mistake now has machines of three workers and one, where no mixing is possible. Its old case is an ordinary test.
+
+`test_an_outvoted_host_keeps_no_update_of_that_step_in_another_stage` needs a group on one host, so it now turns the planner's mixing off. Its layout and assertions are the same.
+`PromiseCheck` took a worker for stalled throughout if it woke and left on purpose between two of its looks (seed 30000000023). It now owes no eviction for a worker that has run since its fault, and that the coordinator has dismissed.

@@ -1,13 +1,30 @@
 # A wrong update that all workers of a stage share is not noticed
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: cannot be fixed.
 
-**How it showed.** A host has both workers of one stage, and none of another. Both get the same update wrong, and the run finishes with wrong bits.
+Fixed wherever another machine has a worker to spare for the stage. The status is that of the rest.
+
+**How it showed.** Two machines have two workers each, in two stages, and each has a whole stage. One machine's optimizer flips a bit in step 25. Its workers agree, and the run finishes with wrong bits.
 
 **Found by.** An independent tester of this fix: [two hosts must compute a disputed result](side-of-a-tie-alone-before-the-tie.md).
 
-**Cause.** Updates are checked by comparing replicas, and the planner does not try to mix hosts in a data-parallel group.
+**Cause.** Updates are checked by comparing replicas, and the planner did not try to mix machines in a data-parallel group.
 
-**Why it is open.** Such a stage [has no witness](sampling-misses-rare-faults.md), like one with a single worker. Mixing hosts would give it one wherever there are enough of them, but would send each step's gradients over the network, in every run. A planner that swaps one worker into each such group fixes this case. It is not in yet: its layouts bring out a false eviction in seed 10000000035, after a worker stalls twice across a failover, and that must be fixed first.
+**Fix.** A group whose workers all have one host name swaps one for a worker of another, unless that would put the other group on one machine, or exceed a worker's memory. If a repair leaves a group on one machine, a new layout follows after the step.
+With only two machines, one faulty worker then ties with the other machine. Its neighbours now get to compute the disputed result, which breaks that tie.
 
-**Test.** `tests/simulation/test_known_issues.py::test_a_mistake_that_a_whole_group_on_one_host_shares_is_noticed`, which is expected to fail.
+On real processes, the run above now goes back to step 20 and ends with the reference's bits. If the optimizer errs every time, the run ends with status 1 before step 25, and names the workers.
+
+**What remains.** A run must train with whatever workers it has. On one machine, or if the others have too few workers or too little memory for all stages, some stage is on one machine. No other machine then computes its updates,
+so they [have no witness](sampling-misses-rare-faults.md), like those of a stage with one worker. Several `join`s on one machine are not mixed, since they share its hardware. A mistake that is not confined to that stage [still shows](outvoted-host-keeps-its-other-stage.md) in a mixed one.
+
+Two things would narrow this further without closing it, and are not built. The planner does not choose fewer stages for the sake of mixing, which `--max-stages` can. And an interrupted step is still repaired if that leaves a group on one machine for that step.
+
+**Test.** `tests/simulation/test_disputes.py::test_a_mistake_that_all_workers_of_a_host_share_is_noticed`, `tests/simulation/test_disputes.py::test_a_group_that_is_left_on_one_host_is_mixed_again`, `tests/simulation/test_disputes.py::test_one_faulty_worker_of_two_mixed_hosts_is_found_out_by_its_neighbour`,
+`tests/plan/test_plans.py::test_mixing_machines_leaves_out_no_worker_and_exceeds_no_memory`.
+`tests/simulation/test_known_issues.py::test_a_mistake_in_a_stage_for_which_no_other_host_has_a_worker_is_noticed` is expected to fail.
+
+**Cost.** A stage that fitted on one machine now sums its gradients over the network, at about 8 bytes a parameter each way. With 2.1 million parameters on the two machines above, a step's TCP traffic rose from 1.1 MB to 17.8 MB.
+That was on loopback, so the time on a real network is not known. In 406 random clusters of unequal machines, the predicted step time was the same in the median, 28% longer at the 95th percentile, and 81% at worst. Runs on one machine, or with one worker on each, are unchanged.
+In 84 simulated runs without faults, with ample or tight memory and equal or unequal speeds, mixing added no layout and no pause.
+With two workers on one machine and one on another, in two stages, the worker without a replica is now one of the two. A lasting fault in the pair then ends the run, for lack of a third host.

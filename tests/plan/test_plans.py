@@ -354,3 +354,37 @@ def test_a_large_tensor_between_two_layers_is_charged_for_messages_only_if_it_is
         layout = planner.plan([WorkerSpec(str(n), 700 * MIB) for n in range(count)]).layout
         assert 1 not in layout.cuts
         assert max(Costs(profile).stage_memory(layout, s) for s in range(len(layout.dp_groups))) >= 554 * MIB
+
+
+def _on_machines(sizes: list[int], memory: int) -> list[WorkerSpec]:
+    hosts = [str(host) for host, size in enumerate(sizes) for _ in range(size)]
+    return [WorkerSpec(f"{host}.{n}", memory, host=host, host_name=host) for n, host in enumerate(hosts)]
+
+
+def _machines(layout: Layout) -> list[int]:
+    return [len({worker.partition(".")[0] for worker in group}) for group in layout.dp_groups]
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_machines_of_equal_size_share_every_group_in_the_first_plan_and_the_next(seed: int) -> None:
+    draw = random.Random(seed)
+    stages, size = draw.randint(1, 4), draw.randint(4, 6)
+    profile, workers = any_profile(draw, 8, 24), _on_machines([size] * draw.randint(2, 3), 1 << 40)
+    planner = Planner(profile, LayoutConfig(stages, stages))
+    layout = planner.plan(workers).layout
+    assert 1 not in _machines(layout)
+    names = {w: frozenset(profile.layer_states(layout.layers_of(layout.stage_of(w)))) for w in layout.workers}
+    again = planner.plan([w._replace(layer_states=names[w.id]) for w in workers], layout, keep_shape=True).layout
+    assert 1 not in _machines(again)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_mixing_machines_leaves_out_no_worker_and_exceeds_no_memory(seed: int) -> None:
+    draw = random.Random(seed)
+    profile, memory = any_profile(draw, 8, 12), {"0": draw.choice([200, 250, 300]) * MIB, "1": 1000 * MIB}
+    planner = Planner(profile, LayoutConfig(2))
+    workers = planner.usable([w._replace(memory=memory[w.host]) for w in _on_machines([draw.randint(2, 4), 2], 0)])
+    layout = planner.plan(workers).layout
+    assert set(layout.workers) == {worker.id for worker in workers}
+    for stage, group in enumerate(layout.dp_groups):
+        assert Costs(profile).stage_memory(layout, stage) <= min(memory[worker[0]] for worker in group)

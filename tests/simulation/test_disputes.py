@@ -21,6 +21,7 @@ from unbroken.checkpoint.records.results import binding_results
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
 from unbroken.plan.layout import LayoutConfig
+from unbroken.plan.planner import Planner
 
 _SHAPE = Shape(4, False, 6)
 jitters = pytest.mark.parametrize("seed", JITTERS)
@@ -247,6 +248,7 @@ def test_a_failure_ends_no_tie() -> None:
 def test_an_outvoted_host_keeps_no_update_of_that_step_in_another_stage(
     hosts: tuple[int, ...], monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    monkeypatch.setattr(Planner, "_mix_hosts", lambda _, candidate, __: candidate)  # A repair can leave such groups.
     script = long_after_a_checkpoint(hosts, LayoutConfig(2, 2))
     assert sorted(len({worker.host for worker in group}) for group in script.dp_groups()) == [1, 3]
     go_wrong_in_step_9(f"h{hosts.index(4)}", monkeypatch)
@@ -434,3 +436,42 @@ def test_a_going_back_ends_a_tie_unless_it_is_refused(then: str) -> None:
     history: list[events.Event] = [events.Warned(0, "", claims), events.Started(0, None, 4, None, 14, timeline=1)]
     history += [events.Saved(0, 6, "")] * ("checkpoint" in then) + [events.Failed(0, "", 2)] * ("refusal" in then)
     assert binding_results(history).claims == list(claims) * (then == "a refusal")
+
+
+@pytest.mark.parametrize(("hosts", "stages"), [((2, 2), 2), ((2, 1), 2), ((2, 2, 2), 3), ((3, 3), 2), ((4, 4, 4), 4)])
+@pytest.mark.parametrize("bad", ["h1", "h2"])
+def test_a_mistake_that_all_workers_of_a_host_share_is_noticed(
+    hosts: tuple[int, ...], stages: int, bad: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = long_after_a_checkpoint((0, *hosts), LayoutConfig(stages, stages))
+    assert all(len({worker.host for worker in group}) > 1 for group in script.dp_groups() if len(group) > 1)
+    go_wrong_in_step_9(bad, monkeypatch)
+    until_a_tie(script)
+    monkeypatch.undo()
+    script.finish()
+
+
+@pytest.mark.parametrize("change", ["a host joins", "a worker is lost"])
+def test_a_group_that_is_left_on_one_host_is_mixed_again(change: str) -> None:
+    script = training(0, (0, 4) if change == "a host joins" else (0, 4, 3), stages=2, steps=60)
+    script.declare("freeze_worker")
+    if change == "a host joins":
+        script.run.add_host(2)
+    else:
+        (lone,) = min(([worker for worker in group if worker.host == "h2"] for group in script.dp_groups()), key=len)
+        lone.freeze()
+    script.wait(4 * DEADLINE)
+    layouts = len(script.events(events.LaidOut))
+    assert all(len({worker.host for worker in group}) == 2 for group in script.dp_groups())
+    script.finish()
+    assert len(script.events(events.LaidOut)) == layouts
+
+
+@pytest.mark.parametrize("faulty", ["h1-0", "h1-1", "h2-0", "h2-1"])
+@pytest.mark.parametrize("workers", [2, 3])
+def test_one_faulty_worker_of_two_mixed_hosts_is_found_out_by_its_neighbour(
+    faulty: str, workers: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = long_after_a_checkpoint((0, workers, workers), LayoutConfig(2, 2))
+    spoil(script, lambda worker, step: worker.startswith(faulty) and step >= 9, monkeypatch)
+    script.finish()

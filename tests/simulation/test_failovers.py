@@ -634,3 +634,49 @@ def test_a_successor_does_not_take_a_stall_that_has_just_ended_for_a_cut(seed: i
     script.leader.kill()
     script.wait(2 * DEADLINE)
     assert len(script.events(events.Evicted)) == 1
+
+
+@_jittered
+@pytest.mark.parametrize(
+    ("first", "second", "failover"),
+    [(0.55, 0.16, False), (0.55, 0.3, False), (0.55, 0.7, False), (0.85, 0.1, True), (0.85, 0.38, True)],
+)
+def test_a_worker_that_stalls_twice_does_not_get_its_peer_evicted(
+    first: float, second: float, failover: bool, seed: int
+) -> None:
+    """Between the stalls, the coordinator hears the worker, and the peer does not."""
+    script = _training(seed, (0, 1, 1), stages=2)
+    script.declare("freeze_worker", "kill_coordinator")
+    worker, peer = script.run.workers["h1-0-0"], script.run.workers["h2-0-0"]
+    worker.freeze()
+    script.wait(first * DEADLINE)
+    next_ping = peer._ping_at
+    script.until(lambda: peer._ping_at > next_ping)
+    worker.thaw()
+    script.wait(0.05 * DEADLINE)
+    worker.freeze()
+    script.world.after(second * DEADLINE, None, worker.thaw)
+    if failover:
+        script.world.after(0.07 * DEADLINE, None, script.leader.kill)
+    script.wait(2 * DEADLINE)
+    assert peer.name not in script.evicted()
+
+
+@_jittered
+def test_a_host_that_had_no_time_to_find_one_coordinator_gets_time_to_find_the_next(seed: int) -> None:
+    """etcd goes away before h3 has seen the winner, which then freezes. h3 also sees the next winner a little late."""
+    script = _training(seed, (0, 1, 1, 1))
+    script.declare("kill_coordinator", "freeze_coordinator", "etcd_away")
+    heal_h3 = script.cut(["h3"], ["etcd"])
+    script.leader.kill()
+    script.elect(script.run.hosts[0])
+    script.wait(0.05 * DEADLINE)
+    heal = script.cut(["h0", "h1", "h2"], ["etcd"])
+    script.wait(0.1 * DEADLINE)
+    script.leader.freeze()
+    script.wait(0.65 * DEADLINE)
+    heal()
+    script.elect(script.run.hosts[0])
+    script.world.after(0.3, None, heal_h3)
+    script.wait(2 * DEADLINE)
+    assert not script.evicted()

@@ -204,8 +204,10 @@ def test_a_host_that_alone_gets_a_number_that_is_not_finite_is_left_out(
     expect(script.events(events.Finished), "the run ended with an error")
 
 
-def test_a_mistake_that_a_whole_group_on_one_host_shares_is_noticed(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
-    script = Script(scenario((0, 2, 2), _SHAPE, LayoutConfig(2, 2), cadence=Cadence(5), steps=14), seed)
+def test_a_mistake_in_a_stage_for_which_no_other_host_has_a_worker_is_noticed(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = Script(scenario((0, 3, 1), _SHAPE, LayoutConfig(2, 2), cadence=Cadence(5), steps=14), seed)
     script.until_event(events.Stepped, step=8)
     (group,) = [{w.name for w in group} for group in script.dp_groups() if all(w.host == "h1" for w in group)]
     spoil(script, lambda worker, step: worker in group and step == 9, monkeypatch)

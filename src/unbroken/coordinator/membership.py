@@ -286,7 +286,9 @@ class Membership:
         """
         heard = {w for w in workers if self.now - self._records[w].heard_at < _RECENT * self._deadline}
         pairs = {(min(w, p), max(w, p)) for w in heard for p in self.live[w].unreachable if linked and p in heard}
-        self._cuts = {pair: self._cuts.get(pair, self.now) for pair in sorted(pairs)}
+        # A worker that has stalled again is not cut off. So a complaint starts anew while either end is late.
+        aging = {pair: since for pair, since in self._cuts.items() if not any(map(self._is_late, pair))}
+        self._cuts = {pair: aging.get(pair, self.now) for pair in sorted(pairs)}
         lasting = self._lasting_cuts(workers)
         if not lasting:
             self.cut_since = None
@@ -320,6 +322,11 @@ class Membership:
                     pair = min(worker, peer), max(worker, peer)
                     cuts[pair] = min(since, cuts.get(pair, math.inf))
         return cuts
+
+    def _is_late(self, worker: str) -> bool:
+        return (
+            self.now - self.last_heard(worker) > heartbeat(self._deadline, self.world_size) + _LISTED * self._deadline
+        )
 
     def _in_touch_since(self, worker: str) -> float:
         return max(self._records[worker].in_touch_since, self.came_back_at.get(worker, -math.inf))

@@ -141,6 +141,8 @@ class Rendezvous:
         deadline, roster = self._config.deadline, self._inherited
         if silence < _LAST_CALL * deadline or silence - waited > deadline:  # There is time, or it is too late anyway.
             return DISCOVERY_SECONDS
+        if roster.silent.get(worker, 0) < 0 and roster.time < _LONG_SILENCE * deadline:
+            return DISCOVERY_SECONDS  # The previous coordinator was gone so soon that its host may never have found it.
         if one_host or roster.time - roster.silent.get(worker, roster.time) > _LONG_SILENCE * deadline:
             return _ETCD_POLL_SECONDS
         return min(_STRAGGLERS * deadline, DISCOVERY_SECONDS)

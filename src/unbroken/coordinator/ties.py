@@ -33,10 +33,12 @@ class Risk(NamedTuple):
     """They would only repeat a dispute that keeps coming back."""
     on_trial: Set[str]
     """They are alone, so the step may have to be computed again."""
+    repeating: Set[str]
+    """The sides among the deadlocked. Without a third host, a side's neighbours may still confirm the other side."""
 
     @property
     def rank(self) -> tuple[int, ...]:
-        return len(self.unchecked), bool(self.deadlocked), len(self.on_trial)
+        return len(self.unchecked), bool(self.deadlocked), len(self.on_trial), len(self.repeating)
 
 
 class _Dispute:
@@ -239,9 +241,9 @@ class Ties:
 
     def risk(self, groups: Sequence[Sequence[str]], names: Callable[[int], Collection[str]], step: int) -> Risk:
         """Of computing `step` in these data-parallel groups. `names` gives a stage's layer states."""
-        unchecked, deadlocked, on_trial = self._blame.unwitnessed(groups), set[str](), set[str]()
+        unchecked, deadlocked, repeating, on_trial = self._blame.unwitnessed(groups), set[str](), set[str](), set[str]()
         if not self._disputes:
-            return Risk(unchecked, deadlocked, on_trial)
+            return Risk(unchecked, deadlocked, on_trial, repeating)
 
         def lone(party: Party, slots: Collection[str]) -> set[str]:
             return {w for group in groups if len(set(map(party, group))) == 1 for w in group if m.slot_of(w) in slots}
@@ -265,6 +267,8 @@ class Ties:
             if len(parties) == 1:
                 on_trial.update(holders)
                 unchecked.update(holders if dispute.only_repeat(holders) else ())
-            deadlocked.update(() if doubted.isdisjoint(dispute.claimants) else holders)
+            if not doubted.isdisjoint(dispute.claimants):
+                deadlocked.update(holders)
+                repeating.update(worker for worker in holders if m.slot_of(worker) in dispute.sides)
         # Even a doubted side may be alone for this one step, if that can show whether it was right.
-        return Risk(unchecked - (promising - self.refuted(promising)), deadlocked, on_trial)
+        return Risk(unchecked - (promising - self.refuted(promising)), deadlocked, on_trial, repeating)

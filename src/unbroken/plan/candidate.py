@@ -19,6 +19,9 @@ class WorkerSpec(NamedTuple):
     speed: float = 1.0
     """Relative to a typical worker."""
     host: str = ""
+    """Equal for workers between which messages are cheap."""
+    host_name: str = ""
+    """Equal for workers that may share a mistake."""
 
 
 class CandidateGroup:
@@ -32,6 +35,11 @@ class CandidateGroup:
         self.quotas = balance_quotas(micro_batches, speeds, bidirectional)
         self.makespan = max(quota / speed for quota, speed in zip(self.quotas, speeds, strict=True))
         """How long the group takes for a step, in units of one micro-batch on a typical worker."""
+
+    @property
+    def is_on_one_host(self) -> bool:
+        """Whether its replicas, of which it has several, could all get the same update wrong."""
+        return self.size > 1 and all(worker.host_name == self.workers[0].host_name for worker in self.workers)
 
     @cached_property
     def both_ways(self) -> "CandidateGroup":

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator, Sequence
 from functools import cache
+from itertools import islice
 from typing import NamedTuple
 
 import numpy
@@ -113,7 +114,10 @@ class Planner:
             if feasible := [candidate for candidate in requested if objective(candidate) < math.inf]:
                 finalists, guesses = list(filter(cost_model.is_bidirectional, finalists)), feasible
             finalists += guesses[:_FINALISTS]
-        best = min((self._local_search(candidate, cost_model, objective) for candidate in finalists), key=objective)
+        found = [self._local_search(candidate, cost_model, objective) for candidate in finalists]
+        if len({worker.host_name for worker in workers}) > 1:  # Mixing can undo what the search has gained.
+            found = [self._mix_hosts(candidate, objective) for candidate in dict.fromkeys([*found, *finalists])]
+        best = min(found, key=objective)
         return Plan(cost_model.to_layout(best), cost_model.step_seconds(best))
 
     def _with_faster_half(self, best: Plan, workers: Sequence[WorkerSpec], previous: Layout | None) -> Plan | None:
@@ -251,6 +255,27 @@ class Planner:
                 moved = self._regroup(candidate, {stage: [w for w in idle if w is not spare], busiest: [*busy, spare]})
                 yield from (moved, self._recut(moved))
         yield self._recut(candidate)
+
+    def _mix_hosts(self, candidate: CandidateLayout, objective: Objective) -> CandidateLayout:
+        """Gives each group that is on one host a worker of another, where one can be spared, to check its updates."""
+        for stage in range(len(candidate.dp_groups)):
+            if candidate.dp_groups[stage].is_on_one_host:
+                swaps = islice(self._swaps_with_other_hosts(candidate, stage), _MAX_MOVES)
+                candidate = next((swap for swap in swaps if objective(swap) < math.inf), candidate)
+        return candidate
+
+    def _swaps_with_other_hosts(self, candidate: CandidateLayout, stage: int) -> Iterator[CandidateLayout]:
+        """Those come first that mix two groups at once, then those that move the least state and speed."""
+        groups, options = candidate.dp_groups, []
+        own = min(reversed(groups[stage].workers), key=lambda worker: bool(worker.layer_states))
+        for other, group in enumerate(groups):
+            foreign = [worker for worker in reversed(group.workers) if worker.host_name != own.host_name]
+            for worker in foreign if len(foreign) > 1 or group.size == 1 else ():
+                rank = not group.is_on_one_host, bool(worker.layer_states), round(abs(worker.speed - own.speed), 1)
+                options.append((rank, other, worker))
+        for _, other, worker in sorted(options, key=lambda option: option[0]):
+            swap = {own.id: worker, worker.id: own}
+            yield self._regroup(candidate, {s: [swap.get(w.id, w) for w in groups[s].workers] for s in (stage, other)})
 
     def _regroup(self, candidate: CandidateLayout, workers_by_stage: dict[int, list[WorkerSpec]]) -> CandidateLayout:
         dp_groups = list(candidate.dp_groups)

@@ -208,7 +208,9 @@ class Balancer:
         plan = self.planner.plan(self.planner.usable(candidates), self.layout, keep_shape=not search)
         seconds, placed = self.planner.predict(self.layout, candidates), set(plan.layout.workers)
         gain_beyond_size = seconds * min(len(members) / len(placed), 1) - plan.seconds
-        self._proposal_is_faster = faster = gain_beyond_size > self._min_gain(seconds, len(candidates))
+        # A repair may have left a group on one host.
+        safer = placed == members and not keep_shape and _on_one_host(plan.layout) < _on_one_host(self.layout)
+        self._proposal_is_faster = faster = safer or gain_beyond_size > self._min_gain(seconds, len(candidates))
         self.proposal = plan.layout if faster or placed - members or has_learners else None
         if faster or (self.proposal and self.proposal.cuts != self.layout.cuts):
             self._searched_at = ()  # Until the proposal is in force, only a search would find it again.
@@ -258,8 +260,8 @@ class Balancer:
         return min(max(statistics.median(remembered), _SLOWEST), _FASTEST) if remembered else 1.0
 
     def _candidate(self, worker: str, layer_states: frozenset[str] = frozenset()) -> WorkerSpec:
-        peer = self._membership.live[worker].peer
-        return WorkerSpec(worker, peer.memory, layer_states, self.speeds.of(worker), _machine(peer))
+        peer, speed = self._membership.live[worker].peer, self.speeds.of(worker)
+        return WorkerSpec(worker, peer.memory, layer_states, speed, _machine(peer), m.machine_of(worker))
 
 
 def _layer_seconds(vote: m.Vote, quota: int, local: bool) -> dict[int, float]:
@@ -269,6 +271,13 @@ def _layer_seconds(vote: m.Vote, quota: int, local: bool) -> dict[int, float]:
     # Between machines those waits are the network's processor time, which is priced by the byte and not by the layer.
     share = min((vote.busy - vote.queued) / total, 1.0) if local else max(1 - vote.preempted / vote.busy, 0.5)
     return {index: seconds * share for index, seconds in vote.layer_seconds.items()}
+
+
+def _on_one_host(layout: Layout) -> int:
+    """How many groups have several workers, and all on one machine. In a run on one machine that cannot be helped."""
+    if len(set(map(m.machine_of, layout.workers))) == 1:
+        return 0
+    return sum(len(group) > 1 and len(set(map(m.machine_of, group))) == 1 for group in layout.dp_groups)
 
 
 def _machine(peer: m.Peer) -> str:
