@@ -1295,8 +1295,9 @@ The verdicts rest on reading, except where a row names a run. One test had lost 
 The host was then refused for its missing steps, in other words than the test requires. It now waits for a later checkpoint, and asserts the same. Nobody else has checked this change yet.
 ## Mixed groups
 
-Written by one developer. Another has read these changes, and found them as strict.
+Someone else has read the changes to the two tests, and found them as strict. The change to `PromiseCheck` is not yet checked by someone else.
 The expected failure for a group's shared mistake now has machines of three workers and one, where no mixing is possible. Its old case is an ordinary test.
 
 `test_an_outvoted_host_keeps_no_update_of_that_step_in_another_stage` needs a group on one host, so it now turns the planner's mixing off. Its layout and assertions are the same.
-`PromiseCheck` took a worker for stalled throughout if it woke and left on purpose between two of its looks (seed 30000000023). It now owes no eviction for a worker that has run since its fault, and that the coordinator has dismissed.
+`PromiseCheck` took a worker for stalled throughout if it woke and left on purpose between two of its looks (seed 30000000023). It now owes no eviction for a worker that asked to leave, and was running to take its `Shutdown`.
+`_TRIED_FIRST` has new seeds. They only order a search, whose range is the same.

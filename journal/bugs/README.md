@@ -79,7 +79,6 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A random mask in `optimizer` can hide a factor that is meant for one layer](random-mask-hides-a-factor.md) | **open** |
 | [A resume loses an optimizer's tensors in a global](optimizer-state-in-a-global.md) | **open** |
 | [A scheduler may first go wrong beyond the steps that are tried](scheduler-beyond-its-trials.md) | **open** |
-| [A wrong update that all workers of a stage share is not noticed](group-on-one-host-shares-a-mistake.md) | **open** |
 | [An earlier version's checkpoint resumes without what its optimizer had frozen, or kept in a small helper](earlier-checkpoint-lacks-state.md) | **open** |
 | [An edit of a large data set goes unnoticed on a host that trains alone](large-data-set-on-a-host-alone.md) | **open** |
 | [An optimizer or scheduler that acts across layers at isolated steps that no count names is accepted](rare-effect-across-layers.md) | **open** |
@@ -90,6 +89,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | **cannot be fixed** |
 | [A layer that acts on the clock or on a changing file, rarely or only later, is not exact and may go unnoticed](layer-reads-the-clock.md) | **cannot be fixed** |
 | [A wrong update is kept if everyone who saw the replicas' hashes differ dies before the store has that](tie-dies-with-all-who-knew.md) | **cannot be fixed** |
+| [A wrong update that all workers of a stage share is not noticed](group-on-one-host-shares-a-mistake.md) | **cannot be fixed** |
 | [An optimizer's count that the preflight cannot set is left to spot checks](optimizer-counts-out-of-reach.md) | **cannot be fixed** |
 | [Another constant is accepted if the job raises with the run's, or if its object cannot be copied](constant-that-only-its-host-can-use.md) | **cannot be fixed** |
 | [Extra state that a checkpoint cannot hold was assumed constant, even if the optimizer changed it](extra-state-that-cannot-be-saved.md) | **cannot be fixed** |
@@ -315,6 +315,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A hook that first logged after the preflight's trials ended the run](late-log-stops-the-run.md) | fixed |
 | [A hook that is a bound method stopped a sound run when it first changed its copy of the weights](method-hook-stops-the-run.md) | fixed |
 | [A hook that only logs made each step slower than the last](logging-hook-slows-every-step.md) | fixed |
+| [A host that had no time to find the last coordinator gets none to find the next](short-term-counts-as-a-long-silence.md) | fixed |
 | [A host that joined a live run with --from-save reported a going back that never happened](joining-host-reports-a-false-going-back.md) | fixed |
 | [A host that was refused had already bound the run to its later rates](refused-host-rewrites-the-record.md) | fixed |
 | [A host that woke during a failover put off other workers' evictions](frozen-host-s-roster-delays-an-eviction.md) | fixed |
@@ -341,6 +342,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A successor took a stall that had just ended for a cut, and evicted the healthy peer](successor-takes-a-stall-for-a-cut.md) | fixed |
 | [A winner reported the workers that still followed a coordinator without etcd](winner-reports-a-rival-s-workers.md) | fixed |
 | [A worker exceeded `--memory` in an evaluation, if its job fitted only in lockstep](evaluation-breaks-the-lockstep.md) | fixed |
+| [A worker that stalls twice across a failover gets its healthy peer evicted](second-stall-across-a-failover.md) | fixed |
+| [A worker that stalls twice in a row gets its healthy peer evicted](second-stall-looks-like-a-cut.md) | fixed |
 | [A worker that took no commands and then froze was evicted late](deaf-worker-that-freezes-is-evicted-late.md) | fixed |
 | [A worker that was slow for a few seconds stayed out for twelve deadlines](briefly-slow-worker-stays-out.md) | fixed |
 | [A worker with many equal layers exceeded the plan in some runs](holes-left-by-gradients.md) | fixed |

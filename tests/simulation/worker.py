@@ -33,7 +33,7 @@ class Worker(Process):
         self.line: Leader | None = None
         self.transport = Transport(self)
         self.clock = Stopwatch(DEADLINE)
-        self.misses_commands = self.crashed = False
+        self.misses_commands = self.crashed = self.dismissed = False
         self.speed = self.speed_factor = 1.0
         """Faults set `speed`, and a scenario with varying speeds sets `speed_factor`."""
         self.partner = ""
@@ -99,6 +99,7 @@ class Worker(Process):
             self.transport.probed = [self.run.workers[peer] for peer in message.peers]
         elif sender is self.line and isinstance(message, m.Shutdown):
             self.world.note(self.name, "worker dismissed")
+            self.dismissed = True
             self.kill()
 
     def report(self) -> None:

@@ -158,8 +158,7 @@ class PromiseCheck:
             if worker.host == leader.host and not (worker.running or run.network.cuts):
                 # A cut that it shared with the coordinator has ended since the last look. Its stop is a new fault.
                 owed.since = worker.stopped_at if now - worker.stopped_at <= _LOOK else owed.since
-            # It may have woken and been dismissed between two looks.
-            has_left = worker.name in membership.departed and worker.stopped_at > owed.since + _LOOK
+            has_left = worker.dismissed and worker.protocol.leaving  # It may have woken and left between two looks.
             if has_left or not owed.witnesses or leader.machine.ended or leader.machine.commit.closing:
                 del self._owed[name]
                 self._settled.add(name)
