@@ -1301,3 +1301,12 @@ The expected failure for a group's shared mistake now has machines of three work
 `test_an_outvoted_host_keeps_no_update_of_that_step_in_another_stage` needs a group on one host, so it now turns the planner's mixing off. Its layout and assertions are the same.
 `PromiseCheck` took a worker for stalled throughout if it woke and left on purpose between two of its looks (seed 30000000023). It now owes no eviction for a worker that asked to leave, and was running to take its `Shutdown`.
 `_TRIED_FIRST` has new seeds. They only order a search, whose range is the same.
+
+## Three failures in a whole run of the tests
+
+| Test | Change |
+|---|---|
+| The trap `await a quiesce` | It read the worker's generation after a slow search, and waited for ever if the quiesce had come meanwhile. It now compares with the generation of the task in progress. |
+| `test_a_host_with_its_own_copy_of_the_directory_spoils_no_checkpoint` | Its copy is now kept out at the start, since its status stands still. The test copies the status until that host has started, and asserts the same. |
+| `test_the_invariants_hold_in_a_sample_that_reaches_the_required_paths` | It has no real clock, and took 510 s on a loaded machine. Pytest's guard against hangs is 1,500 s for it, in place of 600. |
+| `test_a_spot_check_tries_the_real_state_beside_another_layer` | It uses the confined process that the check now has, with the same assertions. |

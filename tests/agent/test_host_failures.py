@@ -119,7 +119,8 @@ def test_a_host_with_its_own_copy_of_the_directory_spoils_no_checkpoint(tmp_path
         (copy / "history").mkdir()
         for log in trial.directory.glob("history/*.jsonl"):  # With these, the copy passes the check at the start.
             (copy / "history" / log.name).touch()
-        trial.join(etcd, 1, "--dir", copy)
+        host, status = trial.join(etcd, 1, "--dir", copy), trial.directory / "status.json"
+        eventually(lambda: shutil.copy(status, copy) and host.all("started"), "a start with a status that changes")
         assert "not a copy on each" in run.wait(1).errors
         assert any("A checkpoint attempt was abandoned" in warning["message"] for warning in run.all("warning"))
         checkpoint = newest_checkpoint(open_store(str(trial.directory)))

@@ -131,9 +131,9 @@ def _reset_connections(_: int) -> None:
 
 
 def _await_quiesce(_: int) -> None:
-    transport = next(found for found in gc.get_objects() if type(found).__name__ == "Transport")
-    generation = transport.generation
-    while transport.generation == generation:
+    """Waits for a later generation than the current task's. On a busy machine, that may have begun already."""
+    thread = next(found for found in gc.get_objects() if type(found).__name__ == "_TrainingThread")
+    while thread._transport.generation == thread._generation:
         time.sleep(0.01)
 
 
