@@ -21,6 +21,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A cluster that was stopped while etcd was away saved nothing](stop-without-etcd-saves-nothing.md) | fixed |
 | [A coordinator of fae5830 that wakes alone prunes a later timeline's checkpoints](older-coordinator-prunes-a-timeline.md) | fixed |
 | [A copy of a run's directory that used the same etcd took the live original down](copy-takes-the-original-down.md) | fixed |
+| [A copy that had slipped in trained along for a minute, and ended the original](copy-gets-in-for-a-minute.md) | fixed |
 | [A copy that was mounted at the original's path took the live original down](copy-at-the-same-path.md) | fixed |
 | [A frozen coordinator could commit or prune checkpoints after --from-save](old-coordinator-commits-after-from-save.md) | fixed |
 | [A host of fae5830 that was frozen during the upgrade undid --from-save](older-host-undoes-from-save.md) | fixed |
@@ -95,6 +96,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Extra state that a checkpoint cannot hold was assumed constant, even if the optimizer changed it](extra-state-that-cannot-be-saved.md) | **cannot be fixed** |
 | [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | **cannot be fixed** |
 | [A `--from-save` that is refused still ends a tie](refused-going-back-ends-a-tie.md) | fixed |
+| [A backbone that was thawed into another group trained unlike the plain loop](thaw-into-a-counted-group.md) | fixed |
 | [A batch lost its `requires_grad`, so layers with reentrant checkpointing were never trained](batch-loses-requires-grad.md) | fixed |
 | [A checkpoint's own `lm_head` was replaced by the embedding if its configuration tied the two](huggingface-head-discarded.md) | fixed |
 | [A cluster that was restarted within 30 s did not check its data](quick-restart-skips-the-data-check.md) | fixed |
@@ -106,6 +108,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A faulty host that is restarted during a tie confirms its own wrong update](restarted-host-confirms-itself.md) | fixed |
 | [A group's count of steps fell behind in a layer that some batches did not use](group-count-with-skipped-layer.md) | fixed |
 | [A hash that shows a wrong update is ignored if its worker is lost before the others report](reported-hash-is-lost-with-its-worker.md) | fixed |
+| [A hook that saved weights switched a check off](saving-hook-hides-a-dependence.md) | fixed |
 | [A host that is caught with a wrong update keeps the same step's update of another stage](outvoted-host-keeps-its-other-stage.md) | fixed |
 | [A host that slept while `steps` was raised reported the longer run as finished](old-host-reports-a-false-finish.md) | fixed |
 | [A host that was barred for wrong updates trains alone after a failover](barred-host-trains-alone-after-a-failover.md) | fixed |
@@ -219,6 +222,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 |---|---|
 | [A NaN from one faulty host ends the run](nan-of-one-host-ends-the-run.md) | **open** |
 | [A host from before the salted keys is not told why it cannot join](older-host-is-not-told.md) | **open** |
+| [A sound job was stopped when it thawed a whole parameter group](frozen-group-stops-the-run.md) | **open** |
 | [A bad host still ends the run if nothing shows which host it is](bad-host-that-cannot-be-singled-out.md) | **cannot be fixed** |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
 | [A MemoryError, or an exception with a huge or non-UTF-8 message, was blamed on Unbroken or paused the run](odd-exceptions-are-misreported.md) | fixed |
@@ -229,6 +233,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A deposed coordinator overwrote the status, even after the run had finished](deposed-coordinator-overwrites-the-status.md) | fixed |
 | [A firewall that rejects connections caused two elections a second](rejecting-firewall-makes-elections-endless.md) | fixed |
 | [A healthy worker crashed as it looked at its training thread's frames](stall-timer-reads-a-freed-frame.md) | fixed |
+| [A hook that logged through a bounded queue delayed a start by 100 s](bounded-queue-stalls-trials.md) | fixed |
 | [A host of another version was not refused](host-of-another-version-waits-in-silence.md) | fixed |
 | [A host that missed the run's failure stayed paused for ever, and hid the failure](host-misses-the-failure.md) | fixed |
 | [A host that woke after --from-save made the run fail with "the checkpoint is damaged"](old-host-fails-the-run-after-from-save.md) | fixed |
@@ -245,7 +250,6 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A read error under a large spilled shard killed the worker](disk-error-under-a-large-spill.md) | fixed |
 | [A restarted host could not rejoin once the checkpoint of its --from-save had been pruned](from-save-locks-a-restarted-host-out.md) | fixed |
 | [A run never ends if only workers that were left out as slow can write its last checkpoint](slow-worker-is-not-called-in-to-write.md) | fixed |
-| [A sound job was stopped when it thawed a whole parameter group](frozen-group-stops-the-run.md) | fixed |
 | [A stop took twice --stop-timeout, or never ended if nobody read the output](stop-overruns-its-timeout.md) | fixed |
 | [A temporary folder that hung under a spilled shard stopped all checkpoints](hung-temporary-folder-stops-checkpoints.md) | fixed |
 | [A temporary folder that was missing, cleaned or read-only crashed the host](temporary-folder-crashes-the-host.md) | fixed |
@@ -287,6 +291,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A host with a slow cache is taken for a copy, if it starts before the coordinator](cached-mount-of-an-early-host.md) | **open** |
 | [A one-way cut just before a pause of the coordinator is ended late](one-way-cut-just-before-a-pause.md) | **open** |
 | [A short stall that begins at the end of an election gets its worker evicted](hiccup-at-the-end-of-an-election.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |

@@ -9,7 +9,7 @@ Severity: lost work. Status: fixed.
 **Cause.** A live run's history and status change all the time, so any old read of them counted as a file that the host lacks.
 
 **Fix.** While the run has a coordinator, the history's end is no reason to advise the flag. Once a host has seen the status change, that end is not compared at all, so the flag begins no timeline.
-A host that lacks only the status waits for it as for a late mount, at any path. One that had started before the coordinator gets a minute.
+A host that lacks only the status waits for it as for a late mount, at any path. One that had started before the coordinator [is still refused](cached-mount-of-an-early-host.md).
 
 **Test.** In `tests/agent/test_backups.py`: `test_a_cached_mount_of_the_live_directory_is_waited_for_and_is_no_backup` and `test_so_it_is_if_its_host_started_first`.
 

@@ -320,7 +320,22 @@ def test_a_cached_mount_of_the_live_directory_is_waited_for_and_is_no_backup(
     assert forgotten_timeline(store, registration, settings, check.is_live()) is None
 
 
-@pytest.mark.parametrize("is_copy", [False, True])
+_TAKEN_FOR_A_COPY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/cached-mount-of-an-early-host.md"
+)
+
+
+def test_a_copy_that_has_started_is_refused_at_the_first_doubt(etcd: Etcd, monkeypatch: pytest.MonkeyPatch) -> None:
+    (check := check_beside(etcd, monkeypatch, "log")).refuse_a_copy()
+    go_live(etcd, saved=10)
+    looks = count()
+    monkeypatch.setattr(pulse, "is_elsewhere", lambda *_: True)
+    monkeypatch.setattr("unbroken.agent.copies.status_time", lambda _: 0 * next(looks))
+    check.watch((refusals := list[Refused]()).append)
+    assert refusals and next(looks) < 5
+
+
+@pytest.mark.parametrize("is_copy", [pytest.param(False, marks=_TAKEN_FOR_A_COPY), True])
 def test_so_it_is_if_its_host_started_first(etcd: Etcd, monkeypatch: pytest.MonkeyPatch, is_copy: bool) -> None:
     (check := check_beside(etcd, monkeypatch, "log")).refuse_a_copy()
     go_live(etcd, saved=10)

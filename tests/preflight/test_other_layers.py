@@ -1,5 +1,6 @@
 """What an optimizer, a scheduler or a count does across layers is found, however late or rare. Mere logs are fine."""
 
+import multiprocessing
 import os
 import re
 from contextlib import nullcontext
@@ -86,7 +87,13 @@ def test_idle_steps_that_do_no_harm_are_allowed(optimizer: str, steps: tuple[int
     hashes(empty_model(watched(optimizer=optimizer, idle="weight and bias", idle_steps=steps)), 0, 10)
 
 
-@pytest.mark.parametrize("optimizer", ["thaws a group", "thaws half of a group", "thaws a group, with one count"])
+_STOPPED = pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/frozen-group-stops-the-run.md")
+
+
+@pytest.mark.parametrize(
+    "optimizer",
+    [pytest.param("thaws a group", marks=_STOPPED), "thaws half of a group", "thaws a group, with one count"],
+)
 def test_a_thaw_stops_the_run_only_if_the_plain_loop_has_counted_on(optimizer: str) -> None:
     job = watched(optimizer=optimizer, at=4)
     with nullcontext() if optimizer == "thaws a group" else pytest.raises(Refused, match="before step 5"):
@@ -134,6 +141,32 @@ def test_a_spot_check_lets_no_hook_save_the_other_layer(tmp_path: Path) -> None:
     job = load("across")
     assert not spot_check(replace(job, optimizer=optimizer))
     assert sorted(file.name for file in tmp_path.iterdir()) == ["0", "1", "2"]
+
+
+@pytest.mark.parametrize("is_sound", [False, True])
+def test_a_hook_that_fails_when_it_is_confined_hides_no_dependence(tmp_path: Path, is_sound: bool) -> None:
+    def optimizer(named: list[tuple[str, Any]]) -> Any:
+        def clip(*_: object) -> None:
+            if len({name[0] for name, _ in named}) > 1 and not is_sound:
+                torch.nn.utils.clip_grad_norm_([parameter for _, parameter in named], 1e-3)
+
+        made = torch.optim.SGD([parameter for _, parameter in named], lr=0.1)
+        made.register_step_pre_hook(clip)
+        made.register_step_post_hook(lambda *_: (tmp_path / "saved").touch())
+        return made
+
+    with nullcontext() if is_sound else pytest.raises(Inexact, match="depends on other parameters"):
+        assert not spot_check(replace(load("across"), optimizer=optimizer))
+
+
+def test_a_confined_trial_may_call_torch_save_and_fill_a_queue(tmp_path: Path) -> None:
+    queue: Any = multiprocessing.get_context("fork").Queue(1)
+
+    def trial() -> bool:
+        torch.save(torch.zeros(1), tmp_path / "saved")
+        return [queue.put(number) for number in range(3)] == [None] * 3
+
+    assert ConfinedTrials()(trial) and not queue.full() and not list(tmp_path.iterdir())
 
 
 def test_a_confined_trial_that_waits_is_given_up_for_good() -> None:

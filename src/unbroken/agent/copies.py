@@ -72,19 +72,15 @@ class CopyCheck:
 
     def watch(self, refuse: Callable[[Refused], None]) -> None:
         """Needs a thread. Checks the first coordinator, for a host that started before there was one."""
-        polls = doubts = 0
-        while not self._is_settled and polls < _WATCH:
-            polls += 1
+        for _ in range(_WATCH):
+            if self._is_settled:
+                return None
             time.sleep(_POLL_SECONDS)
             with suppress(EtcdAway, UnbrokenError):
                 try:
                     self.refuse_a_copy()
-                except Refused as error:
-                    return refuse(error)
-                except _StatusStandsStill as error:
-                    polls, doubts = polls - 1, doubts + 1
-                    if doubts == _WATCH:
-                        return refuse(Refused(str(error)))
+                except (Refused, _StatusStandsStill) as error:  # Its workers would spoil checkpoints while it waited.
+                    return refuse(Refused(str(error)))
         return None
 
     def is_live(self) -> bool:

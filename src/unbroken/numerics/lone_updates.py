@@ -12,7 +12,6 @@ from unbroken.errors import Refused
 from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.names import describe_state
 from unbroken.numerics.optimizer_plan import OptimizerPlan
-from unbroken.numerics.step_result import StepResult, union
 
 ADD_AT_THE_START = (
     "Put all parameters in groups from the start. To train some only later, set their requires_grad to False in "
@@ -20,15 +19,13 @@ ADD_AT_THE_START = (
 )
 
 
-def check_idle_steps(plan: OptimizerPlan, state: LayerState, step: int, result: StepResult) -> None:
-    """Call it once the gradients are set. It does no harm if a set is idle for good, or in all layers."""
+def check_idle_steps(plan: OptimizerPlan, state: LayerState, step: int, grad_norm: float) -> None:
+    """Call it once the gradients are set. It does no harm if all layers are idle, or if a set stays idle for good."""
     for number, names in enumerate(plan.never_idle.get(state.name, ())):
         if state.optimizer_state is None:
             return
         if all(state.parameters[name].grad is None for name in names):
-            groups = union(plan.group_bits.get(name, 0) for name in names)
-            if result.grad_norm and (not groups or groups & result.used_groups):
-                state.optimizer_state.idle_sets.add(number)
+            state.optimizer_state.idle_sets |= {number} if grad_norm else set()
         elif number in state.optimizer_state.idle_sets:
             raise Refused(
                 f"The optimizer {type(state.optimizer).__name__} of {describe_state(state.name)} cannot be made exact: "

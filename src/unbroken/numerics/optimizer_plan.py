@@ -37,5 +37,3 @@ class OptimizerPlan(msgspec.Struct, frozen=True):
     """A parameter with no optimizer, if the job's code might yet add it to one. See lone_updates.py for both."""
     never_idle: dict[str, tuple[tuple[str, ...], ...]] = {}
     """By layer state, sets of parameters that are updated wrongly after a step in which none of them had a gradient."""
-    group_bits: dict[str, int] = {}
-    """By parameter, a bit for its group in the whole model, if such a step does no harm when all of that is idle."""

@@ -32,7 +32,7 @@ from unbroken.numerics.rate_hashes import RateShare, rate_hash
 from unbroken.numerics.related_inputs import Watch, guard_of
 from unbroken.numerics.relations import UNRELATED, RelatedInputs, split_relations
 from unbroken.numerics.samples import Recording, Sampler
-from unbroken.numerics.step_result import Losses, NonFinite, StepResult, StepStats, union
+from unbroken.numerics.step_result import Losses, NonFinite, StepResult, StepStats
 from unbroken.numerics.tensors import Tensors, dense, in_memory
 from unbroken.torch_private import hooks_registered
 
@@ -193,10 +193,7 @@ class Step:
         share = self._rate_share()  # Before `_rate`, since a job may note the last step that it was asked for.
         inputs = tuple(self._batch_hashes), self._rate, self._model.rates.after(self.number), share
         earlier_rates = self._model.rates.after(self.number - 1)
-        bits = plan_of(self._model.job).group_bits
-        used = union(bits.get(view.trainable.name, 0) for view in views if view.amax != fixed_point.NO_GRADIENT)
-        rest = self.beyond_range(), *inputs, earlier_rates, used
-        return StepStats(losses, self.examples, norms, fits, finite, cause, *rest)
+        return StepStats(losses, self.examples, norms, fits, finite, cause, self.beyond_range(), *inputs, earlier_rates)
 
     def beyond_range(self) -> str:
         """A warning if the sums have lost many elements of a gradient. Call it after the all-reduce."""
@@ -224,7 +221,7 @@ class Step:
                     trainable.parameter.grad = view.gradient(result.factor)
                 trainable.scale = fixed_point.next_scale(trainable.scale, view.amax)
             if layer_state.optimizer is not None:
-                check_idle_steps(plan, layer_state, self.number, result)
+                check_idle_steps(plan, layer_state, self.number, result.grad_norm)
                 with checking_new_groups(plan, layer_state, self.number):
                     with model.calls(f"the update of {describe_state(name)}", where, "update", self.number, name):
                         for group in layer_state.optimizer.param_groups if rate is not None else ():

@@ -4,8 +4,6 @@ import math
 from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
 from fractions import Fraction
-from functools import reduce
-from operator import or_
 from typing import Literal
 
 import msgspec
@@ -47,8 +45,6 @@ class StepStats(msgspec.Struct, frozen=True, omit_defaults=True):
     rate_share: RateShare | None = None
     earlier_rates: int = 0
     """As `rates`, up to the previous step."""
-    used_groups: int = 0
-    """The `OptimizerPlan.group_bits` of the parameters that have a gradient."""
 
 
 class StepResult(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -67,8 +63,6 @@ class StepResult(msgspec.Struct, frozen=True, omit_defaults=True):
     """The running hash of the rates up to this step. 0 if no worker knew it."""
     carried_rates: int = 0
     """The step's `carried_hash`."""
-    used_groups: int = 0
-    """As in `StepStats`, for the whole model."""
 
     @property
     def rates_from(self) -> Literal["table", "votes"]:
@@ -78,10 +72,6 @@ class StepResult(msgspec.Struct, frozen=True, omit_defaults=True):
 def data_hash(hashes: Iterable[int]) -> int:
     """Combines the hashes of micro-batches. A sum, so that it does not matter which worker loaded which."""
     return sum(hashes) % 2**64
-
-
-def union(bits: Iterable[int]) -> int:
-    return reduce(or_, bits, 0)
 
 
 def totals(losses: Collection[tuple[float, float]]) -> tuple[float, float]:
@@ -134,7 +124,6 @@ def combine_step_stats(
         data=data_hash({batch: hashed for stats in all_stats for batch, hashed in stats.batches}.values()),
         rates=from_table or carried,
         carried_rates=carried,
-        used_groups=union(stats.used_groups for stats in all_stats),
     )
 
 

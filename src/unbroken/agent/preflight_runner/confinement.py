@@ -10,9 +10,14 @@ import resource
 import shutil
 import stat
 import sys
-from contextlib import suppress
+from collections.abc import Callable
+from contextlib import nullcontext, suppress
 from functools import cache, partial
+from multiprocessing import queues
 from pathlib import Path
+from typing import Any
+
+import torch
 
 from unbroken.agent.linux import deny_system_calls, map_privately
 from unbroken.agent.preflight_runner.subprocesses import ANSWER_PIPES
@@ -57,6 +62,7 @@ def confine() -> None:
         return os.open(path, flags)
 
     builtins.open = io.open = partial(io.open, opener=opener)  # type: ignore[assignment]
+    torch.save = partial(_save_through_python, torch.save)
     if platform.machine() == "x86_64":
         with suppress(OSError):  # The kernel may lack seccomp.
             deny_system_calls(_CHANGING, _OPENING, _WRITING)
@@ -64,6 +70,12 @@ def confine() -> None:
     # Fewer counts can be judged this way, since no file can be opened at all. But none is harmed.
     resource.setrlimit(resource.RLIMIT_NOFILE, (0, 0))
     sys.addaudithook(_deny_changes)
+
+
+def _save_through_python(save: Callable[..., None], obj: object, f: Any, *more: Any, **options: Any) -> None:
+    """Given a path, `torch.save` opens it in C++, which would fail."""
+    with open(f, "wb") if isinstance(f, str | os.PathLike) else nullcontext(f) as file:
+        save(obj, file, *more, **options)
 
 
 def _detach(descriptor: int) -> None:
@@ -91,6 +103,8 @@ def _detach_mappings() -> None:
 
 def disconnect() -> None:
     """For trials that need no data. A hook could upload a miniature, or tell a helper of a step that has not come."""
+    for kind in (queues.Queue, queues.JoinableQueue):  # Nobody would free the place that an item takes.
+        kind.put = lambda *_, **__: None  # type: ignore[method-assign]
     null = os.open(os.devnull, os.O_RDWR)
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with suppress(OSError):

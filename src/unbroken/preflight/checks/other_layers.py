@@ -83,16 +83,15 @@ class _Trial(SkippingTrial):
 
 def check_other_layers(model: Model, specs: Specs) -> OptimizerPlan:
     """Takes an empty model. Returns its plan with what the run must watch for, or refuses the job."""
-    left_out, never_idle, bits = "", dict[str, tuple[tuple[str, ...], ...]](), dict[str, int]()
+    left_out, never_idle = "", dict[str, tuple[tuple[str, ...], ...]]()
     for sparse in (False, True) if any(spec.may_be_sparse for spec in specs) else (False,):
         with suppress(JobFailed):  # As in `kinds_of_gradient`.
             left_out = _check_left_out(model, specs, sparse) or left_out
         with suppress(JobFailed):
             _check_independence(model, _sample(specs), sparse)
         with suppress(JobFailed):
-            found = hurt_by_idling(model, specs, sparse)
-            never_idle, bits = never_idle | found.never_idle, bits | found.group_bits
-    return msgspec.structs.replace(plan_of(model.job), left_out=left_out, never_idle=never_idle, group_bits=bits)
+            never_idle |= hurt_by_idling(model, specs, sparse)
+    return msgspec.structs.replace(plan_of(model.job), left_out=left_out, never_idle=never_idle)
 
 
 def _check_left_out(model: Model, specs: Specs, sparse: bool) -> str:

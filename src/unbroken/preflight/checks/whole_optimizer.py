@@ -10,7 +10,7 @@ import math
 import random
 import sys
 import time
-from collections.abc import Callable, Container, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from contextlib import suppress
 from itertools import product
 from typing import Any, NamedTuple
@@ -28,7 +28,6 @@ from unbroken.numerics.model import Model, describe_state, plain_names
 from unbroken.numerics.optimizer_plan import OptimizerPlan, ParameterSpec
 from unbroken.numerics.optimizer_state import optimizers_within
 from unbroken.numerics.planned_optimizer import plan_of, stand_in, with_plan
-from unbroken.numerics.step_result import union
 from unbroken.preflight.checks import optimizers as trials
 from unbroken.preflight.checks.real_parameters import (
     EFFECTS,
@@ -574,8 +573,8 @@ def joint_miniature(model: Model, specs: Specs) -> LayerState:
     return state
 
 
-def hurt_by_idling(model: Model, specs: Specs, sparse: bool) -> OptimizerPlan:
-    """Finds `never_idle` and `group_bits`. Tries each layer state without gradients, and each of its groups."""
+def hurt_by_idling(model: Model, specs: Specs, sparse: bool) -> dict[str, tuple[tuple[str, ...], ...]]:
+    """Returns `OptimizerPlan.never_idle`. Tries each layer state without gradients, and each of its groups."""
 
     def distances(idle: Container[str]) -> dict[str, float]:
         expected, got = _Trial(whole, [_state(whole, "0", specs, make)]), _Trial(cut, _parts(cut, specs, make))
@@ -583,33 +582,18 @@ def hurt_by_idling(model: Model, specs: Specs, sparse: bool) -> OptimizerPlan:
             trial.update(step, 1.0, sparse, idle if step < _IDLE_STEPS else ())
         return expected.distances(got)
 
-    def is_hurt(shares: dict[str, float], names: Iterable[str]) -> bool:
-        return any(shares[name] > max(_LEAST_DIFFERENCE, _NOISE_FACTOR * usual[name]) for name in names)
-
     whole, cut = _planned(model, ()), _planned(model, _small(plan_of(model.job).whole_model))
     make = _maker(whole, specs)
     parts = [state for state in _parts(cut, specs, make) if state.has_own_optimizer]
     sets, found = {state.name: _sets_of(state) for state in parts}, dict[str, tuple[tuple[str, ...], ...]]()
     usual = distances(()) if parts else {}
-    bits, hurt_groups = _group_bits(_state(whole, "0", specs, make)) if parts else {}, set[int]()
     for half, place in product((parts[::2], parts[1::2]), range(_MOST_SETS)):
         tried = {state.name: names for state in half for names in sets[state.name][place : place + 1]}
         shares = distances({name for names in tried.values() for name in names}) if tried else {}
         for state, names in tried.items():
-            if is_hurt(shares, names):
-                hurt_groups.add(union(bits.get(name, 0) for name in names))
+            if any(shares[name] > max(_LEAST_DIFFERENCE, _NOISE_FACTOR * usual[name]) for name in names):
                 found[state] = *found.get(state, ()), names if state.isdigit() else (state,)
-    together = [{name for name in bits if bits[name] & groups} for groups in sorted(hurt_groups)[: 2 * _MOST_SETS]]
-    if not found or any(is_hurt(distances(names), names) for names in together):  # As by one count for all groups.
-        return OptimizerPlan(never_idle=found)
-    own_names = {spec.name: spec.name if spec.layer_state.isdigit() else spec.layer_state for spec in specs}
-    return OptimizerPlan(never_idle=found, group_bits={own_names[name]: bit for name, bit in bits.items()})
-
-
-def _group_bits(whole: LayerState) -> dict[str, int]:
-    """A message has room for 63 bits, so later groups share theirs."""
-    groups = [set(group["params"]) for one in optimizers_within(whole.optimizer) for group in one.param_groups]
-    return {t.name: 1 << place % 63 for place, one in enumerate(groups) for t in whole.trainables if t.parameter in one}
+    return found
 
 
 def _sets_of(state: LayerState) -> list[tuple[str, ...]]:

@@ -239,7 +239,8 @@ class Recomputer:
     def _depends_on_a_layer(self, sample: UpdateSample, tensors: Named, updates: int) -> bool:
         """Gives `optimizer` the layer that is closest in size too, as the plain loop does, and varies only that."""
 
-        def weights_beside(other: int, gradient: float, factor: float) -> str:
+        def weights_beside(other: int, gradient: float, factor: float) -> tuple[int, str]:
+            """How many updates ended well, and the weights. A hook that saves them fails when it is confined."""
             model, state = self._new_state(sample)
             built, ties = model.new_module(other).named_parameters(), tie_names(model.job)
             others = [(f"{other}.{name}", p) for name, p in built if p.requires_grad and (other, name) not in ties]
@@ -250,11 +251,18 @@ class Recomputer:
             for _, parameter in others:
                 parameter.detach().mul_(factor)
             step = self._with_gradients(model, sample, tensors)
-            for _ in range(updates):
+            for done in range(updates):
                 for _, parameter in others:
                     parameter.grad = torch.full_like(parameter, gradient / parameter.numel() ** 0.5)
-                step.apply(sample.result, only=[state.name])
-            return _weights_hash(state)
+                try:
+                    step.apply(sample.result, only=[state.name])
+                except JobFailed:
+                    return done, _weights_hash(state)
+            return updates, _weights_hash(state)
+
+        def differs(other: int) -> bool:
+            (done, weights), (done_too, others) = weights_beside(other, 1e-3, 0.01), weights_beside(other, -100.0, 2.0)
+            return done == done_too and weights != others
 
         sizes = {index: layer.cost.gradient for index, layer in enumerate(self._profile.layers) if layer.cost.gradient}
         size = sizes.pop(int(sample.layer_state.partition(".")[0]), 0)
@@ -263,7 +271,7 @@ class Recomputer:
             return False
         other = min(fitting, key=lambda index: abs(sizes[index] - size))
         with suppress(Exception):  # The state of one layer need not fit an optimizer for two.
-            return self._confined(lambda: weights_beside(other, 1e-3, 0.01) != weights_beside(other, -100.0, 2.0))
+            return self._confined(partial(differs, other))
         return False
 
     def _new_state(self, sample: UpdateSample) -> tuple[Model, LayerState]:

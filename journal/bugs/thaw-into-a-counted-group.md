@@ -1,0 +1,15 @@
+# A backbone that was thawed into another group trained unlike the plain loop
+
+Severity: wrong answer. Status: fixed.
+
+**How it showed.** A hook thawed a backbone at step 100, and moved it to the head's group or copied that group's count. The run exited 0 with a loss of 3.11, and the plain loop had 3.60.
+
+**Found by.** An independent tester of [the fix](frozen-group-stops-the-run.md). No release had this bug.
+
+**Cause.** An idle step was excused by the group that a parameter had at the start.
+
+**Fix.** That fix was undone, so the run stops at the thaw again.
+
+**Test.** `tests/preflight/test_other_layers.py::test_a_thaw_stops_the_run_only_if_the_plain_loop_has_counted_on` shows that each such thaw stops the run. Its expected failure would pass if the fix came back.
+
+**Cost.** The sound job of that fix is stopped too.
