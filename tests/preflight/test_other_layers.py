@@ -152,7 +152,7 @@ def test_a_hook_that_fails_when_it_is_confined_hides_no_dependence(tmp_path: Pat
 
         made = torch.optim.SGD([parameter for _, parameter in named], lr=0.1)
         made.register_step_pre_hook(clip)
-        made.register_step_post_hook(lambda *_: (tmp_path / "saved").touch())
+        made.register_step_post_hook(lambda *_: os.close(os.open(tmp_path / "saved", os.O_WRONLY | os.O_CREAT)))
         return made
 
     with nullcontext() if is_sound else pytest.raises(Inexact, match="depends on other parameters"):
