@@ -1292,7 +1292,7 @@ The verdicts rest on reading, except where a row names a run. One test had lost 
 ## A wait that ended too soon
 
 `test_a_host_with_an_old_copy_trains_on_it_only_if_told_to` waited for any checkpoint in etcd. Since etcd also has the history's end, that could be step 2, which the copy has.
-The host was then refused for its missing steps, in other words than the test requires. It now waits for a later checkpoint, and asserts the same. Nobody else has checked this change yet.
+The host was then refused for its missing steps, in other words than the test requires. It now waits for a later checkpoint, and asserts the same. An independent tester found it as strict.
 ## Mixed groups
 
 Someone else has read the changes to the two tests, and found them as strict. The change to `PromiseCheck` is not yet checked by someone else.

@@ -291,6 +291,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A dead worker is reported again by a coordinator that had missed its eviction](dead-worker-is-reported-again.md) | **open** |
 | [A host with a slow cache is taken for a copy, if it starts before the coordinator](cached-mount-of-an-early-host.md) | **open** |
 | [A one-way cut just before a pause of the coordinator is ended late](one-way-cut-just-before-a-pause.md) | **open** |
 | [A short stall that begins at the end of an election gets its worker evicted](hiccup-at-the-end-of-an-election.md) | **open** |

@@ -277,3 +277,23 @@ def test_room_for_four_checkpoints_is_enough_while_both_sides_of_a_partition_tra
     script.run.storage.latency = 0.1
     script.elect(script.run.hosts[1])
     expect_room_for_one_more_to_do(script)
+
+
+def test_a_dead_worker_is_reported_once_although_a_later_coordinator_had_missed_that(seed: int) -> None:
+    script = training(seed, (0, 1, 1, 1, 1))
+    script.declare("partition", "lose_store", "kill_host", "kill_coordinator")
+    first, late, dead, second, other = script.run.hosts
+    heal = script.cut([late.name], ["etcd", *(host.name for host in (first, dead, second, other))])
+    script.until(lambda: "h1-0-0" in script.evicted())
+    first.kill()
+    script.elect(second)
+    script.until_event(events.Stepped)
+    script.cut([second.name], ["store"])  # So its history lacks the eviction.
+    dead.kill()
+    script.until(lambda: "h2-0-0" in script.evicted())
+    second.kill()
+    other.kill()
+    heal()
+    script.wait(6 * DEADLINE)
+    keys = {event.key for event in script.events(events.Evicted) if event.worker == "h2-0-0"}
+    expect(len(keys) == 1, "it was reported again, as another eviction")
