@@ -98,10 +98,11 @@ The first also recorded seeds 4001 to 4014, seven on each store: 294 faults, 6,4
 P2, P19, P54, P56 to P58, P60, P63 and P67 held in small checks by other means. P49 was broken, since `verify` passed four of the wrong runs that this tester had caused with ties. P20 was not checked.
 The tester of the tools also cut the power of an ext4 store 28 times, filled a store, and flipped some 650 bits in the run's records. No exported step changed.
 
-Six more testers then attacked the fixes, and the fixes of their finds. They showed 27 more bugs, most of them caused by a fix. Two fixes were undone.
+Five more testers then attacked the fixes, and the fixes of their finds. They showed 27 more bugs, most of them caused by a fix. Two fixes were undone.
 
 Of the reviews' 170 scripts, 163 passed at b0c6f73, on a machine with a load of up to 90. Five are those that [lost their triggers](changed-tests.md#five-scripts-that-lost-their-triggers).
 `deaf_coordinator_evicts_every_healthy_worker` had an eviction after 1.77 s, at a deadline of 1.5 s. In `briefly_slow_worker_stays_out_for_a_minute` the worker was without its share for 38.7 s.
+Both failed again at bf110e5 and at 7c9c9b9, at a load of 50. The first is [the known late eviction](bugs/election-outlasts-the-rest-of-a-deadline.md). The second has not been examined on an idle machine.
 
 `make storm` at 769201c was ended after five of its runs, with 586 faults, on 15 cores of a busy machine. No bit was wrong, and two runs failed. Three of their findings are [late or repeated reports of dead workers](bugs/dead-worker-is-reported-again.md).
 The other two have not been examined: a wait of 2.27 s where 2.15 s were allowed, and a worker that was evicted as cut off from one whose cut had just ended.
