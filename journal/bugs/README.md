@@ -97,6 +97,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | **cannot be fixed** |
 | [A `--from-save` that is refused still ends a tie](refused-going-back-ends-a-tie.md) | fixed |
 | [A backbone that was thawed into another group trained unlike the plain loop](thaw-into-a-counted-group.md) | fixed |
+| [A barred host's restarted worker never hears of the bar, and trains alone after a failover](restarted-worker-misses-its-bar.md) | fixed |
 | [A batch lost its `requires_grad`, so layers with reentrant checkpointing were never trained](batch-loses-requires-grad.md) | fixed |
 | [A checkpoint's own `lm_head` was replaced by the embedding if its configuration tied the two](huggingface-head-discarded.md) | fixed |
 | [A cluster that was restarted within 30 s did not check its data](quick-restart-skips-the-data-check.md) | fixed |
@@ -107,6 +108,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A failed spot check was thrown away if its worker had died](finding-dies-with-the-worker.md) | fixed |
 | [A faulty host that is restarted during a tie confirms its own wrong update](restarted-host-confirms-itself.md) | fixed |
 | [A group's count of steps fell behind in a layer that some batches did not use](group-count-with-skipped-layer.md) | fixed |
+| [A hash that is reported in a quiesce is lost with its worker, and the wrong update is kept](hash-in-a-quiesce-is-lost.md) | fixed |
 | [A hash that shows a wrong update is ignored if its worker is lost before the others report](reported-hash-is-lost-with-its-worker.md) | fixed |
 | [A hook that saved weights switched a check off](saving-hook-hides-a-dependence.md) | fixed |
 | [A host that is caught with a wrong update keeps the same step's update of another stage](outvoted-host-keeps-its-other-stage.md) | fixed |
@@ -257,6 +259,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A tie ends the run if the other hosts cannot hold the pipeline alone](pair-with-one-other-host-stays-tied.md) | fixed |
 | [A training thread that stalled outside a timed call was never evicted](stall-between-calls.md) | fixed |
 | [A worker that hung while it loaded the job was never replaced](worker-hangs-as-it-starts.md) | fixed |
+| [After a tie has ended the run, a resume on both machines fails at once, although the faulty one is mended](mended-host-fails-at-once.md) | fixed |
 | [After one tie, a restart of the larger host pauses the run for good](restart-after-a-tie-pauses-sound-hosts.md) | fixed |
 | [After one tie, the loss of the faulty host pauses two sound hosts](sound-hosts-pause-after-a-tie.md) | fixed |
 | [An input's gradient that was sparse, or zeros without memory, crashed the preflight](sparse-or-zero-input-gradient.md) | fixed |
@@ -283,6 +286,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [The wait after five kills lasted six times an earlier pause](wait-after-kills-counts-a-pause.md) | fixed |
 | [Two passing ties pause a run in which every host is alive and sound](two-ties-pause-a-whole-cluster.md) | fixed |
 | [Two transient wrong sums in one step can fail a sound job](two-wrong-sums-fail-the-job.md) | fixed |
+| [With a garbling host, a short pause of a sound host ends the run](garbler-and-a-hiccup-end-the-run.md) | fixed |
 | [ZeroMQ could abort a worker that had closed a connection in mid-message](zeromq-aborts-after-a-hang-up.md) | fixed |
 | [`export` of a live run began again for ever if checkpoints were cleaned up faster than it read them](export-outpaced-by-the-run.md) | fixed |
 | [`replay` of a run on S3 died of a segmentation fault](replay-on-s3-crashes.md) | fixed |

@@ -8,7 +8,7 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** The record of blame travels in commands, and a barred worker gets none. So it never heard of its own bar.
 
-**Fix.** The coordinator sends the record to the workers that it bars for wrong results (`Barred`). If that message is lost, or they all restart before the others die, they are as new workers that [have no witness](sampling-misses-rare-faults.md).
+**Fix.** The coordinator sends the record to the workers that it bars for wrong results (`Barred`). A worker that restarts or reconnects [is told too](restarted-worker-misses-its-bar.md).
 
 **Test.** `tests/simulation/test_bad_hosts.py::test_a_barred_host_does_not_train_alone_although_only_it_is_left_to_know`.
 

@@ -605,14 +605,14 @@ def test_the_real_worker_passes_a_bar_on_to_its_protocol() -> None:
     worker._protocol.barred.assert_called_once_with(barred)
 
 
-def garble_tensors(host: str, side: str, script: Script, monkeypatch: pytest.MonkeyPatch) -> None:
-    """Changes the activations and gradients that this host sends to others, or receives from them."""
+def garble_tensors(host: str, side: str, script: Script, monkeypatch: pytest.MonkeyPatch, own: bool = False) -> None:
+    """Changes the activations and gradients that this host sends to others, or receives from them. With `own`, all."""
     deliver = Transport._deliver
 
     def garble(transport: Transport, receiver: Worker, key: Any, message: Any) -> None:
         ends = {"sender": m.host_of(transport.me), "receiver": receiver.host}
         is_between_stages = key[0] == "held-out" or all(isinstance(part, int) for part in key)
-        if ends[side] == host and len(set(ends.values())) > 1 and is_between_stages:
+        if ends[side] == host and (own or len(set(ends.values())) > 1) and is_between_stages:
             message = Message(tuple(tensor + 1 for tensor in message.tensors), message.note)
         deliver(transport, receiver, key, message)
 
@@ -663,3 +663,31 @@ def test_a_host_that_alone_gets_a_number_that_is_not_finite_is_blamed_and_its_st
     script.until(lambda: script.events(events.Failed))
     (failure,) = script.events(events.Failed)
     assert failure.in_doubt and f"worker {bad}-0-0 got a number that is not finite" in failure.message
+
+
+def test_a_barred_host_s_restarted_worker_hears_of_the_bar(monkeypatch: pytest.MonkeyPatch) -> None:
+    script = training(0, (0, 1, 1, 1), steps=1000)
+    script.declare("miscompute", "kill_host", "kill_worker", "kill_coordinator")
+    make_the_same_mistake("h1", monkeypatch)
+    script.until(lambda: any("keep recurring on h1," in warning.message for warning in script.events(events.Warned)))
+    script.run.workers["h1-0-0"].kill()
+    script.until(lambda: "h1-0-1" in script.leader.machine.membership.live)
+    script.wait(0.1 * DEADLINE)
+    for host in (host for host in script.run.hosts if host.name != "h1"):
+        host.kill()
+    script.wait(8 * DEADLINE)
+    assert script.leader.machine.commit.paused
+
+
+@pytest.mark.parametrize("side", ["sender", "receiver"])
+def test_a_garbling_host_does_not_end_the_run_while_a_sound_one_is_paused(
+    side: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = training(0, (0, 2, 1, 1), stages=2, step_seconds=0.02, steps=20)
+    script.declare("freeze_worker")
+    (paused := script.run.workers["h3-0-0"]).freeze()
+    script.until(lambda: paused.name in script.leader.machine.membership.suspected)
+    garble_tensors("h1", side, script, monkeypatch, own=True)
+    script.wait(0.6 * DEADLINE)
+    paused.thaw()
+    script.finish()

@@ -170,3 +170,46 @@ def test_a_restart_after_one_tie_costs_only_time(
         host.kill()
         script.run.add_host(host.size, machine=host.name)
     script.finish()
+
+
+@pytest.mark.parametrize("wrong", ["bad", "h1", "nobody"])
+def test_a_hash_that_is_reported_in_a_quiesce_counts_although_its_worker_dies(
+    wrong: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = beside_a_bad_machine((1,))
+    go_wrong_in_step_9(wrong, monkeypatch)
+    machine, slow = script.leader.machine, script.run.hosts[2].workers[0]
+    with monkeypatch.context() as patch:
+        patch.setattr(machine.commit, "_layout_should_change", lambda: True)
+        script.until(lambda: machine.round.is_quiesce)
+    slow.freeze()
+    script.until(lambda: machine.membership.live["h1-0-0"].state_hashes.step == 9)
+    script.run.hosts[1].kill()
+    script.until_event(events.Evicted)
+    slow.thaw()
+    script.wait(DEADLINE)
+    script.run.add_host(1)
+    script.finish()
+    assert bool(script.events(events.Restored)) == (wrong != "nobody")
+
+
+@pytest.mark.parametrize("mended", [False, True])
+def test_a_new_start_gets_an_attempt_at_a_step_that_has_tied_again_and_again(
+    mended: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = Script(scenario((0, 2, 1), _SHAPE, LayoutConfig(2, 2), cadence=Cadence(5), steps=14), 0)
+    script.run.spot_checks.enabled = True
+    script.until_event(events.Stepped, step=8)
+    script.declare("miscompute", "kill_host", "kill_coordinator")
+    go_wrong_in_step_9("h1", monkeypatch)
+    until_restored(script, 3)
+    for host in script.run.hosts[1:]:
+        host.kill()
+        script.run.add_host(host.size, machine=host.name)
+    script.leader.kill()
+    if mended:
+        monkeypatch.undo()
+        script.finish()
+    else:
+        allow_failure(script)
+        script.until(lambda: script.events(events.Failed))

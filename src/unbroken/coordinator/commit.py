@@ -138,7 +138,7 @@ class CommitProtocol:
     _disputes: Disputes = field(default_factory=Disputes)
     _stop_asked_at: float = math.inf
     _is_waiting: bool = False
-    """Whether `_must_wait` has held in this generation, which then computes nothing."""
+    """Whether this generation has waited, as for `_must_wait`. It then computes nothing."""
 
     def advance(self) -> None:
         """Starts the next round, if every member has answered this one."""
@@ -478,7 +478,7 @@ class CommitProtocol:
         self.evict_awaited()
         if rendezvous.awaits_evictions(self.balancer.layout, state_is_held=state is not None):
             return None
-        if self.round.applied:
+        if self.round.applied.keys() - self.round.members:
             agreement = agree(self.config.profile.layer_states(), self.round.hashes_to_compare(), known=self.state)
         if agreement.dissenters:
             return self._discard_state(agreement.dissenters)
@@ -502,6 +502,9 @@ class CommitProtocol:
         if holders := self.recovery.out_of_reach(self.round.state_hashes()):
             return self._hand_over_through_the_store(holders, state)
         if self.recovery.loops.suspects_loading and self.balancer.usable(self.round.members) and self._must_wait():
+            return None
+        if self.recovery.awaits_sound_links() and not self._stop_is_asked():
+            self._is_waiting = True
             return None
         if self._is_waiting:
             return self.quiesce()

@@ -260,6 +260,8 @@ class Coordinator:
             if not was_live:
                 self.rendezvous.arrived(report)
                 self._handover.forget_key(worker)
+                if self.commit.laid_out:  # Until then the record may be partial, and the quiesce carries it.
+                    self.recovery.tell_of_bar(self.recovery.blame.doubted([worker]), self.command.seq.generation)
                 self._roster_is_current = False
             if was_suspected and worker not in membership.suspected and self.round.is_quiesce:
                 # The others have not moved on yet, so the worker keeps its place and its finished passes.

@@ -42,6 +42,8 @@ _LOST_ATTEMPTS = 10
 """After so many attempts at a step have lost messages of a worker that is left out, its state is no longer fetched."""
 _GARBLED_ATTEMPTS = 8
 """So many attempts at a step may go into finding out which end of a link garbles tensors."""
+_HASTY_ATTEMPTS = 3
+"""After so many of them, each waits up to a deadline for absent workers, which the only sound pipeline may need."""
 _SWAPS = 8
 """At most so many workers change places to get a witness. If there are more, the job is more likely at fault."""
 _BESIDE = 16
@@ -262,8 +264,17 @@ class Recovery:
         self.failure, self.may_repair = None, False
         for worker in sorted(ends):
             self.blame.note(m.Fault(worker, "lost", self._log.progress + 1, generation, "garbled", what))
-        alike = (f for f in self.blame.faults if (f.kind, f.call, f.status) == ("lost", "garbled", m.OPEN))
-        return attempts(alike) <= _GARBLED_ATTEMPTS and self._is_replaceable((m.SLOT, m.slot_of(min(ends))))
+        return attempts(self._garblings()) <= _GARBLED_ATTEMPTS and self._is_replaceable((m.SLOT, m.slot_of(min(ends))))
+
+    def _garblings(self) -> list[m.Fault]:
+        return [f for f in self.blame.faults if (f.kind, f.call, f.status) == ("lost", "garbled", m.OPEN)]
+
+    def awaits_sound_links(self) -> bool:
+        """Whether to keep the remaining attempts at a garbled step for workers that may soon be back."""
+        faults, membership = self._garblings(), self._membership
+        if attempts(faults) < _HASTY_ATTEMPTS or membership.now > max(f.time for f in faults) + self._deadline:
+            return False
+        return bool(membership.suspected or membership.expected_back())
 
     def _way_past_a_tie(self) -> str:
         return " To trust one host alone, resume with --from-save." if self.ties.between_hosts() else ""
@@ -372,8 +383,8 @@ class Recovery:
         self.loops.stepped(step)
         told: set[str] = set()
         bars = self.blame.completed(step, placed)
-        if wrong := {w for bar, _ in bars if bar.kind == "wrong" for w in within(bar.scope, self._membership.live)}:
-            self._out.send(wrong, m.Barred(generation, self.blame.record(self._out.wall)))
+        wrong = {w for bar, _ in bars if bar.kind == "wrong" for w in within(bar.scope, self._membership.live)}
+        self.tell_of_bar(wrong, generation)
         for bar, fault in bars:
             if fault.worker in told:
                 continue  # A wider scope has been barred for this fault.
@@ -390,6 +401,11 @@ class Recovery:
             for worker in sorted(workers):
                 self._membership.evictions.announce(worker, Eviction(Reason.ERRORS, detail))
                 self._balancer.follow_eviction()
+
+    def tell_of_bar(self, workers: Set[str], generation: int) -> None:
+        """Workers that are left out get no commands, but may be the only ones left to inform a successor."""
+        if workers:
+            self._out.send(workers, m.Barred(generation, self.blame.record(self._out.wall)))
 
     def avoided(self, workers: Set[str]) -> set[str]:
         """The `workers` that get no place because of their faults. They still send their state."""
@@ -454,7 +470,10 @@ class Recovery:
         failed = any((f.kind, f.status) == ("corrupt", m.OPEN) and m.slot_of(f.worker) in slots for f in faults)
         if failed or not ((recorded := self._log.recorded_step(step)) and recorded.state):
             return False
-        return self.ties.could_be_decided(step, layout.dp_groups) and not self._stalemate()
+        # If all who disputed have ended, their machines may have been mended. So each start gets an attempt.
+        ties, hosts = self.ties, set(map(m.host_of, self._membership.live))
+        has_tried = any(m.host_of(fault.worker) in hosts for fault in ties.undecided())
+        return ties.could_be_decided(step, layout.dp_groups) and not (has_tried and self._stalemate())
 
     def _stalemate(self) -> str | None:
         ties = self.ties

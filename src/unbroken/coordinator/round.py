@@ -20,7 +20,7 @@ class Round:
         self.unapplied: set[str] = set()
         """The members that have not yet reported their state hashes after applying the command's decision."""
         self.applied: dict[str, m.StateHashes] = {}
-        """The hashes that were reported after that update. They count until they are compared, whoever is lost."""
+        """The hashes reported after that update, or in a quiesce. They count until compared, whoever is lost."""
         self.confirming: set[str] = set()
         """The members whose answer counts only once they show that they still hear the coordinator."""
         self.accepts_newcomers = True
@@ -57,6 +57,10 @@ class Round:
     def take_answer(self, report: m.Report, agreed_step: int) -> bool:
         """Takes a member's report. Returns whether it has that member's awaited answer to this round's command."""
         worker = report.peer.id
+        if isinstance(self.command, m.Quiesce):
+            self.applied.pop(worker, None)
+            if report.state_hashes.step > agreed_step and worker not in self.command.discard:
+                self.applied[worker] = report.state_hashes
         if report.seq != self.command.seq:
             return False
         if report.state_hashes.step > agreed_step and worker in self.unapplied:
