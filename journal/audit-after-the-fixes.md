@@ -106,3 +106,11 @@ Both failed again at bf110e5 and at 7c9c9b9, at a load of 50. The first is [the 
 
 `make storm` at 769201c was ended after five of its runs, with 586 faults, on 15 cores of a busy machine. No bit was wrong, and two runs failed. Three of their findings are [late or repeated reports of dead workers](bugs/dead-worker-is-reported-again.md).
 The other two have not been examined: a wait of 2.27 s where 2.15 s were allowed, and a worker that was evicted as cut off from one whose cut had just ended.
+
+After the last fixes, another auditor ran the recorder of `make audit` with seeds 4201 to 4211, each on one store: four at 0f5f2bd, and seven at 2d09aeb. They had 140 faults, 3,524 steps and 715 checkpoints.
+No bit was wrong and no checkpoint was lost. All seven runs at 2d09aeb had no finding. The recorder has no episode for a copy or a backup of the store.
+
+| seed | finding |
+|---|---|
+| 4202 | [An eviction after 2.97 s](bugs/election-outlasts-the-rest-of-a-deadline.md), at a deadline of 2 s. The worker's host had the coordinator, and froze. |
+| 4201, 4202 | The whole machine was suspended for a minute, which the checker took for a stall of the run. Seed 4201 has no verdict. |
