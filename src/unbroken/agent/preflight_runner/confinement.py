@@ -13,7 +13,6 @@ import sys
 from collections.abc import Callable
 from contextlib import nullcontext, suppress
 from functools import cache, partial
-from multiprocessing import queues
 from pathlib import Path
 from typing import Any
 
@@ -103,8 +102,9 @@ def _detach_mappings() -> None:
 
 def disconnect() -> None:
     """For trials that need no data. A hook could upload a miniature, or tell a helper of a step that has not come."""
-    for kind in (queues.Queue, queues.JoinableQueue):  # Nobody would free the place that an item takes.
-        kind.put = lambda *_, **__: None  # type: ignore[method-assign]
+    if queues := sys.modules.get("multiprocessing.queues"):  # Only the job loads it: we neither make nor read a queue.
+        for kind in (queues.Queue, queues.JoinableQueue):  # Nobody would free the place that an item takes.
+            kind.put = lambda *_, **__: None
     null = os.open(os.devnull, os.O_RDWR)
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with suppress(OSError):
