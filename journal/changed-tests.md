@@ -1308,8 +1308,8 @@ The expected failure for a group's shared mistake now has machines of three work
 |---|---|
 | The trap `await a quiesce` | It read the worker's generation after a slow search, and waited for ever if the quiesce had come meanwhile. It now compares with the generation of the task in progress. |
 | `test_a_host_with_its_own_copy_of_the_directory_spoils_no_checkpoint` | Its copy is now kept out at the start, since its status stands still. The test copies the status until that host has started, and asserts the same. |
-| `test_the_invariants_hold_in_a_sample_that_reaches_the_required_paths` | It has no real clock, and took 510 s on a loaded machine. Pytest's guard against hangs is 1,500 s for it, in place of 600. |
+| `test_the_invariants_hold_in_a_sample_that_reaches_the_required_paths` | It has no real clock, and took 510 s on a loaded machine. Pytest's guard against hangs was raised to 1,500 s for it, and is back at 600. |
 | `test_a_spot_check_tries_the_real_state_beside_another_layer` | It uses the confined process that the check now has, with the same assertions. |
 
 An independent auditor read these, and the changes of 3891788, 12aa9c2 and 769201c. Each old test was wrong or outdated, and each new one is as strict, with two exceptions.
-The longer guard against hangs is a looser limit, although that test had not failed and no assertion changed. And the two fixes that 0f5f2bd undid have turned two tests into expected failures.
+The longer guard against hangs was a looser limit, and has been undone. And the two fixes that 0f5f2bd undid have turned two tests into expected failures.

@@ -93,7 +93,6 @@ _OFFLOAD_PATHS = (
     ],
     ids=["steady", "varying speeds", "two-way", "deep-two-way", "going back"],
 )
-@pytest.mark.timeout(1500)  # These only compute, for up to five minutes on an idle core.
 def test_the_invariants_hold_in_a_sample_that_reaches_the_required_paths(
     seeds: range, required: tuple[str, ...]
 ) -> None:
