@@ -77,6 +77,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A barred host trains alone if all who knew of its bar are gone](bar-dies-with-all-who-knew.md) | **open** |
 | [A random mask in `optimizer` can hide a factor that is meant for one layer](random-mask-hides-a-factor.md) | **open** |
 | [A resume loses an optimizer's tensors in a global](optimizer-state-in-a-global.md) | **open** |
 | [A scheduler may first go wrong beyond the steps that are tried](scheduler-beyond-its-trials.md) | **open** |
@@ -301,6 +302,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A short stall that begins at the end of an election gets its worker evicted](hiccup-at-the-end-of-an-election.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
 | [An eviction is late if the coordinator fails just before it, and no election fits in the rest of the deadline](election-outlasts-the-rest-of-a-deadline.md) | **open** |
+| [The history has a gap if the run returns to steps whose mark was deleted](gap-after-deleted-marks.md) | **open** |
 | [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | **cannot be fixed** |
 | [A killer that strikes only within one call is taken for a memory limit](killer-that-acts-as-a-memory-limit.md) | **cannot be fixed** |
 | [A large constant in a hook slows every step](large-constant-in-a-hook-is-slow.md) | **cannot be fixed** |
@@ -350,6 +352,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A stalled newcomer, or a worker that died with the coordinator, was never evicted](worker-forgotten-in-a-failover.md) | fixed |
 | [A stray file among the logs made `verify` and `history` fail on a sound run](stray-file-damages-the-history.md) | fixed |
 | [A successor took a stall that had just ended for a cut, and evicted the healthy peer](successor-takes-a-stall-for-a-cut.md) | fixed |
+| [A tie that ends the run is reported for an earlier step](tie-s-error-names-an-earlier-step.md) | fixed |
 | [A winner reported the workers that still followed a coordinator without etcd](winner-reports-a-rival-s-workers.md) | fixed |
 | [A worker exceeded `--memory` in an evaluation, if its job fitted only in lockstep](evaluation-breaks-the-lockstep.md) | fixed |
 | [A worker that stalls twice across a failover gets its healthy peer evicted](second-stall-across-a-failover.md) | fixed |

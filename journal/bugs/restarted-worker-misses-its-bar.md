@@ -8,7 +8,7 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** `Barred` went only to the workers that were live [when the bar was made](barred-host-trains-alone-after-a-failover.md).
 
-**Fix.** It also goes to each doubted worker that joins or comes back. A worker that has not reached the coordinator before all who know of the bar die still [has no witness](sampling-misses-rare-faults.md).
+**Fix.** It also goes to each doubted worker that joins or comes back. A worker that has not reached the coordinator before all who know of the bar die is [another bug](bar-dies-with-all-who-knew.md).
 
 **Test.** `tests/simulation/test_bad_hosts.py::test_a_barred_host_s_restarted_worker_hears_of_the_bar`.
 

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** That fix was undone, so the run stops at the thaw again.
 
-**Test.** `tests/preflight/test_other_layers.py::test_a_thaw_stops_the_run_only_if_the_plain_loop_has_counted_on` would change its result if that fix came back. No test has this very job: the tester's script was run again, and stops at the thaw.
+**Test.** `tests/preflight/test_other_layers.py::test_so_does_a_thaw_into_a_group_that_has_counted_on`. The tester's script stops at the thaw too.
 
 **Cost.** The sound job of that fix is stopped too.

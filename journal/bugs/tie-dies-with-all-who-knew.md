@@ -22,6 +22,7 @@ It is the same if the coordinator's host, with the other replica, is only frozen
 **Test.** `tests/simulation/test_ties.py::test_a_tie_counts_although_all_who_knew_of_it_died_with_the_store_away`,
 `tests/simulation/test_ties.py::test_a_history_that_takes_long_to_read_is_waited_for`, and
 `tests/simulation/test_ties.py::test_so_it_does_if_only_the_dead_coordinator_lacked_the_store`, whose case with no outage is expected to fail.
+So is `tests/simulation/test_ties.py::test_a_wrong_update_is_not_kept_although_its_witness_freezes_with_the_coordinator`.
 
 **Cost.** One more small message a step for each worker in a group of two or three. If the coordinator and all replicas but one die during an update while the store is away,
 the survivor is reported `evicted`, and the run waits for the store and restores. In a larger group, that holds at any point of a step.

@@ -29,7 +29,7 @@ from unbroken.comm.messages import Finding, HostChecks, OpenChecks, Peer, Quiesc
 from unbroken.comm.settings import CHECK_LAG, DOUBT_STEPS, KEPT
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, MarkInDoubt
 from unbroken.coordinator.storage_thread import StorageThread
-from unbroken.events import Failed, Finished, Started
+from unbroken.events import Failed, Finished, Started, Stepped
 from unbroken.worker.protocol import WorkerProtocol
 
 
@@ -267,3 +267,18 @@ def test_a_full_store_is_cleaned_up_although_the_open_checks_cannot_be_written()
     (storage := Storage(files)).thread.clean_up(CleanUp(seq(0, 6), 6, (OpenChecks("a", 6, time.time()),)))
     assert deleting.wait(PATIENCE)
     storage.thread.close(0)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/gap-after-deleted-marks.md")
+def test_the_history_has_the_steps_of_a_checkpoint_that_returns_after_its_mark_was_deleted() -> None:
+    save(files := Files(), 0, 100, 200)
+    failure = record(files, 205, 210)
+    files.delete("in-doubt.json")
+    starts = []
+    for step in (0, 200):
+        starts.append(going_back.go_back(files, Started(0, "", step, None, 10**6), None))
+        catalog.settle(files)
+    assert all(starts) and catalog.saved_steps(files)[-1] == 200
+    stepped = Stepped(0, 200, 1.0, 1.0, 1, "", 1.0)
+    if stepped not in in_doubt.without_retracted([[stepped, failure], list(filter(None, starts))])[0]:
+        pytest.fail("the history lacks the steps of the checkpoint")

@@ -100,6 +100,11 @@ def test_a_thaw_stops_the_run_only_if_the_plain_loop_has_counted_on(optimizer: s
         hashes(empty_model(job), 0, 8)
 
 
+def test_so_does_a_thaw_into_a_group_that_has_counted_on() -> None:
+    with pytest.raises(Refused, match="before step 101"):
+        hashes(empty_model(watched(optimizer="thaws into another group", at=100)), 0, 110)
+
+
 @pytest.mark.parametrize(
     ("arguments", "is_sound"),
     [

@@ -218,6 +218,23 @@ def test_a_mistake_in_a_stage_for_which_no_other_host_has_a_worker_is_noticed(
         pytest.fail(str(violation))
 
 
+def test_a_barred_host_that_no_coordinator_has_reached_since_does_not_train_alone(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = training(seed, (0, 1, 1, 1), steps=1000)
+    script.declare("kill_worker")
+    spoil(script, lambda worker, _: m.host_of(worker) == "h1", monkeypatch)
+    script.until(lambda: any("keep recurring on h1," in warning.message for warning in script.events(events.Warned)))
+    script.run.workers["h1-0-0"].kill()
+    for host in (host for host in script.run.hosts if host.name != "h1"):
+        host.kill()
+    try:
+        script.wait(8 * DEADLINE)
+    except Violation as violation:
+        assert violation.check == "exact"
+        pytest.fail(str(violation))
+
+
 def test_the_sound_one_of_two_hosts_goes_on_although_the_other_makes_wrong_updates(
     seed: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:

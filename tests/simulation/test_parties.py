@@ -213,3 +213,18 @@ def test_a_new_start_gets_an_attempt_at_a_step_that_has_tied_again_and_again(
     else:
         allow_failure(script)
         script.until(lambda: script.events(events.Failed))
+
+
+def test_a_tie_that_ends_the_run_after_a_restore_names_its_own_step(monkeypatch: pytest.MonkeyPatch) -> None:
+    script = Script(scenario((0, 2, 1), _SHAPE, LayoutConfig(2, 2), cadence=Cadence(5), steps=14), 0)
+    script.run.spot_checks.enabled = True
+    script.until_event(events.Stepped, step=8)
+    script.declare("miscompute", "kill_host", "kill_coordinator")
+    go_wrong_in_step_9("h1", monkeypatch)
+    until_restored(script, 3)
+    script.run.hosts[1].kill()
+    script.run.add_host(2, machine="h1")
+    script.leader.kill()
+    allow_failure(script)
+    script.until(lambda: script.events(events.Failed))
+    assert script.events(events.Failed)[0].message.startswith("The job failed at step 9:")

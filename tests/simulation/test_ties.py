@@ -86,6 +86,20 @@ def test_so_it_does_if_only_the_dead_coordinator_lacked_the_store(seed: int, out
 
 
 @pytest.mark.parametrize("seed", JITTERS)
+@pytest.mark.xfail(strict=True, raises=Violation, reason=NO_TRACE)
+def test_a_wrong_update_is_not_kept_although_its_witness_freezes_with_the_coordinator(seed: int) -> None:
+    (script := pair(seed)).declare("freeze_worker", "freeze_coordinator", "miscompute")
+    faulty, witness, leader = script.run.workers["h1-0-0"], script.run.workers["h2-0-0"], script.leader
+    faulty.trainer.miscomputes = True
+    faulty.trainer.on_miscompute = lambda: (witness.freeze(), leader.freeze())
+    try:
+        script.wait(3 * DEADLINE)
+    except Violation as violation:
+        assert violation.check in ("exact", "replicas")
+        raise
+
+
+@pytest.mark.parametrize("seed", JITTERS)
 def test_a_tie_is_read_although_its_layout_began_long_before_the_checkpoint(
     seed: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:

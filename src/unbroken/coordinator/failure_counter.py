@@ -91,7 +91,8 @@ class FailureCounter:
 
     def stalemate(self, sides: Sequence[m.Fault], step: int) -> str | None:
         """Too many workers are in dispute for another attempt. Returns the error message if that blames the job."""
-        return describe_corruption(sides, step + 1) if self.blames_job(sides, _LIMIT) else None
+        disputed = min((side.claim.step for side in sides if side.claim), default=step + 1)
+        return describe_corruption(sides, disputed) if self.blames_job(sides, _LIMIT) else None
 
     def blames_job(self, alike: Sequence[m.Fault], limit: int) -> bool:
         """Whether `limit` attempts have failed, whichever host is excused of those that the run can do without."""

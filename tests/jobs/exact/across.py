@@ -118,13 +118,16 @@ class Counting(Optimizer):
                 parameter.detach().sub_(parameter.grad, alpha=group["lr"] / group["step"])
 
 
-def thawing(named: Named, at: int, frozen: str = "01", has_one_count: bool = False) -> Optimizer:
+def thawing(named: Named, at: int, frozen: str = "01", has_one_count: bool = False, moves: bool = False) -> Optimizer:
     """The backbone has a group of its own. The `frozen` layers are thawed after `at` updates."""
 
     def hook(optimizer: Any, *_: object) -> None:
         optimizer.updates += 1
         for parameter in later if optimizer.updates == at else ():
             parameter.requires_grad_(True)
+        if moves and optimizer.updates == at:
+            backbone, head = optimizer.param_groups
+            backbone["params"], head["params"] = [], head["params"] + backbone["params"]
         for group in optimizer.param_groups if has_one_count else ():
             group["step"] = max(one["step"] for one in optimizer.param_groups)
 
@@ -235,6 +238,7 @@ OPTIMIZERS: dict[str, Callable[..., Optimizer]] = {
     "thaws a group": thawing,
     "thaws half of a group": partial(thawing, frozen="0"),
     "thaws a group, with one count": partial(thawing, has_one_count=True),
+    "thaws into another group": partial(thawing, moves=True),
     "weights first": weights_first,
     "never swaps": lambda named, at: Ruled(named, 0),
     "averages": averaging,
