@@ -9,10 +9,10 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A copy that lacks nothing yet can still join the original, or take it back](fresh-copy-of-a-live-run.md) | **open** |
+| [A spot check that fails on a host that was long silent may find no checkpoint to go back to](finding-of-a-long-silent-host.md) | **open** |
+| [A stop saves nothing if one optimizer update outlasts --stop-timeout](stop-in-a-long-update-saves-nothing.md) | **open** |
 | [New hosts that do not fit keep the run if they have more workers than it had](larger-newcomer-takes-the-run.md) | **open** |
-| [A copy that lacks nothing yet can still join the original, or take it back](fresh-copy-of-a-live-run.md) | **cannot be fixed** |
-| [A spot check that fails on a host that was long silent may find no checkpoint to go back to](finding-of-a-long-silent-host.md) | **cannot be fixed** |
-| [A stop saves nothing if one optimizer update outlasts --stop-timeout](stop-in-a-long-update-saves-nothing.md) | **cannot be fixed** |
 | [--from-save was obeyed again at each restart, also after the run had finished](from-save-obeyed-again.md) | fixed |
 | [A --forget-run that was left on the line acted again](spent-forget-run-acts-again.md) | fixed |
 | [A `qint8` or `complex32` buffer crashed every worker at the first checkpoint](quantised-buffer-crashes-the-first-checkpoint.md) | fixed |
@@ -78,24 +78,24 @@ The README lists [all open bugs](../../README.md#known-issues).
 | bug | status |
 |---|---|
 | [A barred host trains alone if all who knew of its bar are gone](bar-dies-with-all-who-knew.md) | **open** |
+| [A frozen host can undo a backup that needed no --forget-run](backup-that-nobody-recognises.md) | **open** |
 | [A random mask in `optimizer` can hide a factor that is meant for one layer](random-mask-hides-a-factor.md) | **open** |
 | [A resume loses an optimizer's tensors in a global](optimizer-state-in-a-global.md) | **open** |
 | [A scheduler may first go wrong beyond the steps that are tried](scheduler-beyond-its-trials.md) | **open** |
+| [A wrong update is kept if everyone who saw the replicas' hashes differ dies before the store has that](tie-dies-with-all-who-knew.md) | **open** |
+| [A wrong update that all workers of a stage share is not noticed](group-on-one-host-shares-a-mistake.md) | **open** |
 | [An earlier version's checkpoint resumes without what its optimizer had frozen, or kept in a small helper](earlier-checkpoint-lacks-state.md) | **open** |
 | [An edit of a large data set goes unnoticed on a host that trains alone](large-data-set-on-a-host-alone.md) | **open** |
 | [An optimizer or scheduler that acts across layers at isolated steps that no count names is accepted](rare-effect-across-layers.md) | **open** |
 | [An optimizer that swaps a function on a rare gradient can resume with other bits](function-swapped-by-a-gradient.md) | **open** |
+| [Another constant is accepted if the job raises with the run's, or if its object cannot be copied](constant-that-only-its-host-can-use.md) | **open** |
+| [Extra state that a checkpoint cannot hold was assumed constant, even if the optimizer changed it](extra-state-that-cannot-be-saved.md) | **open** |
 | [In a large model, an `optimizer` that reads weights and rewrites the wide ones is not compared](large-model-s-optimizer-is-not-compared.md) | **open** |
+| [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | **open** |
 | [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | **cannot be fixed** |
-| [A frozen host can undo a backup that needed no --forget-run](backup-that-nobody-recognises.md) | **cannot be fixed** |
 | [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | **cannot be fixed** |
 | [A layer that acts on the clock or on a changing file, rarely or only later, is not exact and may go unnoticed](layer-reads-the-clock.md) | **cannot be fixed** |
-| [A wrong update is kept if everyone who saw the replicas' hashes differ dies before the store has that](tie-dies-with-all-who-knew.md) | **cannot be fixed** |
-| [A wrong update that all workers of a stage share is not noticed](group-on-one-host-shares-a-mistake.md) | **cannot be fixed** |
 | [An optimizer's count that the preflight cannot set is left to spot checks](optimizer-counts-out-of-reach.md) | **cannot be fixed** |
-| [Another constant is accepted if the job raises with the run's, or if its object cannot be copied](constant-that-only-its-host-can-use.md) | **cannot be fixed** |
-| [Extra state that a checkpoint cannot hold was assumed constant, even if the optimizer changed it](extra-state-that-cannot-be-saved.md) | **cannot be fixed** |
-| [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | **cannot be fixed** |
 | [A `--from-save` that is refused still ends a tie](refused-going-back-ends-a-tie.md) | fixed |
 | [A backbone that was thawed into another group trained unlike the plain loop](thaw-into-a-counted-group.md) | fixed |
 | [A barred host's restarted worker never hears of the bar, and trains alone after a failover](restarted-worker-misses-its-bar.md) | fixed |
@@ -224,9 +224,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 | bug | status |
 |---|---|
 | [A NaN from one faulty host ends the run](nan-of-one-host-ends-the-run.md) | **open** |
+| [A bad host still ends the run if nothing shows which host it is](bad-host-that-cannot-be-singled-out.md) | **open** |
 | [A host from before the salted keys is not told why it cannot join](older-host-is-not-told.md) | **open** |
 | [A sound job was stopped when it thawed a whole parameter group](frozen-group-stops-the-run.md) | **open** |
-| [A bad host still ends the run if nothing shows which host it is](bad-host-that-cannot-be-singled-out.md) | **cannot be fixed** |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
 | [A MemoryError, or an exception with a huge or non-UTF-8 message, was blamed on Unbroken or paused the run](odd-exceptions-are-misreported.md) | fixed |
 | [A backup on another mount could not be resumed with a new token](backup-and-new-token-cannot-start.md) | fixed |
@@ -298,17 +298,17 @@ The README lists [all open bugs](../../README.md#known-issues).
 |---|---|
 | [A dead worker is reported again by a coordinator that had missed its eviction](dead-worker-is-reported-again.md) | **open** |
 | [A host with a slow cache is taken for a copy, if it starts before the coordinator](cached-mount-of-an-early-host.md) | **open** |
+| [A large constant in a hook slows every step](large-constant-in-a-hook-is-slow.md) | **open** |
 | [A one-way cut just before a pause of the coordinator is ended late](one-way-cut-just-before-a-pause.md) | **open** |
 | [A short stall that begins at the end of an election gets its worker evicted](hiccup-at-the-end-of-an-election.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
 | [An eviction is late if the coordinator fails just before it, and no election fits in the rest of the deadline](election-outlasts-the-rest-of-a-deadline.md) | **open** |
+| [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **open** |
 | [The history has a gap if the run returns to steps whose mark was deleted](gap-after-deleted-marks.md) | **open** |
 | [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | **cannot be fixed** |
 | [A killer that strikes only within one call is taken for a memory limit](killer-that-acts-as-a-memory-limit.md) | **cannot be fixed** |
-| [A large constant in a hook slows every step](large-constant-in-a-hook-is-slow.md) | **cannot be fixed** |
 | [An export lacks sparse buffers, and extra state that is not one tensor](export-needs-strict-false.md) | **cannot be fixed** |
 | [An older run that multiplied its injected mean loss by a fixed count is refused](mean-weighted-on-purpose-is-refused.md) | **cannot be fixed** |
-| [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **cannot be fixed** |
 | [If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk](late-mount-and-an-emptied-etcd.md) | **cannot be fixed** |
 | [In a large run, a failover can evict healthy workers whose first packets are slow](failover-in-a-large-run.md) | **cannot be fixed** |
 | [A --from-save that is still on the restart line is obeyed again if a later finding advises the same step](restart-line-lifts-a-finding.md) | fixed |

@@ -21,6 +21,7 @@ But a sound run whose hosts had lost the store then turned away the new host tha
 (`tests/checkpoint/test_checkpoints.py::test_checkpoints_go_on_if_the_only_writer_s_host_loses_the_store_while_another_lacks_it_too`), so the fix was undone.
 No other proof does better. The copy's host has the same token and the same files as that new host. An attacker on the network can pass it the original's etcd, and cut the original off from its store.
 Both hosts then see exactly the same, and one of them must be let in, or a store outage loses work with no attacker at all.
+An independent reader has checked this argument.
 
 **Test.** `tests/test_security.py::test_a_host_of_one_copy_of_a_run_cannot_connect_to_the_other`, `tests/test_security.py::test_copies_have_different_keys_even_on_clusters_that_have_the_same_names`,
 `tests/agent/test_newcomers.py::test_a_new_host_that_starts_just_after_etcd_was_emptied_comes_to_have_the_run_s_keys`.

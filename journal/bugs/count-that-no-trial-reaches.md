@@ -4,6 +4,8 @@ Severity: wrong answer. Status: cannot be fixed.
 
 **How it showed.** A layer that doubles its output when a list of its own has exactly 777 items passed the preflight. Each worker has its own list, so the bits depend on the layout and on resumes.
 
+**Found by.** Not recorded.
+
 **Cause.** The [check of counters](layer-acts-on-a-count.md) learns what a number is compared with from a stand-in. `len` always returns a plain `int`, and a tensor or an array converts the stand-in.
 
 **Fix.** In the trial's process, the job's modules get a `len` of their own, which returns the stand-in, and can say that a set, a dictionary or a deque is longer than it is. Each whole number in a tensor or array of up to 64 elements is a count too, and so is the length of a text.
@@ -12,6 +14,7 @@ For counts that cannot hold the stand-in, or that are looked up in a set or dict
 What is left is a layer that acts on some function of its count, such as a hash, or that keeps the count where no trial looks: in a file or a C library. Lengths other than a list's are also not tried in a job that compiles.
 No trial can close that. Whether a program ever acts on its count is undecidable, so a pass would have to run at every count, and counts depend on the layout. Refusing every layer that keeps anything would refuse sound layers that log.
 The spot checks find a layer that acts often.
+An independent reader has checked this argument.
 
 **Test.** The cases "a count" of `tests/preflight/test_hidden_state.py::test_each_is_refused_with_the_layer_and_the_reason`, with their sound twins. `test_a_layer_that_acts_on_a_hash_of_its_count_is_refused` is expected to fail.
 

@@ -1,6 +1,6 @@
 # A copy that lacks nothing yet can still join the original, or take it back
 
-Severity: lost work. Status: cannot be fixed.
+Severity: lost work. Status: open.
 
 Fixed if the original has a coordinator that writes to its store. The status is that of the rest.
 
@@ -19,6 +19,8 @@ A host at a path that is new to etcd also waits up to 5 s for an election to end
 
 - The original has no coordinator, or one without the store, for as long as the host waits, and the copy lacks no file that etcd knows of. So it is after a kill, for a directory that was moved, or for the only host that still has the store.
 - At the original's path, the copy has a later checkpoint than etcd knows, and only one host has started the original. So it is if that host's mount is missing, and it trains on an old copy.
+
+**Left to try.** The argument covers only the copy's host. The original's hosts could notice that the new coordinator's log never appears in their own directory, and save their state there before they obey it.
 
 **Test.** In `tests/agent/test_backups.py`: `test_so_is_one_that_was_made_since_the_last_checkpoint`, `test_a_host_at_a_new_path_waits_for_the_end_of_an_election` and `test_a_coordinator_that_has_lost_the_store_turns_no_host_away`.
 `tests/agent/test_backups.py::test_so_is_a_copy_whose_original_stays_without_a_coordinator` is expected to fail, and so is one case of `tests/agent/test_backups.py::test_a_fresh_copy_at_the_live_run_s_own_path_is_known_by_its_status`.

@@ -1,6 +1,6 @@
 # A wrong update that all workers of a stage share is not noticed
 
-Severity: wrong answer. Status: cannot be fixed.
+Severity: wrong answer. Status: open.
 
 Fixed wherever another machine has a worker to spare for the stage. The status is that of the rest.
 
@@ -19,6 +19,8 @@ On real processes, the run above now goes back to step 20 and ends with the refe
 so they [have no witness](sampling-misses-rare-faults.md), like those of a stage with one worker. Several `join`s on one machine are not mixed, since they share its hardware. A mistake that is not confined to that stage [still shows](outvoted-host-keeps-its-other-stage.md) in a mixed one.
 
 Two things would narrow this further without closing it, and are not built. The planner does not choose fewer stages for the sake of mixing, which `--max-stages` can. And an interrupted step is still repaired if that leaves a group on one machine for that step.
+
+**Left to try.** The argument holds for a run on one machine. With a second, the two things above could be built, or its workers could repeat the other stages' updates one layer at a time, at a cost in speed.
 
 **Test.** `tests/simulation/test_disputes.py::test_a_mistake_that_all_workers_of_a_host_share_is_noticed`, `tests/simulation/test_disputes.py::test_a_group_that_is_left_on_one_host_is_mixed_again`, `tests/simulation/test_disputes.py::test_one_faulty_worker_of_two_mixed_hosts_is_found_out_by_its_neighbour`,
 `tests/plan/test_plans.py::test_mixing_machines_leaves_out_no_worker_and_exceeds_no_memory`.

@@ -9,6 +9,7 @@ Severity: broken promise. Status: cannot be fixed.
 **Cause.** A process cannot see who sent it a SIGKILL.
 
 **Fix.** None is possible. A limit that a container or a scheduler enforces gives the very same signals at the very same times. That job must end in an error, or it [is retried for ever](killed-call-is-retried-for-ever.md). So any rule errs for one of the two, and the limit is by far the commoner.
+An independent reader has checked this argument.
 
 **Test.** `tests/agent/test_loops.py::test_kills_from_outside_do_not_fail_the_job_even_if_they_spare_every_waiting_worker` is expected to fail.
 

@@ -1,6 +1,6 @@
 # A large constant in a hook slows every step
 
-Severity: broken promise. Status: cannot be fixed.
+Severity: broken promise. Status: open.
 
 **How it showed.** A hook holds a tensor of 200 MB that nothing changes. A tiny model's step takes 150 ms.
 
@@ -8,13 +8,15 @@ Severity: broken promise. Status: cannot be fixed.
 
 **Cause.** What an update changes must be saved. So each tensor that a hook holds is hashed before and after each update, until it changes.
 
-**Fix.** None that is safe. A write through a NumPy view leaves no trace but the bytes, so to know that an update has not written means to read them all.
+**Fix.** None yet. A write through a NumPy view leaves no trace in PyTorch, so all the bytes are read to know that an update has not written.
 
 - Samples and autograd's count of changes were tried, and [gave wrong bits](huge-tensor-in-a-hook-not-saved.md).
 - PyTorch's copy-on-write was tried. It missed a write through a NumPy view, and a later write cut that view off from the tensor.
 - Hashing only at a save, or once in a step, cannot tell an update's write from a pass's. A cache that the data set fills would then be saved, and be put back over another worker's.
 
 Keep such a constant in a global, or in an object that all layers' hooks share. Those are not hashed.
+
+**Left to try.** A write does leave a trace in the page tables. Linux's soft-dirty bits, or write protection by `userfaultfd`, could show which pages of a tensor in the host's memory need hashing again.
 
 **Test.** `tests/checkpoint/test_held_state.py::test_an_update_does_not_read_a_large_constant` is expected to fail.
 

@@ -7,6 +7,8 @@ Fixed for every host that has had a part in the run and still has its disk. The 
 **How it showed.** It begins at step 0, or at the checkpoint of an old copy under the mount point, and reports checkpoints that the real store never gets.
 The real store's checkpoints are untouched.
 
+**Found by.** Not recorded.
+
 **Cause.** Only etcd remembered which run belongs in `--dir`.
 
 **Fix.** Each `join` notes the run's id and its last checkpoint on its own disk, for its token, `--dir` and `--etcd`. If etcd has no entry, the note takes its place.
@@ -17,6 +19,7 @@ If etcd has no entry and the run is gone from those same mounts, no mount is lat
 [Its run gives way](late-mount-begins-a-second-run.md) as soon as a host with the real one starts. It does not if it has ended by
 then, or if a second `join` has shared its directory, and a host that resumed an old copy gives way only if it has not yet saved as far as the real run.
 Make the service wait for the mount, as with systemd's `RequiresMountsFor`.
+An independent reader has checked this argument.
 
 **Test.** `tests/agent/test_whose_store.py::test_the_first_host_after_a_loss_of_power_waits_for_its_mount`, `tests/agent/test_whose_store.py::test_a_host_knows_an_old_copy_even_if_etcd_was_emptied`,
 `tests/agent/test_whose_store.py::test_a_run_that_has_ended_may_be_deleted_along_with_etcd_s_data`.

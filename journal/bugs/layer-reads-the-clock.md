@@ -4,6 +4,8 @@ Severity: wrong answer. Status: cannot be fixed.
 
 **How it showed.** It is a documented limit. A layer that doubles its output at one instant in a million passes the preflight, and a spot check samples that micro-batch only by chance.
 
+**Found by.** Not recorded.
+
 **Cause.** Such a layer is no function of the job and the step, so no run of it can be exact, and the only remedy is to find it. Until it acts, it cannot be told from a
 sound layer that times itself or logs. Whether a program will ever act on what it reads is undecidable, and the same goes for hidden state that acts only on a rare input.
 
@@ -11,6 +13,7 @@ sound layer that times itself or logs. Whether a program will ever act on what i
 `datetime.now` and the instant in a million. It would also write false times into a sound job's logs. Refusing every layer that reads a clock would refuse those sound jobs.
 Computing every micro-batch twice would double the cost, and still miss a date or a file on which both copies agree. What remains is the
 [spot checks](../../docs/spot-checks.md), which find a layer that acts often.
+An independent reader has checked this argument.
 
 An independent audit agrees that no check can find every such layer, since one that acts at a single instant computes what a sound layer does at all others.
 One part is now found: a layer that keeps a reading of `time.time`, `time.monotonic` or `time.perf_counter` as a float. The preflight moves it back by a minute, an hour, a day

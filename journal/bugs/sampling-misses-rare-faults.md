@@ -1,8 +1,10 @@
 # Spot checks miss a wrong result that is not sampled, and their advice can then be wrong
 
-Severity: wrong answer. Status: cannot be fixed.
+Severity: wrong answer. Status: open.
 
 **How it showed.** A machine that miscalculates one micro-batch is found only by chance. So are a wrong sum and a lone holder's wrong update. A host that dies whole takes its open checks with it. A rare fault may have begun before the checkpoint that a finding names.
+
+**Found by.** Not recorded.
 
 **Cause.** A result that was computed once has no witness. Telling a wrong gradient from a right one takes computing it again, so any check that recomputes less than everything misses some fault. No finding can show when such a fault began.
 
@@ -13,11 +15,13 @@ Severity: wrong answer. Status: cannot be fixed.
 - Advising step 0 is the only advice that is always right. After going back, the steps between the checkpoint and the doubt are computed again and compared with the history, which is a full check of those.
 - Waiting for a checker that lacks memory or never answers would let a check stop a sound job. Those checks are skipped with a warning.
 
+**Left to try.** Computing every pass, sum and update on two machines, where a run has two. That costs half the speed, but it is possible.
+
 **Test.** `tests/preflight/test_recompute.py::test_one_wrong_micro_batch_is_found_whichever_it_is`, expected to fail.
 
 **Cost.** None.
 
-**An independent audit** agrees for passes, sums and updates: with no second computation there is nothing to compare. So "cannot be fixed" means "not without computing everything twice", which is possible, and is not built.
+**An independent audit** agrees for passes, sums and updates: with no second computation there is nothing to compare.
 The comparison after going back stops a run whose recomputed steps differ, but it covers only the steps after the advised checkpoint.
 
 The evaluations of compiled layers [are now sampled too](compiled-evaluations-not-checked.md).

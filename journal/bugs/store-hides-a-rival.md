@@ -11,6 +11,7 @@ Severity: broken promise. Status: cannot be fixed.
 **Fix.** The second case is fixed: the store's answer must be later than each worker's own silence by the time that a rival needs.
 The first cannot be. The coordinator hears neither those hosts nor etcd, and finds no other status, just as if the hosts had died while etcd was away. Then it must report them.
 We had it withhold those events before, and an audit found the dead half never reported.
+An independent reader has checked this argument.
 
 **Test.** `tests/simulation/test_failovers.py::test_a_cut_off_coordinator_reports_no_healthy_worker_although_it_has_just_found_no_rival` passes. `tests/simulation/test_known_issues.py::test_a_cut_off_coordinator_reports_no_healthy_worker_although_its_rival_lacks_the_store` is expected to fail.
 

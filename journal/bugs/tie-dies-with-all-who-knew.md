@@ -1,10 +1,12 @@
 # A wrong update is kept if everyone who saw the replicas' hashes differ dies before the store has that
 
-Severity: wrong answer. Status: cannot be fixed.
+Severity: wrong answer. Status: open.
 
 Fixed for an outage of the store that lasts longer than a deadline and 2 s, before or after the failover. The status is that of the rest.
 
 **How it showed.** One of two replicas makes a wrong update and misses the command to drop it. The coordinator and the other replica die while the store is away. The run finishes with wrong bits.
+
+**Found by.** Not recorded.
 
 **Cause.** A worker learned that a step was agreed only with the next decision, so its newest state was nearly always unconfirmed, and a successor had to trust it.
 
@@ -18,6 +20,8 @@ coordinator's host was lost. To distrust that state would break the promise that
 before it reports its hash, nobody ever sees the tie. Applying the update on one replica after the other only moves that moment, and to recompute it takes a second copy of all state.
 Like a stage's only worker, such a survivor [has no witness](sampling-misses-rare-faults.md). Replicas on three machines leave one.
 It is the same if the coordinator's host, with the other replica, is only frozen or cut off until it is replaced: the successor goes on without it, as it does between two updates.
+
+**Left to try.** This weighs one promise against another, and does not rule out a fix. A successor could drop every unconfirmed state that only one party holds. That costs a restore, and undoes a mistake that does not repeat.
 
 **Test.** `tests/simulation/test_ties.py::test_a_tie_counts_although_all_who_knew_of_it_died_with_the_store_away`,
 `tests/simulation/test_ties.py::test_a_history_that_takes_long_to_read_is_waited_for`, and
