@@ -149,7 +149,7 @@ Speed:
 
 Measurements that are missing or too noisy:
 
-- **Today's code has not run on 1,000 hosts.** The relays and the new order of passes have run on 512 hosts, but the [run on 997](scale.md#the-figures-on-512-and-1000-hosts) came before them.
+- **Today's code has not run on hundreds of machines.** An earlier version with the relays and the new order of passes ran on 512, but the [run on 997](scale.md#the-figures-on-512-and-1000-hosts) came before them.
 - **Two targets on cluster-64 are met by less than the noise:** the cost of repair, and the speed kept at a fault a minute ([cluster-64.md](cluster-64.md#thirty-faults-of-each-kind)).
 - **The comparison with the peers at a fault a minute is short.** The like-for-like runs had fewer than 30 faults ([like-for-like.md](like-for-like.md)).
 

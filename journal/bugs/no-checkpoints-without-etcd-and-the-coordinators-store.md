@@ -4,7 +4,7 @@ Severity: crash or hang. Status: fixed.
 
 **How it showed.** The other hosts reached the store and trained on, with warnings, and nothing was saved.
 
-**Found by.** A known issue from before this round.
+**Found by.** It was known before the reviews of `fae5830`.
 
 **Cause.** Only the coordinator commits a checkpoint, and without etcd it cannot be replaced.
 

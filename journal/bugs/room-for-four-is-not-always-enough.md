@@ -4,7 +4,7 @@ Severity: broken promise. Status: open.
 
 **How it showed.** It holds a fifth after a frozen writer's late upload, while it refuses deletes, and while both sides of a partition train.
 
-**Found by.** A known issue from before this round.
+**Found by.** It was known before the reviews of `fae5830`.
 
 **Cause.** A coordinator cannot recall an upload or stop a rival's. If deletes fail, it prefers saving to staying within the room.
 

@@ -4,7 +4,7 @@ Severity: crash or hang. Status: fixed.
 
 **How it showed.** Only in a test, which forces it with long headers: `Resource temporarily unavailable (src/session_base.cpp:233)`, in ZeroMQ 4.3.5. The worker was evicted and restarted like any that crashes.
 
-**Found by.** A known issue from before this round.
+**Found by.** It was known before the reviews of `fae5830`.
 
 **Cause.** A message was a header and a frame. If the linger of a closed connection ends when ZeroMQ has taken only the header, and the connection breaks before our next call on that socket, ZeroMQ
 asserts that it can take the frame too.
