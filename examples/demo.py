@@ -70,8 +70,8 @@ class Watcher:
                 self._console.print(f"  step {event['step']:<4} loss {event['loss']:.4f}", style="dim")
         elif event["event"] == "layout":
             self.workers = event["workers"]
-            replicas = Counter((w["layers"][0], w["layers"][-1]) for w in self.workers)
-            stages = [f"[layers {first}-{last}] x {count}" for (first, last), count in sorted(replicas.items())]
+            replicas = Counter(tuple(worker["layers"]) for worker in self.workers)
+            stages = [f"[layers {' '.join(map(str, layers))}] x {count}" for layers, count in sorted(replicas.items())]
             self._console.print(f"  {len(self.workers)} workers: {' -> '.join(stages)}", style="cyan")
         elif event["event"] == "evicted":
             self._console.print(f"  evicted a worker: {event['reason']}", style="red")

@@ -41,7 +41,8 @@ def register(add_command: AddCommand) -> None:
     join.option("--forget-run ID", str, "use a --dir that was emptied or replaced on purpose", unset="none")
     route = "the local address of the route to etcd"
     join.option("--advertise HOST", str, "name or address at which other hosts reach this one", "", unset=route)
-    join.option("--bind ADDRESS", str, "address to listen on", "", unset=f"{route}, or all with --advertise")
+    about = "address or interface to listen on"
+    join.option("--bind ADDRESS", str, about, "", unset=f"{route}, or all with --advertise")
 
 
 def _run(args: Namespace) -> int:
