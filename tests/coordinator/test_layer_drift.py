@@ -152,6 +152,12 @@ def test_a_worker_that_was_briefly_slow_has_work_again_within_four_deadlines_eac
         assert first + 3 not in worked and set(range(first + 4 + 10, first + 30)) <= set(worked)
 
 
+def test_a_worker_that_is_slow_again_soon_after_it_has_recovered_waits_no_longer_for_that() -> None:
+    spells = range(10, 80, 14)
+    worked = steps_with_work(lambda step: any(first <= step < first + 4 for first in spells))
+    assert [b - a for a, b in pairwise(worked) if b > a + 1] == [7] * len(spells)
+
+
 def test_a_worker_that_stays_slow_is_tried_ever_less_often_up_to_twelve_deadlines() -> None:
     pauses = [2 * (b - a) for a, b in pairwise(steps_with_work(lambda step: step >= 3)) if b > a + 1]
     assert [pause // 5 for pause in pauses] == [2, 4, 8, 12]

@@ -32,7 +32,7 @@ _DECAY = 0.8
 _SLOW = 0.75
 _FIRST_WAIT, _LONGEST_WAIT = 2, 12
 """Deadlines without a sample, after which a worker's estimate is dropped, so that it gets another chance. The wait
-doubles with each chance, until the worker has proved to be no longer slow."""
+doubles with each chance, until two samples in a row show that the worker is no longer slow."""
 
 
 @dataclass
@@ -119,7 +119,7 @@ class Speeds:
         changes = [self._records[worker].add(speed, now) for worker, speed in speeds.items()]
         changes += [self._forget_if_due(worker, now) for worker in list(self._records) if worker not in speeds]
         for worker in self._waits.keys() & speeds.keys():
-            if len(self._records[worker].samples) == _SAMPLES[-1] and self.of(worker) >= _SLOW:
+            if len(latest := list(self._records[worker].samples)[-2:]) == 2 and min(latest) >= math.log(_SLOW):
                 del self._waits[worker]
         return max(*changes, _revise_together(self._records.values()), self._rescale())
 
