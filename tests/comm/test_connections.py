@@ -174,6 +174,31 @@ def test_a_ping_that_a_message_has_overtaken_is_no_sign_of_a_loss(network: Netwo
     assert eventually(lambda: transport.receive(0) or transport.lost_from, "the loss") == "b"
 
 
+@pytest.mark.parametrize("has_messages", [False, True])
+@pytest.mark.parametrize("pings", [False, True], ids=["introduced", "pings"])
+def test_a_long_silent_peer_that_is_not_watched_gets_a_new_connection(
+    network: Network, pings: bool, has_messages: bool
+) -> None:
+    """A listener that never answers stands in for a connection in TCP's back-off."""
+    transport, (inbox, address) = Transport(network, "me", 60.0), network.listen(zmq.DEALER)
+    with socket.create_server(("127.0.0.1", 0)) as stuck:
+        transport.connect(0, {"b": f"127.0.0.1:{stuck.getsockname()[1]}"}, ["b"])
+        if has_messages:
+            transport.send(0, "b", ("update",))
+        transport.watch(0, ())
+        transport.receive(now=30)
+        old = transport._connections._remote["b"]
+        if pings:
+            peer = network.dial(zmq.DEALER, transport.address)
+            peer.send(encode(_Ping("b", "me", 0, 0, address)))
+            eventually(lambda: transport.receive(30) or transport._heard["b"] == 30, "the ping")
+        else:
+            transport.introduce("b", address)
+            transport.send(0, "b", ("state",))
+        assert (transport._connections._remote["b"] is old) == has_messages
+        assert has_messages or inbox.poll(60_000)
+
+
 def test_messages_for_another_worker_are_dropped(network: Network) -> None:
     """As when a port is forwarded wrongly, or a new worker has the port of a dead one."""
     a, b = Transport(network, "a", 2.0), Transport(network, "b", 2.0)

@@ -151,8 +151,7 @@ class Transport:
             watched = set(peers) - {self.me}
             for peer in watched:
                 grace = self._grace(peer)
-                if peer in self._connections and not self._sent[peer] and not self._heard_within(peer, _UNHEARD / 2):
-                    self._disconnect(peer)  # After a partition, TCP's back-off would delay its recovery.
+                self._disconnect_if_stale(peer)
                 # A new peer's silence counts from now. A known peer's goes on counting.
                 heard = self._heard.get(peer, self._now)
                 self._heard[peer] = heard if peer in self._watched else max(heard, self._now + grace)
@@ -179,7 +178,10 @@ class Transport:
 
     def introduce(self, peer: str, address: str) -> None:
         """Adds the address of a peer that is sent messages, but is not watched."""
-        self.addresses = {**self.addresses, peer: address}
+        with self._lock:
+            self.addresses = {**self.addresses, peer: address}
+            if self.is_remote(peer):
+                self._disconnect_if_stale(peer)
 
     def check(self, generation: int) -> None:
         """Raises `Abandoned` if that generation has ended."""
@@ -361,10 +363,12 @@ class Transport:
 
     def _handle(self, head: _Ping | _Piece, data: list[Any]) -> None:
         sender = head.sender
+        if isinstance(head, _Ping) and head.answer_to and sender not in self._watched:
+            if self.is_remote(sender):
+                self._disconnect_if_stale(sender)
+            self._ping(sender, head.answer_to, answer_to="")
         self._heard[sender] = self._now
         self._presumed.discard(sender)
-        if isinstance(head, _Ping) and head.answer_to and sender not in self._watched:
-            self._ping(sender, head.answer_to, answer_to="")
         if head.generation != self.generation or self.lost_from:
             return
         self._received[sender] += isinstance(head, _Piece)
@@ -401,6 +405,11 @@ class Transport:
     def _connect(self, peer: str, address: str) -> None:
         self._connections.dial(peer, address)
         self._used[peer] = self._now
+
+    def _disconnect_if_stale(self, peer: str) -> None:
+        """After a partition, TCP's back-off would delay its recovery. No message of this generation is lost."""
+        if peer in self._connections and not self._sent[peer] and not self._heard_within(peer, _UNHEARD / 2):
+            self._disconnect(peer)
 
     def _disconnect(self, peer: str) -> None:
         self._connections.hang_up(peer)
