@@ -151,15 +151,29 @@ def is_overtaken(event: Event, shown: Saved | None) -> bool:
     return isinstance(event, Saved | Restored) and bool(shown and event.step < shown.step and event.time < shown.time)
 
 
-def is_repeated(event: Event, seen: dict[str, None], limit: int = _REMEMBERED_EVICTIONS) -> bool:
-    """Whether `event` is an eviction that is among those `seen`. Adds it to them."""
+SeenEvictions = dict[str, tuple[str, float] | None]
+"""Has "WORKER KEY" for each eviction. "WORKER" has the key and time of the last, until a layout has that worker."""
+
+
+def is_repeated(event: Event, seen: SeenEvictions, limit: int = _REMEMBERED_EVICTIONS) -> bool:
+    """Whether `event` is an eviction that is among those `seen`. Adds it to them. Pass the layouts too."""
+    for worker in event.workers if isinstance(event, LaidOut) else ():
+        seen.pop(worker.id, None)
     if not (isinstance(event, Evicted) and event.key):
         return False
-    name = f"{event.worker} {event.key}"
-    repeated, seen[name] = name in seen, None
-    if len(seen) > limit:
+    name, last = f"{event.worker} {event.key}", seen.get(event.worker)
+    repeated, seen[name] = name in seen or bool(last and _is_same_eviction(event, *last)), None
+    if not repeated:
+        seen[event.worker] = event.key, event.time
+    while len(seen) > 2 * limit:
         del seen[next(iter(seen))]
     return repeated
+
+
+def _is_same_eviction(event: Evicted, key: str, time: float) -> bool:
+    """A later report with an earlier key is by a coordinator whose roster was too old to know of the first report."""
+    own, other = ([(len(number), number) for number in k.split(".")] for k in (event.key, key))
+    return own < other if event.time >= time else own > other and event.is_copy
 
 
 def describe_unmarked(finding: str, error: str) -> str:

@@ -11,7 +11,7 @@ from unbroken.agent.event_feed import EventFeed
 from unbroken.checkpoint.records.logs import history_log, read_terms
 from unbroken.checkpoint.store import open_store
 from unbroken.checkpoint.store.s3 import S3Store
-from unbroken.events import Event, Evicted, Restored, Saved
+from unbroken.events import Event, Evicted, LaidOut, PlacedWorker, Process, Restored, Saved, SeenEvictions, is_repeated
 from unbroken.observe.dashboard.summary import Summary
 from unbroken.observe.history import history
 
@@ -78,3 +78,26 @@ def test_an_eviction_that_two_coordinators_have_reported_or_recorded_is_shown_on
     log.flush()
     assert shown == [old, old, Evicted(1, "w", "silent"), Evicted(9, "w", "silent")] and summary.totals.evictions == 4
     assert [event for event in history(str(tmp_path), False) if isinstance(event, Evicted)] == shown
+
+
+_BACK = LaidOut(6, 1, Process("a", 1), (PlacedWorker("w", "a", 2, (0,), 0),), "1f1b")
+
+
+@pytest.mark.parametrize(
+    ("then", "repeated"),
+    [
+        pytest.param([Evicted(7, "w", "", "f.3")], True, id="by an outdated roster"),
+        pytest.param([Evicted(7, "w", "", "10.9")], True, id="by an outdated roster of the same coordinator"),
+        pytest.param([Evicted(3, "w", "", "11.0", is_copy=True)], True, id="the first report is recorded last"),
+        pytest.param([_BACK, Evicted(7, "w", "", "f.3")], False, id="it has been back"),
+        pytest.param([Evicted(7, "w", "", "10.11")], False, id="it has been heard since"),
+        pytest.param([Evicted(3, "w", "", "11.0")], False, id="a successor's clock is behind"),
+        pytest.param([Evicted(3, "w", "", "f.3", is_copy=True)], False, id="an earlier eviction is recorded last"),
+        pytest.param([Evicted(7, "v", "", "f.3")], False, id="another worker"),
+    ],
+)
+def test_an_eviction_under_another_key_is_a_repeat_only_if_one_report_was_outdated(
+    then: list[Event], repeated: bool
+) -> None:
+    seen: SeenEvictions = {}
+    assert [is_repeated(event, seen) for event in (Evicted(5, "w", "", "10.10"), *then)][-1] == repeated

@@ -13,7 +13,7 @@ import pytest
 from tests.support.harness import ROOT, Command, sets, unbroken
 from unbroken import events
 from unbroken.chaos.analysis import CompletedStep, Timeline
-from unbroken.chaos.evictions import of_the_healthy, waits
+from unbroken.chaos.evictions import of_the_dead, of_the_healthy, waits
 from unbroken.chaos.faults import FAULT_LOG, STORM, InjectedFault, storm
 from unbroken.chaos.network import why_no_cuts
 
@@ -191,6 +191,30 @@ def test_the_eviction_of_a_healthy_worker_is_found(host: int, time: float, healt
     assert of_the_healthy(unnamed, faults, 4.5, False, {f"m-a{host}": host}) == unnamed * healthy
     log = [events.Evicted(time, f"host{host}-a1b2c3-0-0", "silent")]
     assert of_the_healthy(log, [InjectedFault(10, "cut", (0,), 25, peers=(1,))], 5, named=True) == log * healthy
+
+
+@pytest.mark.parametrize(
+    ("shown", "elections", "found"),
+    [
+        pytest.param([[10.1], [14]], [], "", id="again, by a host that had missed it"),
+        pytest.param([[10.1, 14]], [], "twice", id="again, by the same host"),
+        pytest.param([[10.1, 11]], [], "twice", id="again, before the restart"),
+        pytest.param([[14]], [], "only after 4.00 s", id="late"),
+        pytest.param([[13.5]], [10.5, 12], "", id="after two elections"),
+        pytest.param([[15]], [10.5, 12], "only after 5.00 s", id="long after two elections"),
+    ],
+)
+def test_the_eviction_of_a_dead_worker_is_found_if_it_is_late_or_repeated(
+    shown: list[list[float]], elections: list[float], found: str
+) -> None:
+    workers = tuple(events.PlacedWorker(f"host{host}-old-0-0", f"host{host}", 1, (0,), 0) for host in range(3))
+    evicted = [[events.Evicted(time, workers[0].id, "silent") for time in own] for own in shown]
+    restarted = events.Evicted(14, "host0-new-0-0", "silent")
+    log = [events.LaidOut(1, 1, events.Process("host1", 2), workers, "1f1b"), *(e for own in evicted for e in own)]
+    faults = [InjectedFault(10, "crash", (0,), 12)]
+    faults += [InjectedFault(time, "crash", (host,), 30, coordinator=True) for host, time in enumerate(elections, 1)]
+    assert of_the_healthy([*log, restarted], faults, 1, named=True) == [restarted]
+    assert [found in finding for finding in of_the_dead(log, evicted, faults, 1, named=True)] == [True] * bool(found)
 
 
 def test_every_kind_of_fault_is_injected_and_every_promise_holds(tmp_path: Path) -> None:

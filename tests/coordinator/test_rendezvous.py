@@ -54,3 +54,12 @@ def test_the_roster_of_a_host_that_was_frozen_puts_off_no_eviction(order: int) -
     for time, age in [(2, 1.5), (2.01, 0.3)][::order]:
         machine.hear_host("host", m.Roster(_EARLIER, frozenset(), {"dead-0-0": 1}, time=time, age=age))
     assert machine.membership.awaited == {"dead-0-0": pytest.approx(-2.5)}
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["it comes last", "it comes first"])
+def test_a_roster_from_just_after_a_pause_does_not_make_that_pause_count_twice(order: int) -> None:
+    """Seed 48000000829. The coordinator's clock has left out one second, which it has added to the silence."""
+    machine = CoordinatorHarness().machine
+    for since, time, age in [(1.1, 4, 1.4), (0.1, 4.4, 0)][::order]:
+        machine.hear_host("host", m.Roster(_EARLIER, frozenset(), {"dead-0-0": since}, time=time, age=age))
+    assert machine.membership.awaited == {"dead-0-0": pytest.approx(-4.3)}

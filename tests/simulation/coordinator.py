@@ -193,7 +193,7 @@ class Leader(Process):
         now = self.world.now
         if self.storage_thread.closing:
             return None
-        if now - self._last > DEADLINE / 2 and (term := self.lease.rival()):
+        if term := self.lease.rival_after_pause(now - self._last):
             return self._resign(term, "resigned on waking")
         self._woke, self._last = now if now - self._last > 0.06 * DEADLINE else self._woke, now
         if now - self._woke > DEADLINE:

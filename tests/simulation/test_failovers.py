@@ -311,6 +311,50 @@ def test_a_coordinator_that_is_cut_off_during_a_hiccup_does_not_report_it(delay:
     script.until(lambda: failover.is_over)
 
 
+@pytest.mark.parametrize("stages", [1, 3], ids=["with replicas", "sole holder"])
+def test_a_hiccup_that_begins_at_the_end_of_an_election_evicts_nobody(stages: int) -> None:
+    """Seed 46000000562."""
+    for seed in range(6):
+        script = _training(seed, (0, 1, 1, 1), stages=stages)
+        script.declare("freeze_coordinator", "hiccup")
+        script.leader.freeze()
+        script.world.after(0.3 * DEADLINE, None, (worker := script.run.workers["h3-0-0"]).freeze)
+        script.world.after(0.75 * DEADLINE, None, worker.thaw)
+        script.wait(1.3 * DEADLINE)
+        assert not script.evicted()
+
+
+def test_a_long_silent_worker_is_evicted_in_time_although_a_successor_dies_at_its_first_layout() -> None:
+    """Seed 46000001757."""
+    for seed in range(6):
+        script = _training(seed, (0, 1, 1, 1))
+        script.declare("freeze_worker", "kill_coordinator")
+        script.run.workers["h3-0-0"].freeze()
+        due = script.world.now + DEADLINE
+        script.wait(0.76 * DEADLINE)
+        script.leader.kill()
+        script.elect(script.run.hosts[1])
+        script.wait(0.45)
+        script.leader.kill()
+        script.until(script.evicted, within=due - script.world.now)
+
+
+@_jittered
+def test_a_coordinator_that_a_hurried_election_has_replaced_reports_nothing_when_it_wakes(seed: int) -> None:
+    """Seed 48000000672."""
+    script = _training(seed, (0, 1, 1, 1))
+    script.declare("freeze_worker", "freeze_coordinator")
+    script.run.workers["h3-0-0"].freeze()
+    old, membership = script.leader, script.leader.machine.membership
+    script.until(lambda: membership.now - membership.last_heard("h3-0-0") > 0.74 * DEADLINE)
+    membership._records["h3-0-0"].heard_at -= 0.07 * DEADLINE  # So the eviction falls due just as the pause begins.
+    old.freeze()
+    script.wait(0.35 * DEADLINE)
+    old.thaw()
+    script.wait(DEADLINE)
+    assert len(script.run.leaders) == 2 and len(script.events(events.Evicted)) == 1
+
+
 @_jittered
 def test_no_healthy_worker_is_evicted_if_etcd_goes_away_just_after_an_election(seed: int) -> None:
     script = _training(seed, (1, 1, 1), steps=12)
@@ -437,7 +481,7 @@ def test_a_dead_host_is_reported_although_etcd_goes_away_at_the_winner_s_first_l
 
 def _evictions_in_the_history(script: Script) -> list[str]:
     recorded, seen = (event for term in read_terms(script.run.storage.files) for event in term), {}
-    return [e.worker for e in recorded if isinstance(e, events.Evicted) and not events.is_repeated(e, seen)]
+    return [e.worker for e in recorded if not events.is_repeated(e, seen) and isinstance(e, events.Evicted)]
 
 
 @_jittered
@@ -484,6 +528,33 @@ def test_an_eviction_that_hosts_have_shown_is_in_the_history_although_the_coordi
     script.leader.kill()
     script.finish()
     assert _evictions_in_the_history(script) == ["h3-0-0"] and not script.leader.machine.roster.unwritten
+
+
+@_jittered
+@pytest.mark.parametrize("written", [False, True])
+def test_a_dead_worker_is_reported_once_although_a_later_coordinator_had_missed_that(written: bool, seed: int) -> None:
+    script = _training(seed, (0, 1, 1, 1, 1))
+    script.declare("partition", "lose_store", "kill_host", "kill_coordinator")
+    first, late, dead, second, other = script.run.hosts
+    heal = script.cut([late.name], ["etcd", *(host.name for host in (first, dead, second, other))])
+    script.until(lambda: "h1-0-0" in script.evicted())
+    first.kill()
+    script.elect(second)
+    script.until_event(events.Stepped)
+    if not written:
+        script.cut([second.name], ["store"])
+    dead.kill()
+    script.until(lambda: "h2-0-0" in script.evicted())
+    script.until(lambda: not written or "h2-0-0" in _evictions_in_the_history(script))
+    second.kill()
+    other.kill()
+    heal()
+    script.wait(6 * DEADLINE)
+    seen: events.SeenEvictions = {}
+    shown = [e for e in script.events(events.Evicted | events.LaidOut) if not events.is_repeated(e, seen)]
+    assert [e.worker for e in script.events(events.Evicted)].count("h2-0-0") == 2, "the scenario did not come about"
+    assert [e.worker for e in shown if isinstance(e, events.Evicted)].count("h2-0-0") == 1
+    assert _evictions_in_the_history(script).count("h2-0-0") == 1
 
 
 def _evict_a_bystander(real: Any, membership: Membership, unread: float = 0.0) -> dict[str, Eviction]:

@@ -72,18 +72,49 @@ def test_a_one_way_cut_is_ended_in_time_although_its_last_reports_arrive_in_a_pa
     expect(happens(script, script.evicted, within=DEADLINE), "nobody was evicted within the deadline")
 
 
-def test_a_hiccup_that_begins_at_the_end_of_an_election_evicts_nobody(seed: int) -> None:
-    """Seed 46000000562."""
+def test_a_hiccup_that_begins_at_the_end_of_a_slow_election_evicts_nobody(seed: int) -> None:
     script = training(seed, (0, 1, 1, 1))
     script.declare("freeze_coordinator", "hiccup")
     script.leader.freeze()
     for host in script.run.hosts:
         host.may_stand = False
-    script.wait(0.35 * DEADLINE)
+    script.wait(0.45 * DEADLINE)
     (worker := script.run.workers["h3-0-0"]).freeze()
     script.world.after(0.45 * DEADLINE, None, worker.thaw)
     script.elect(script.run.hosts[1])
     expect(not happens(script, script.evicted, within=DEADLINE), "a stall of under half a deadline was reported")
+
+
+def test_an_isolated_host_that_wins_again_reports_no_healthy_worker(seed: int) -> None:
+    """Seed 46000000971."""
+    script = training(seed, (1, 1, 1, 1, 1))
+    script.declare("partition", "kill_host")
+    script.run.checks.promise.evicted = lambda *_: None  # It would fail before `expect` does.
+    script.cut(["h0"], ["h1", "h2", "h3", "h4"])
+    script.elect(script.run.hosts[1])
+    script.wait(0.1 * DEADLINE)
+    script.run.hosts[1].kill(quietly=True)
+    script.elect(script.run.hosts[0])
+    expect(not happens(script, lambda: "h2-0-0" in script.evicted(), within=0.5 * DEADLINE), "it reported the others")
+
+
+def test_a_worker_is_reported_although_the_only_host_that_knew_of_it_wakes_late(seed: int) -> None:
+    script = training(seed, (0, 1))
+    script.declare("partition", "join", "freeze_host", "kill_host")
+    first, late = script.run.hosts
+    heal = script.cut([late.name], [first.name, "h2", "etcd"])
+    script.until(script.evicted)
+    script.run.add_host(1)
+    script.until(lambda: "h2-0-0" in {worker.id for worker in script.events(events.LaidOut)[-1].workers})
+    for process in (sleepers := (first, script.leader)):
+        process.freeze()
+    script.run.hosts[2].kill(quietly=True)
+    heal()
+    script.elect(late)
+    script.wait(1.5 * DEADLINE)
+    for process in sleepers:
+        process.thaw()
+    expect(happens(script, lambda: "h2-0-0" in script.evicted(), within=2 * DEADLINE), "it was never reported")
 
 
 def test_a_hung_call_is_reported_within_its_timeout_although_the_coordinator_freezes_just_before(seed: int) -> None:
@@ -294,23 +325,3 @@ def test_room_for_four_checkpoints_is_enough_while_both_sides_of_a_partition_tra
     script.run.storage.latency = 0.1
     script.elect(script.run.hosts[1])
     expect_room_for_one_more_to_do(script)
-
-
-def test_a_dead_worker_is_reported_once_although_a_later_coordinator_had_missed_that(seed: int) -> None:
-    script = training(seed, (0, 1, 1, 1, 1))
-    script.declare("partition", "lose_store", "kill_host", "kill_coordinator")
-    first, late, dead, second, other = script.run.hosts
-    heal = script.cut([late.name], ["etcd", *(host.name for host in (first, dead, second, other))])
-    script.until(lambda: "h1-0-0" in script.evicted())
-    first.kill()
-    script.elect(second)
-    script.until_event(events.Stepped)
-    script.cut([second.name], ["store"])  # So its history lacks the eviction.
-    dead.kill()
-    script.until(lambda: "h2-0-0" in script.evicted())
-    second.kill()
-    other.kill()
-    heal()
-    script.wait(6 * DEADLINE)
-    keys = {event.key for event in script.events(events.Evicted) if event.worker == "h2-0-0"}
-    expect(len(keys) == 1, "it was reported again, as another eviction")

@@ -27,6 +27,7 @@ from unbroken.events import (
     Finished,
     Restored,
     Saved,
+    SeenEvictions,
     Stepped,
     Warned,
     is_overtaken,
@@ -50,7 +51,7 @@ class EventFeed:
         self._step: int | None = None
         self._saved: Saved | None = None
         self._evaluated = -1
-        self._evictions: dict[str, None] = {}
+        self._evictions: SeenEvictions = {}
         self._thread = threading.Thread(target=self._keep_running, name="feed", daemon=True)
         self._thread.start()
 

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from unbroken import events
-from unbroken.chaos.faults import Fault, InjectedFault
+from unbroken.chaos.faults import FATAL, Fault, InjectedFault
 from unbroken.chaos.fleet import Fleet
 from unbroken.chaos.injector import FaultInjector
 from unbroken.comm.messages import host_of
@@ -29,6 +29,8 @@ class Observations:
     """Without duplicates. Membership events of a host that is cut off are dropped: it may have its own coordinator."""
     isolated_evictions: list[events.Evicted] = field(default_factory=list)
     """Those that such a host has shown. They end no wait, but must not be of healthy workers either."""
+    shown_evictions: dict[tuple[int, int], list[events.Evicted]] = field(default_factory=dict)
+    """All that each host has shown, by its number and how often it had been restarted."""
     host_numbers: dict[str, int] = field(default_factory=dict)  # By id, for the hosts that have been in a layout.
     faults: list[InjectedFault] = field(default_factory=list)
     problems: list[str] = field(default_factory=list)  # Hangs, job failures and unexpected exits.
@@ -103,6 +105,9 @@ class Driver:
 
     def _receive(self, host: int, event: events.Event) -> None:
         line, cut = msgspec.json.encode(event), self._injector.isolation(host)
+        if isinstance(event, events.Evicted):
+            restarts = sum(f.kind in FATAL and host in f.hosts and f.until is not None for f in self._injector.log)
+            self.observed.shown_evictions.setdefault((host, restarts), []).append(event)
         if cut and isinstance(event, events.LaidOut | events.Evicted | events.Paused):
             if isinstance(event, events.Evicted):
                 self.observed.isolated_evictions.append(event)

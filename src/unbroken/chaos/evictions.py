@@ -5,6 +5,7 @@ may get one. The only allowance is for what no coordinator can do: journal/deadl
 """
 
 import math
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -84,20 +85,68 @@ def of_the_healthy(
     named: bool,
     numbers: Mapping[str, int] | None = None,
 ) -> list[events.Evicted]:
-    """The evictions of workers whose host no fault had touched.
+    """The evictions of workers whose host no fault had touched. Those of killed workers are left to `of_the_dead`.
 
     Hosts that are not `named` are judged only if they are among `numbers`.
     """
     known = numbers or {}
 
     def explains(fault: InjectedFault, event: events.Evicted) -> bool:
-        struck = (*fault.hosts, *fault.peers)
-        by_name = machine_of(event.worker) in map(VirtualNetwork.name, struck)
-        touched = by_name if named else known[host_of(event.worker)] in struck
+        touched = _is_on(event.worker, (*fault.hosts, *fault.peers), named, known)
         return touched and fault.time - _GRACE <= event.time < (fault.until or math.inf) + deadline
 
     evicted = (e for e in log if isinstance(e, events.Evicted) and (named or host_of(e.worker) in known))
-    return [event for event in dict.fromkeys(evicted) if not any(explains(fault, event) for fault in faults)]
+    unexplained = (event for event in dict.fromkeys(evicted) if not any(explains(fault, event) for fault in faults))
+    return [event for event in unexplained if not _killer(event, log, faults, named, known)]
+
+
+def of_the_dead(
+    log: Sequence[events.Event],
+    shown: Sequence[Sequence[events.Evicted]],
+    faults: Sequence[InjectedFault],
+    deadline: float,
+    named: bool,
+    numbers: Mapping[str, int] | None = None,
+) -> Iterator[str]:
+    """The evictions of killed workers that came twice, or too late for `waits`, which ends when their host restarts.
+
+    `shown` has the evictions that each start of a host has shown. One that missed a report may show a later one.
+    """
+    known, layouts = numbers or {}, sorted((e for e in log if isinstance(e, events.LaidOut)), key=lambda e: e.time)
+    evicted = dict.fromkeys(event for own in shown for event in own)
+    killers = {event: fault for event in evicted if (fault := _killer(event, log, faults, named, known))}
+    repeated = (w for own in shown for w, n in Counter(e.worker for e in own if e in killers).items() if n > 1)
+    yield from (f"a host showed the eviction of the dead worker {worker} twice" for worker in dict.fromkeys(repeated))
+    obstacles, told = _Obstacles(layouts, faults, deadline, known), [e for e in log if isinstance(e, events.Evicted)]
+    for event, fault in killers.items():
+        if event.time < (fault.until or math.inf) + deadline:
+            continue
+        if any(e.worker == event.worker and fault.time - _GRACE <= e.time < event.time for e in told):
+            continue
+        laid_out = max((layout.time for layout in layouts if layout.time <= fault.time), default=math.inf)
+        elections = _elections([f for f in faults if laid_out <= f.time < event.time], layouts)
+        if deadline >= _DEFAULT_DEADLINE or event.time > obstacles.due(fault.time, elections) + _GRACE:
+            yield f"the dead worker {event.worker} was evicted only after {event.time - fault.time:.2f} s"
+
+
+def _killer(
+    event: events.Evicted,
+    log: Sequence[events.Event],
+    faults: Sequence[InjectedFault],
+    named: bool,
+    numbers: Mapping[str, int],
+) -> InjectedFault | None:
+    """The fault that had killed the worker. A restarted host has a new id, so only an id known before then counts."""
+    host = host_of(event.worker)
+    placed = (e.time for e in log if isinstance(e, events.LaidOut) and any(host_of(w.id) == host for w in e.workers))
+    evicted = (e.time for e in log if isinstance(e, events.Evicted) and host_of(e.worker) == host)
+    known_at = min((*placed, *evicted), default=event.time)
+    fatal = (f for f in faults if f.kind in FATAL and _is_on(event.worker, f.hosts, named, numbers))
+    return next((f for f in fatal if f.time <= event.time and known_at < (f.until or math.inf)), None)
+
+
+def _is_on(worker: str, hosts: Sequence[int], named: bool, numbers: Mapping[str, int]) -> bool:
+    return machine_of(worker) in map(VirtualNetwork.name, hosts) if named else numbers.get(host_of(worker)) in hosts
 
 
 def _late_reaction(

@@ -123,6 +123,14 @@ def _report(config: ChaosConfig, observed: Observations, against: str, left_out:
     shown = [*observed.run_events, *observed.isolated_evictions]
     healthy = evictions.of_the_healthy(shown, observed.faults, deadline, named, observed.host_numbers)
     broken[Promise.MEMBERSHIP] += [f"no fault touched {e.worker}, which was evicted: {e.reason}" for e in healthy]
+    broken[Promise.MEMBERSHIP] += evictions.of_the_dead(
+        observed.run_events,
+        [*observed.shown_evictions.values()],
+        observed.faults,
+        deadline,
+        named,
+        observed.host_numbers,
+    )
     broken[Promise.EXACT] += _conflicting_reports(steps)
     if not observed.problems and result.compared < (last := max((step.step for step in steps), default=0)):
         broken[Promise.EXACT].append(f"only {result.compared} of {last} steps could be compared with {against}")

@@ -692,6 +692,8 @@ class Roster(msgspec.Struct, frozen=True):
     """When workers came back that have yet to hear a peer, or to be heard by one. No cut counts from before that."""
     lacks_etcd: bool = False
     """Whether the coordinator would not notice that another has been elected. Its hosts then look for it."""
+    long_silent: frozenset[str] = frozenset()
+    """Awaited workers that an earlier coordinator had heard, and then long missed. They are not just slow to arrive."""
 
     @property
     def due_since(self) -> list[float]:

@@ -114,7 +114,7 @@ class Coordinator:
             responsive = frozenset(membership.live.keys() - membership.leaving - silent.keys())
             roster = m.Roster(self.config.generation, responsive, silent, self.self_check.is_outnumbered())
             roster = replace(roster, complete=self.rendezvous.knows_the_run, cut_since=membership.cut_since)
-            roster = replace(roster, back_since=membership.back_since())
+            roster = replace(roster, back_since=membership.back_since(), long_silent=self.rendezvous.long_silent())
             roster = self._handover.add_to(replace(roster, lacks_etcd=self.self_check.lacks_etcd))
             self._roster, self._roster_is_current = self._roster if roster == self._roster else roster, True
             if any(_HURRY < (membership.now - since) / self.config.deadline < 1 for since in roster.due_since):

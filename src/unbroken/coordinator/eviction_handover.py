@@ -2,7 +2,8 @@
 
 No coordinator can know that an event has reached both the hosts and the store. So the roster carries the events that
 are not yet written, and a successor writes them again. It also carries the key that each worker's next event will have,
-by which readers recognise an eviction that two coordinators have reported.
+by which readers recognise an eviction that two coordinators have reported. Keys rise with time, so readers also
+recognise a report that rests on an outdated roster: see `is_repeated` in events.py.
 """
 
 from collections import Counter

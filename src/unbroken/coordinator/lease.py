@@ -1,5 +1,6 @@
 """A coordinator's side of the election: wins the leadership, renews its etcd lease, and watches for rivals."""
 
+import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -85,6 +86,12 @@ class Lease:
                 confirmed = unchanged or self._election.take(own, leadership.revision, self._lease) or self.confirmed
         self.confirmed, self.confirmations = confirmed, self.confirmations + confirmed
         return 0
+
+    def rival_after_pause(self, seconds: float) -> int:
+        """Like `rival`, if the process has just not run for long enough to be replaced. Hurried hosts need less."""
+        is_quick = self.hurried and self.replaceable and timeout_scale(self.hosts) == 1
+        election = min(self._deadline / 2, 2 * shortest_doubt_seconds(self._deadline) if is_quick else math.inf)
+        return self.rival() if seconds > election else 0
 
     def doubt(self) -> int:
         """Like `rival`, but returns this coordinator's term if its claim has lapsed: anyone may have led meanwhile."""

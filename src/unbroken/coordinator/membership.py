@@ -371,6 +371,10 @@ class Membership:
         """Like `awaited`. But one may be cut off from this coordinator's host, and have been so before the election."""
         return {worker: min(since, self._missed_since.get(worker, since)) for worker, since in self.awaited.items()}
 
+    def is_long_missed(self, awaited: str) -> bool:
+        """Whether a peer has missed this worker for longer than a call may hold the GIL."""
+        return self.now - self._missed_since.get(awaited, math.inf) > (SILENCE - _COMPLAINTS) * self._deadline
+
     def last_heard(self, worker: str) -> float:
         return record.heard_at if (record := self._records.get(worker)) else -math.inf
 

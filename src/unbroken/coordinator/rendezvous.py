@@ -6,7 +6,7 @@ The wait before a layout starts again after a pause.
 from collections.abc import Set
 
 from unbroken.comm.messages import Report, Roster, host_of, next_in_slot
-from unbroken.comm.timings import DISCOVERY_SECONDS, doubt_seconds
+from unbroken.comm.timings import DISCOVERY_SECONDS, doubt_seconds, heartbeat
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.liveness import Reason
 from unbroken.coordinator.membership import SILENCE, Membership
@@ -22,6 +22,8 @@ _UNNOTICED = 0.04
 """Deadlines for which a worker that a roster lists as responsive may have been silent already."""
 _ALIKE = 0.1
 """Deadlines. No long pause of their coordinator lies between two copies of a roster that are closer in time."""
+_SLOW_ELECTION, _AFTER_ELECTION = 0.25, 0.86
+"""Deadlines. After so long an election, a worker whose stall may have begun in it is evicted at this silence."""
 _LAST_CALL = 0.9
 """Deadlines into a worker's silence after which its eviction waits only briefly for hosts to find the coordinator."""
 _LONG_SILENCE = 0.4
@@ -88,6 +90,9 @@ class Rendezvous:
         began_at = membership.now - self._frozen_seconds - roster.age - roster.time
         # A host that was frozen understates its copy's age, so the oldest of like copies tells the time.
         is_alike = roster.generation == known.generation and abs(roster.time - known.time) < _ALIKE * deadline
+        # A pause moves the silences back by what the clock has left out. By the earlier copy's time it counts twice.
+        moved = (known.silent[worker] - roster.silent[worker] for worker in known.silent.keys() & roster.silent.keys())
+        is_alike = is_alike and all(abs(seconds) < _UNNOTICED * deadline for seconds in moved)
         is_older = is_alike and began_at < self._began_at - _UNNOTICED * deadline
         if not (is_later or is_older) or is_late or roster.generation == self._config.generation:
             return False
@@ -118,12 +123,19 @@ class Rendezvous:
         """The awaited workers that are dead. A host starts the next worker in a slot only when the last has died."""
         return {worker for worker in self._membership.awaited if next_in_slot(worker) in self._membership.live}
 
+    def long_silent(self) -> frozenset[str]:
+        """For `Roster.long_silent`."""
+        roster, long = self._inherited, _LONG_SILENCE * self._config.deadline
+        missed = {worker for worker, since in roster.silent.items() if 0 <= since < roster.time - long}
+        return (roster.long_silent | missed).intersection(self._membership.awaited)
+
     def overdue(self) -> set[str]:
         """The awaited workers to evict now. Each one's deadline counts from the start of its own silence."""
         membership, deadline = self._membership, self._config.deadline
         waited = membership.now - self._frozen_seconds
         awaited = membership.awaited_since()
         silences = {w: waited - since for w, since in awaited.items() if waited - since > SILENCE * deadline}
+        silences = {w: s for w, s in silences.items() if s > _AFTER_ELECTION * deadline or not self._may_be_hiccup(w)}
         if not silences:
             return set()
         if not membership.is_large_run:
@@ -136,12 +148,22 @@ class Rendezvous:
             return set()
         return silences.keys() - (membership.vouched_for() if waited < _VOUCHED * deadline else set())
 
+    def _may_be_hiccup(self, worker: str) -> bool:
+        """Whether the worker may have stalled only late in a slow election, as far as the roster and its peers tell."""
+        membership, roster, deadline = self._membership, self._inherited, self._config.deadline
+        vacancy = (self._found_at or 0.0) - self._began_at - roster.time
+        # With rarer heartbeats, a roster lists a silent worker too late to leave room for this.
+        has_room = heartbeat(deadline, membership.world_size) < _UNNOTICED * deadline
+        was_slow = _SLOW_ELECTION * deadline < vacancy < SILENCE * deadline
+        return has_room and was_slow and worker in roster.responsive and not membership.is_long_missed(worker)
+
     def _last_chance(self, worker: str, silence: float, waited: float, one_host: bool) -> float:
         """Seconds that an overdue worker gets after the last of the others has arrived."""
         deadline, roster = self._config.deadline, self._inherited
         if silence < _LAST_CALL * deadline or silence - waited > deadline:  # There is time, or it is too late anyway.
             return DISCOVERY_SECONDS
-        if roster.silent.get(worker, 0) < 0 and roster.time < _LONG_SILENCE * deadline:
+        never_heard = roster.silent.get(worker, 0) < 0 and worker not in roster.long_silent
+        if never_heard and roster.time < _LONG_SILENCE * deadline:
             return DISCOVERY_SECONDS  # The previous coordinator was gone so soon that its host may never have found it.
         if one_host or roster.time - roster.silent.get(worker, roster.time) > _LONG_SILENCE * deadline:
             return _ETCD_POLL_SECONDS

@@ -210,7 +210,7 @@ class _Server:
         status_due = last + (0 if self._candidacy.started else CHECK_SECONDS / 2)  # A successor knows nothing yet.
         while not self._resigned and not self._may_leave(last):
             ready = dict(poller.poll(1 if listener.calling else tick_ms))
-            if time.monotonic() - last > deadline / 2 and (term := self._lease.rival()):
+            if term := self._lease.rival_after_pause(time.monotonic() - last):
                 return self._resign(term)  # This process was frozen, so closed connections are not deaths.
             now = time.monotonic()  # Read only now, or a slow etcd would look like another freeze.
             self._resumed_at, last = now if now - last > _FREEZE * deadline else self._resumed_at, now

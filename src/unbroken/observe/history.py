@@ -13,7 +13,7 @@ from unbroken.checkpoint.records.logs import read_terms
 from unbroken.checkpoint.records.run import RunRecord, read_run
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.errors import Refused
-from unbroken.events import Event, Evicted, Saved, Stepped, is_overtaken, is_repeated
+from unbroken.events import Event, Evicted, Saved, SeenEvictions, Stepped, is_overtaken, is_repeated
 from unbroken.numerics.job_file import JobFile
 
 
@@ -64,7 +64,7 @@ def terms_with_examples(store: Store, run: RunRecord) -> list[list[Event]]:
 
 def history(directory: str, examples: bool) -> Iterator[Event]:
     """A step recomputed after a restore appears twice."""
-    evictions: dict[str, None] = {}
+    evictions: SeenEvictions = {}
     store, run = open_run(directory)
     terms = terms_with_examples(store, run) if examples else read_terms(store)
     for event in _in_order(chain.from_iterable(without_retracted(terms))):

@@ -40,7 +40,7 @@ class _Cursor(msgspec.Struct, frozen=True):
     totals: Totals = msgspec.field(default_factory=Totals)
     retractions: list[int] = []
     retracted_earlier: dict[str, int] | None = None  # By older versions. None in their files, which show such steps.
-    evictions: dict[str, None] = {}  # For `is_repeated`.
+    evictions: events.SeenEvictions = {}
 
 
 def update_event_files(store: Store) -> int:

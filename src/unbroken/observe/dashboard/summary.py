@@ -59,7 +59,7 @@ class Summary:
 
     def __init__(self) -> None:
         self.totals = Totals()
-        self._evictions: dict[str, None] = {}
+        self._evictions: events.SeenEvictions = {}
         self.overall: list[ChartPoint] = []
         self.recent: deque[ChartPoint] = deque(maxlen=_RECENT_STEPS)
         self.notes: deque[Note] = deque(maxlen=_MAX_NOTES)
