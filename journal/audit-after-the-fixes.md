@@ -102,10 +102,11 @@ Five more testers then attacked the fixes, and the fixes of their finds. They sh
 
 Of the reviews' 170 scripts, 163 passed at b0c6f73, on a machine with a load of up to 90. Five are those that [lost their triggers](changed-tests.md#five-scripts-that-lost-their-triggers).
 `deaf_coordinator_evicts_every_healthy_worker` had an eviction after 1.77 s, at a deadline of 1.5 s. In `briefly_slow_worker_stays_out_for_a_minute` the worker was without its share for 38.7 s.
-Both failed again at bf110e5 and at 7c9c9b9, at a load of 50. The first is [the known late eviction](bugs/election-outlasts-the-rest-of-a-deadline.md). The second has not been examined on an idle machine.
+Both failed again at bf110e5 and at 7c9c9b9, at a load of 50. The first is [the known late eviction](bugs/election-outlasts-the-rest-of-a-deadline.md). The second was [a bug](bugs/second-slow-spell-lengthens-the-wait.md).
 
 `make storm` at 769201c was ended after five of its runs, with 586 faults, on 15 cores of a busy machine. No bit was wrong, and two runs failed. Three of their findings are [late or repeated reports of dead workers](bugs/dead-worker-is-reported-again.md).
-The other two have not been examined: a wait of 2.27 s where 2.15 s were allowed, and a worker that was evicted as cut off from one whose cut had just ended.
+The other two were a wait of 2.27 s where 2.15 s were allowed, and a worker that was evicted as cut off from one whose cut had just ended. Their records are gone, but a second storm had findings of both kinds.
+One is [a slow connection](bugs/stale-connection-after-a-cut.md). The other, of 2.18 s, is [the known late eviction](bugs/election-outlasts-the-rest-of-a-deadline.md): most hosts were lost, and the winner ran at half speed on a machine with a load of 60.
 
 After the last fixes, another auditor ran the recorder of `make audit` with seeds 4201 to 4211, each on one store: four at 0f5f2bd, and seven at 2d09aeb. They had 140 faults, 3,524 steps and 715 checkpoints.
 No bit was wrong and no checkpoint was lost. All seven runs at 2d09aeb had no finding. The recorder has no episode for a copy or a backup of the store.

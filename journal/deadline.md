@@ -11,6 +11,8 @@ The successor takes the latest copy, and evicts each worker at 0.8 deadlines of 
 
 Hosts carry it, and not workers, because commands stop during a long step or a pause, and because a host outlives its workers.
 
+After a slow election, a worker that was responsive gets [a little longer](bugs/hiccup-at-the-end-of-an-election.md), unless its peers have long missed it.
+
 A worker whose time ran out during the election still gets a last chance: 0.7 s after the last of the others arrived. If that would miss the deadline, it gets a quarter of a deadline, or
 0.1 s if it was already long silent or only one host is missing. After a vacancy far longer than an election, which means that etcd was away, the workers that were responsive get 0.3 deadlines.
 
@@ -33,7 +35,7 @@ A coordinator that lacks etcd says so in its roster. Its hosts then [watch etcd 
 
 A coordinator cannot know that an event has reached both the hosts and the store. One that was cut off a moment ago reports an eviction that its successor must report too, and one that dies may not have written it.
 So we repeat, and drop the repeats. The roster carries the unwritten events, which a successor writes again, and the key of each worker's next event, which a successor uses if it never hears that worker.
-Readers show one event for each worker and key.
+Readers show one event for each worker and key. A later report with an older key comes from an outdated roster, and is dropped too, unless a layout has had that worker since.
 
 ## What is left
 

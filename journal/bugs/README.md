@@ -296,13 +296,14 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
-| [A dead worker is reported again by a coordinator that had missed its eviction](dead-worker-is-reported-again.md) | **open** |
+| [A failed worker is never reported if all hosts that knew it are away during a failover](only-sleeping-hosts-know-the-worker.md) | **open** |
 | [A host with a slow cache is taken for a copy, if it starts before the coordinator](cached-mount-of-an-early-host.md) | **open** |
 | [A large constant in a hook slows every step](large-constant-in-a-hook-is-slow.md) | **open** |
 | [A one-way cut just before a pause of the coordinator is ended late](one-way-cut-just-before-a-pause.md) | **open** |
-| [A short stall that begins at the end of an election gets its worker evicted](hiccup-at-the-end-of-an-election.md) | **open** |
+| [A short stall that begins at the end of a slow election gets its worker evicted](hiccup-at-the-end-of-an-election.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
 | [An eviction is late if the coordinator fails just before it, and no election fits in the rest of the deadline](election-outlasts-the-rest-of-a-deadline.md) | **open** |
+| [An isolated host that wins a second time reports the healthy workers](isolated-host-wins-again.md) | **open** |
 | [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **open** |
 | [The history has a gap if the run returns to steps whose mark was deleted](gap-after-deleted-marks.md) | **open** |
 | [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | **cannot be fixed** |
@@ -321,6 +322,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A cut between two workers is overlooked after a layout that never stood](cut-forgotten-after-an-unfinished-layout.md) | fixed |
 | [A data set that kept a file open was refused](open-file-refused.md) | fixed |
 | [A dead worker is reported twice if the coordinator dies just after the first report](dead-worker-reported-twice.md) | fixed |
+| [A dead worker was reported again by a coordinator that had missed its eviction](dead-worker-is-reported-again.md) | fixed |
 | [A deleted timeline record was reported as too many elections](deleted-timeline-record-is-misnamed.md) | fixed |
 | [A finding that is marked after the new timeline's coordinator has read the history can stop the run once](late-finding-stops-the-recomputation-once.md) | fixed |
 | [A hang for which a worker was evicted raised the timeout of its next one](stall-raises-its-own-timeout.md) | fixed |
@@ -339,6 +341,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A new host that wins while the others lack etcd can evict their healthy workers](winner-evicts-hosts-that-lacked-etcd.md) | fixed |
 | [A pause of the coordinator that ended just before an election made an eviction late](pause-early-in-a-silence-delays-an-eviction.md) | fixed |
 | [A pause of the coordinator that was too short for a failover delayed an eviction](pause-of-the-coordinator-delays-an-eviction.md) | fixed |
+| [A paused coordinator that had been replaced reported an eviction when it woke](replaced-coordinator-reports-on-waking.md) | fixed |
 | [A process id or a host's name in a batch's own dictionaries or tensors was taken for other data](process-id-outside-an-object.md) | fixed |
 | [A rank, a folder or a random id that collate put into a batch's own dictionary was taken for other data](other-mark-of-a-process-in-a-batch.md) | fixed |
 | [A refused `--from-save` closed a run to the earlier release](refused-from-save-leaves-the-marker.md) | fixed |
@@ -351,6 +354,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A sound run of one host gives way to a host that has another run's checkpoints at the same path](lone-run-gives-way-to-a-leftover.md) | fixed |
 | [A stalled newcomer, or a worker that died with the coordinator, was never evicted](worker-forgotten-in-a-failover.md) | fixed |
 | [A stray file among the logs made `verify` and `history` fail on a sound run](stray-file-damages-the-history.md) | fixed |
+| [A successor counted its predecessor's pause twice, and evicted a worker late](pause-counts-twice-in-a-failover.md) | fixed |
 | [A successor took a stall that had just ended for a cut, and evicted the healthy peer](successor-takes-a-stall-for-a-cut.md) | fixed |
 | [A tie that ends the run is reported for an earlier step](tie-s-error-names-an-earlier-step.md) | fixed |
 | [A winner reported the workers that still followed a coordinator without etcd](winner-reports-a-rival-s-workers.md) | fixed |
@@ -358,7 +362,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A worker that stalls twice across a failover gets its healthy peer evicted](second-stall-across-a-failover.md) | fixed |
 | [A worker that stalls twice in a row gets its healthy peer evicted](second-stall-looks-like-a-cut.md) | fixed |
 | [A worker that took no commands and then froze was evicted late](deaf-worker-that-freezes-is-evicted-late.md) | fixed |
+| [A worker that was slow again soon after it had recovered stayed out ever longer](second-slow-spell-lengthens-the-wait.md) | fixed |
 | [A worker that was slow for a few seconds stayed out for twelve deadlines](briefly-slow-worker-stays-out.md) | fixed |
+| [A worker was evicted as cut off a second after its cut had ended](stale-connection-after-a-cut.md) | fixed |
 | [A worker with many equal layers exceeded the plan in some runs](holes-left-by-gradients.md) | fixed |
 | [A worker's deadline started anew when the coordinator changed](deadline-starts-anew-in-a-failover.md) | fixed |
 | [A worker's death is not reported after two unfinished layouts without it](worker-left-out-by-two-unfinished-layouts.md) | fixed |
@@ -370,6 +376,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [After a loss of power, a dead coordinator's pulse got the real directory refused as a copy](pulse-outlives-a-loss-of-power.md) | fixed |
 | [After a refused --from-save, `status` said that a finished run was at step 0](status-after-a-refused-going-back.md) | fixed |
 | [After a return to a checkpoint that was set aside, the steps in between were not read](detour-hides-recorded-steps.md) | fixed |
+| [After two quick failovers, a long silent worker was evicted late](second-successor-waits-for-a-long-silent-worker.md) | fixed |
 | [An `optimizer` that gives each matrix a random sparse mask was refused by chance](random-mask-refused.md) | fixed |
 | [An `optimizer` that zeroes whole parameters at random was refused by chance](random-zeroing-refused-by-chance.md) | fixed |
 | [An error that every host had counted towards the eviction of one of them](shared-error-counts-against-one-host.md) | fixed |

@@ -9,7 +9,8 @@ Severity: broken promise. Status: open.
 **Cause.** No worker hears a paused coordinator. So the last reports look like those of a healthy worker that stalled during the pause, and the silence counts from then.
 
 **Fix.** None. We tried counting the pause for every worker whose reports say that it hears nothing, which left most timings late.
-Counting from the worker's last stamp would be in time, but would evict a healthy worker whose call holds the GIL for half a deadline just after a pause. Left to try: doing that only if the stamp was already old when the pause began.
+Counting from the worker's last stamp would be in time, but would evict a healthy worker whose call holds the GIL for half a deadline just after a pause.
+We tried doing that only if the stamp was already old when the pause began. A healthy worker's stamp is up to an eighth of a deadline old, so that cannot tell a cut that began later. Of 36 timings in which the last reports arrive in the pause, 32 were late without it, and 23 with it. We did not keep it.
 
 **Test.** `tests/simulation/test_known_issues.py::test_a_one_way_cut_is_ended_in_time_although_its_last_reports_arrive_in_a_pause` is expected to fail.
 
