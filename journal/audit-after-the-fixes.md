@@ -115,3 +115,24 @@ No bit was wrong and no checkpoint was lost. All seven runs at 2d09aeb had no fi
 |---|---|
 | 4202 | [An eviction after 2.97 s](bugs/election-outlasts-the-rest-of-a-deadline.md), at a deadline of 2 s. The worker's host had the coordinator, and froze. |
 | 4201, 4202 | The whole machine was suspended for a minute, which the checker took for a stall of the run. Seed 4201 has no verdict. |
+
+## The check repeated
+
+At e7dbdb3, another auditor ran the recorder with seeds 4301 to 4308, three on a directory and five on S3. They had 130 faults, 3,250 steps and 536 checkpoints, and 39 of the 49 kinds of episode.
+No bit was wrong and no checkpoint was lost. Seven seeds had no finding, though 4304 had an eviction after 2.12 s at a deadline of 2 s, within the checker's slack.
+
+| where | finding |
+|---|---|
+| seed 4302 | [An eviction after 5.65 s](bugs/election-outlasts-the-rest-of-a-deadline.md), at a deadline of 5 s. The coordinator was killed, and its successor froze along with etcd's leader. |
+| a flipped bit | New, and against P46. The history has no checksums, so `history` prints a flipped digit without a warning. `verify` finds that in a `loss`, but not in a `grad_norm`. `replay` finds both. |
+
+These held, by other means:
+
+- **Power.** Three hosts, etcd and an ext4 store lost their unsynced writes 16 times, also after a failover, a stop, `--from-save` and the last step. No reported checkpoint was lost. Without `fsync`, the first cut lost the store.
+- **A full store,** twice, with a failover and a restart of all hosts. Training went on with a warning, and checkpoints were back within a second of the space.
+- **A random bit in each of 25 files** of a store. `export` and a resume were right, or exited 1.
+- **100 hosts** under `chaos`, on six cores, with five faults and a deadline of 15 s. All 51 steps had the reference's bits, and all 17 evictions were in time. The run was ended for lack of time, before its own verdict.
+- **One small check each** of P19, P35, P49, P53, P54, P56 to P58, P60, P63 to P67 and P69. The script for P54 did not get its late eviction, and P60 had only one kind of processor.
+
+The first runs for power and for the full store failed the auditor's own checker, whose longer reference had no evaluation at their last step. Their events were not kept. With that mended, the second runs passed.
+Not checked: P20, a loss of power under S3, jumps of the clock, and the room for four checkpoints.
