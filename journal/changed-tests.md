@@ -1323,3 +1323,7 @@ Nobody else has checked these changes yet.
 | `of_the_healthy` in `chaos` | It called a killed worker healthy a deadline after its host had been restarted. Killed workers now go to `of_the_dead`. That still fails a first report after that time, unless the obstacles that `waits` allows for explain it. It passes a second report only from a host that has not shown the first, and now also fails a repeat before that time. Restarted workers are judged as before. |
 | `test_a_dead_worker_is_reported_once_although_a_later_coordinator_had_missed_that` | The expected failure asked for one key. It now asks for what keys are for: one event for a reader of all events, and one in the history, whether or not the first was written. |
 | `test_a_hiccup_that_begins_at_the_end_of_an_election_evicts_nobody` | The expected failure held the election back until 0.35 deadlines, and now passes with two jitters of three. It holds it back until 0.45, under a new name. The passing test has an unhindered election, as its seed had. |
+The longer guard against hangs is a looser limit, although that test had not failed and no assertion changed. And the two fixes that 0f5f2bd undid have turned two tests into expected failures.
+
+`test_a_closure_that_changes_at_a_step_that_no_number_tells_is_refused` was an expected failure that asked the preflight alone. The run now stops that job, and a test of the same job asserts the step.
+The bug's expected failure is now `test_a_global_that_first_matters_beyond_the_table_is_refused`.

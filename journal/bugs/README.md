@@ -265,6 +265,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [After one tie, the loss of the faulty host pauses two sound hosts](sound-hosts-pause-after-a-tie.md) | fixed |
 | [An input's gradient that was sparse, or zeros without memory, crashed the preflight](sparse-or-zero-input-gradient.md) | fixed |
 | [An optimizer that copied a tied weight saw another initial value on a later stage](tied-weight-wrong-start.md) | fixed |
+| [An optimizer with quantised state crashed the preflight](quantised-optimizer-state-crashes.md) | fixed |
 | [Beyond the table of rates, the whole run waited while a new worker replayed the scheduler](new-worker-replays-the-scheduler.md) | fixed |
 | [Checkpoints stopped while etcd was away and the coordinator's host lacked the store](no-checkpoints-without-etcd-and-the-coordinators-store.md) | fixed |
 | [Doubts about three of six hosts pause the run for ever](doubts-pause-the-run-for-ever.md) | fixed |

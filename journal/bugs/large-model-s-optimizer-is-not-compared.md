@@ -14,6 +14,9 @@ So are the first, the middle and the last layer. If one differs, the job gets th
 What is left is an `optimizer` that fails on stand-ins, as when it branches on a weight's values, and acts only at real sizes. The whole model's optimizer then exists only with all real weights in one process, which `--memory` forbids.
 If it fails on cut parameters too, there is a warning. So there is if the factors are random. Refusing those jobs would refuse sound ones.
 
+No check during the run can help. Workers and checkers all get the same initial weights, and none of them may hold the whole model either.
+One layer at a time does not do: an `optimizer` may branch on any function of all weights, such as their median, so a call that lacks one layer's values cannot tell what the whole call does.
+
 **Test.** `tests/preflight/test_whole_optimizer.py::test_a_large_model_whose_optimizer_scales_by_size_trains_rightly_or_is_refused`, whose last case is expected to fail, `test_any_layer_of_a_large_model_is_compared_if_it_seems_to_differ`, and `test_a_large_model_s_layers_are_compared_at_their_real_sizes`.
 
 **Cost.** Each such layer is built up to five more times, and an earlier run is refused if it trained wrongly. Initialise weights in the builders.

@@ -14,6 +14,10 @@ If the weights then differ, and again after up to 5,000 real updates, the job is
 What is left is state that acts only on rare gradients, at real sizes, or at a count that none of those numbers tells, and a snapshot that is used over 5,000 updates after it was taken.
 No trial reaches every branch, and refusing every job that writes to a global would refuse shared logs too.
 
+A check [after the event](function-swapped-by-a-gradient.md) comes too late here, since the global acts in one update only. So we tried checking every update, which is the most that any such trigger could do.
+That stopped a run at the update that copied an average back. But a snapshot that a resume had lost was missing in the checker too, and that run finished with other bits.
+It also harmed a sound job that logs from such an average in one rare update: the checker added 15 false lines to its 3. So we did not keep it.
+
 **Test.** `tests/checkpoint/test_held_state.py::test_a_copy_of_the_weights_in_a_global_is_refused_if_it_acts`. `test_a_copy_in_a_global_that_acts_on_rare_gradients_is_refused` is expected to fail.
 
 **Cost.** For an optimizer of the user's, one more process for each of the first three layers of a kind, and about ten small updates for each number. They cannot change files or use the network.

@@ -12,6 +12,8 @@ Severity: wrong answer. Status: open.
 That leaves an `optimizer` that reads values, and so takes no stand-ins. Nothing then tells it from one that chooses by layer on purpose, which the same comparison would refuse.
 It also leaves models of over 8 million parameters, which would have to be built 32 more times.
 
+No check during the run can help. The factor is applied before step 1, alike in every worker and checker, so all that they recompute agrees. Only the whole model's `optimizer` differs, and the preflight already compares with that.
+
 **Test.** `test_a_random_mask_does_not_hide_a_factor_for_the_last_layer` in `tests/preflight/test_whole_optimizer.py`. Its last case is expected to fail.
 
 **Cost.** For such a job, the preflight builds the model up to 32 more times. A run that was begun with the wrong weights cannot be resumed.

@@ -10,6 +10,9 @@ Severity: wrong answer. Status: open.
 
 **Fix.** The checks of [late coupling](late-coupling-accepted.md) and [late unfreezing](late-unfreezing-never-happens.md) leave only this. To try every update beside another layer would triple its cost, and still miss a condition on the real gradients of all layers. To refuse all code that reads several parameters would refuse every log of a global norm.
 
+We tried a spot check of every update. It found the clipping at step 120. But the checker then also repeats each rare update in which a sound job saves or logs, and [wrote false lines](optimizer-state-in-a-global.md) to such a job's file.
+Checking only the updates that run new code would choose just those. A layer with no optimizer still has no update to check. So we did not keep it.
+
 **Test.** `test_clipping_at_one_step_that_no_count_names_is_refused` in `tests/preflight/test_other_layers.py` is expected to fail.
 
 **Cost.** None.

@@ -129,6 +129,29 @@ def test_a_type_that_no_shard_can_hold_is_refused_by_name(dtype: str) -> None:
         planned(load("recipes", buffer=dtype))
 
 
+class Quantised(torch.Tensor):
+    """Like the moments of torchao's AdamW8bit, it has no memory of its own."""
+
+    def __new__(cls, like: torch.Tensor) -> "Quantised":
+        return torch.Tensor._make_wrapper_subclass(cls, like.shape)
+
+    @classmethod
+    def __torch_dispatch__(cls, _: object, __: object, arguments: Any = (), ___: object = None) -> "Quantised":
+        return cls(arguments[0])
+
+
+def test_state_in_a_tensor_with_no_memory_of_its_own_is_refused() -> None:
+    class Quantising(torch.optim.SGD):
+        def step(self) -> None:
+            super().step()
+            for parameter in self.param_groups[0]["params"]:
+                self.state[parameter]["moment"] = Quantised(parameter)
+
+    job = dataclasses.replace(load("across"), optimizer=lambda named: Quantising([p for _, p in named]))
+    with pytest.raises(Refused, match=r"Layer 0 keeps 0\.weight\.moment as Quantised"):
+        planned(job)
+
+
 def test_replicas_agree_and_share_a_checkpoint_although_a_timer_starts_late(tmp_path: Path) -> None:
     job = planned(load("recipes", optimizer="a late timer", steps=STEPS))
     replicas = [empty_model(job), empty_model(job)]

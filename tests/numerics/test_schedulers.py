@@ -1,6 +1,7 @@
 """`lr_scheduler` gives the plain loop's rates, in any layout and after a resume. `learning_rate` has one rate only."""
 
 import re
+from collections.abc import Iterable
 from itertools import islice
 from pathlib import Path
 
@@ -15,8 +16,10 @@ from unbroken.numerics import planned_optimizer, reference
 from unbroken.numerics.digests import SCHEDULER_NOTES
 from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.planned_optimizer import plan_of
+from unbroken.numerics.rate_hashes import WIDTH, RateHashes
 from unbroken.numerics.scheduler_state import SchedulerState
 from unbroken.numerics.state import State
+from unbroken.numerics.step import Step
 from unbroken.preflight.checks import whole_scheduler
 
 SCHEDULED = path("scheduled")
@@ -139,8 +142,33 @@ def test_a_closure_that_schedulers_change_beyond_the_table_is_refused() -> None:
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/scheduler-beyond-its-trials.md")
-def test_a_closure_that_changes_at_a_step_that_no_number_tells_is_refused() -> None:
-    assert beyond_the_table("a closure, by the digits")[0][0] == 2
+def test_a_global_that_first_matters_beyond_the_table_is_refused() -> None:
+    assert beyond_the_table("a flag in a global")[0][0] == 2
+
+
+def voted_beyond_the_table(model: Model, steps: Iterable[int]) -> None:
+    """Steps the real schedulers as a run does whose table ends at step 256."""
+    reference.build_whole(model)
+    model.rates = RateHashes(bytes(256 * WIDTH), owners=("2",))
+    for number in steps:
+        Step(model, [], number)._rate_share()
+        for state in model.layer_states.values():
+            model.step_scheduler(state, number)
+
+
+@pytest.mark.filterwarnings("ignore:Detected call")
+def test_a_closure_that_changes_at_a_step_that_no_number_tells_stops_the_run_before_that_step() -> None:
+    model = empty_model(load("scheduled", scheduler="a closure, by the digits", at=270, steps=300))
+    for steps in (range(1, 300), [275]):  # A second attempt must not pass, although the milestone is gone.
+        with pytest.raises(Refused, match="a second one beside it gave other rates at step 275"):
+            voted_beyond_the_table(model, steps)
+
+
+@pytest.mark.parametrize("scheduler", [name for name in SOUND if name != "one cycle"])  # That ends at step 12.
+@pytest.mark.filterwarnings("ignore:Detected call")
+def test_sound_schedulers_go_on_beyond_the_table_even_if_steps_are_skipped_or_repeated(scheduler: str) -> None:
+    model = empty_model(load("scheduled", scheduler=scheduler, at=270, steps=300))
+    voted_beyond_the_table(model, [*range(250, 275), *range(260, 265), *range(280, 285)])
 
 
 def test_a_global_that_a_resume_would_lose_is_refused() -> None:

@@ -68,6 +68,14 @@ def test_a_cache_that_a_rare_input_changes_stops_even_a_short_run_on_one_worker(
     assert "layer 1 (Table)" in command.errors and "--from-save 0" in command.errors and not command.all("finished")
 
 
+@pytest.mark.parametrize(("swapped", "status"), [("rule", 1), ("logger", 0)])
+def test_the_update_after_a_swap_of_a_function_is_checked(tmp_path: Path, swapped: str, status: int) -> None:
+    """The regular checks are at steps 16 and 19. Until the first, a restore would go unnoticed."""
+    job = JOBS / "exact" / "across.py", *sets(optimizer=f"swaps its {swapped}", steps=20)
+    command = unbroken("run", *job, "--dir", tmp_path, "--json", "--workers", 1, status=status)
+    assert bool(re.search(r"the update of layer .* at step 7\b", command.errors)) == bool(status)
+
+
 def test_a_host_with_wrong_gradients_is_found_and_the_run_recovers_as_the_message_says(tmp_path: Path) -> None:
     """The faulty host's own checker agrees with it, so only another host can tell."""
     run, start = tmp_path / "run", 260

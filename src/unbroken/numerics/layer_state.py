@@ -19,7 +19,7 @@ from unbroken.numerics.extra_state import ExtraState
 from unbroken.numerics.optimizer_attributes import FAR
 from unbroken.numerics.optimizer_state import OptimizerState, optimizers_within
 from unbroken.numerics.scheduler_state import SchedulerState
-from unbroken.numerics.state import EXTRA, State, read_json, storable, write_json
+from unbroken.numerics.state import EXTRA, State, hashing, read_json, storable, write_json
 from unbroken.numerics.tensors import is_block
 
 _SCALES = "grids"
@@ -229,7 +229,8 @@ def ties_as_built(layer_states: Collection[LayerState]) -> Iterator[None]:
 def hash_states(layer_states: Collection[LayerState], device: Device) -> list[Digests]:
     """Hashes all of their tensors in one call of the device."""
     states = [layer_state.state(notes=False) for layer_state in layer_states]
-    flat = iter(device.hash_tensors([tensor for state in states for tensor in state.values()]))
+    with hashing(states):
+        flat = iter(device.hash_tensors([tensor for state in states for tensor in state.values()]))
     hashes = [{name: next(flat) for name in state} for state in states]
     return [
         Digests(weights=combine({name: own[name] for name in layer_state.parameters}), state=state_hash(own))

@@ -2,14 +2,15 @@
 
 import warnings
 from array import array
+from contextlib import suppress
 
 import torch
 from torch import nn
 
 from unbroken.device.host import bytes_of
-from unbroken.errors import JobFailed
+from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.layer_state import LayerState, Trainable
-from unbroken.numerics.model import Model
+from unbroken.numerics.model import Model, describe_state
 from unbroken.numerics.rate_hashes import settings_hash
 
 MINIATURE_SIZE = 4
@@ -53,7 +54,10 @@ def trial_settings(model: Model, name: str, step: int) -> int | None:
     # It is put back only at the end, since a pass that is spoilt may leave it between two steps.
     trial, hashes = model.scheduler_trials.pop(name, (None, array("I")))
     try:
-        trial = trial or _as_for_the_table(model, model.layer_states[name])
+        if trial is None:
+            trial = _as_for_the_table(model, model.layer_states[name])
+            if trial.scheduler and trial.scheduler.runs_job_code:
+                model.scheduler_twins[name] = [_as_for_the_table(model, model.layer_states[name]) for _ in range(2)], 0
         with warnings.catch_warnings(action="ignore"):  # PyTorch warns that no update was made.
             while trial.optimizer is not None and len(hashes) < step:
                 if hashes:
@@ -63,6 +67,37 @@ def trial_settings(model: Model, name: str, step: int) -> int | None:
         trial = model.layer_state_of(name, {}, [], None, scheduled=False)
     model.scheduler_trials[name] = trial, hashes
     return hashes[step - 1] if step <= len(hashes) else None
+
+
+def check_twins(model: Model, name: str, step: int) -> None:
+    """Goes on with the preflight's comparison of two schedulers, beyond the table. Call it after `trial_settings`.
+
+    Both have the same history, so they differ only if the first has changed what the second reads. They move before
+    the real ones do, and so are the first to take a milestone out of a list that all share.
+    """
+    if name not in model.layer_states or name not in model.scheduler_twins or step >= model.job.steps:
+        return
+    (trial, hashes), (twins, done) = model.scheduler_trials[name], model.scheduler_twins[name]
+    is_behind = done < step - 1
+    if done < step == len(hashes) and trial.scheduler and not (is_behind and trial.scheduler.has_hidden_changes):
+        del model.scheduler_twins[name]  # For good if the job raises, which may leave the two unequal.
+        with suppress(JobFailed, Refused), warnings.catch_warnings(action="ignore"):
+            for twin in twins if is_behind else ():
+                twin.load(trial.state())
+            for twin in twins:
+                model.step_scheduler(twin, step)
+            model.scheduler_twins[name] = twins, (done := step)
+    if done >= step and len({settings_hash(twin.optimizer.param_groups) for twin in twins if twin.optimizer}) > 1:
+        raise Refused(twins_differ(name, done))  # So is a second attempt at the step.
+
+
+def twins_differ(name: str, step: int) -> str:
+    return (
+        f"The lr_scheduler of {describe_state(name)} cannot be made exact: a second one beside it gave other rates at "
+        f"step {step}. Each layer has a scheduler of its own, and they change something that they share, or that a "
+        "checkpoint would lose, such as a global. "
+        "Compute the rate from the step, or keep the state in the scheduler's own attributes."
+    )
 
 
 def _as_for_the_table(model: Model, state: LayerState) -> LayerState:

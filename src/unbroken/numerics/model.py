@@ -67,6 +67,8 @@ class Model:
         """The descriptor of a file that passes those of `learning_rate` on to the worker that replaces this one."""
         self.scheduler_trials: dict[str, tuple[LayerState, array[int]]] = {}
         """For `trial_settings`: miniatures, each with the hashes of its steps so far."""
+        self.scheduler_twins: dict[str, tuple[list[LayerState], int]] = {}
+        """For `check_twins`: two more miniatures for each, with the last step after which they have moved."""
         self.saved_step = 0
         """For the preflight: the run's newest checkpoint, up to which it must hash every rate."""
         self.has_random_rates = False

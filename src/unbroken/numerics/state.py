@@ -4,7 +4,8 @@ Everything else is flattened into JSON, whose bytes are stored as one more tenso
 """
 
 import json
-from collections.abc import Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from typing import Any, TypeVar
 
 import torch
@@ -50,6 +51,21 @@ def storable(tensor: Tensor, name: str) -> Tensor:
             "also register it with persistent=False."
         )
     return tensor.detach()
+
+
+@contextmanager
+def hashing(states: Iterable[State]) -> Iterator[None]:
+    """Names the tensor if a hash fails because that has no memory of its own, as a quantised one may not."""
+    try:
+        yield
+    except RuntimeError as error:
+        for name, tensor in (item for state in states for item in state.items() if type(item[1]) is not Tensor):
+            owner = name.removeprefix(EXTRA)
+            raise Refused(
+                f"Layer {owner.partition('.')[0]} keeps {owner} as {type(tensor).__name__}, which a checkpoint cannot "
+                f"hold: {error} Use weights, and an optimizer, that keep plain tensors."
+            ) from None
+        raise
 
 
 def write_json(value: Any) -> Tensor:

@@ -24,7 +24,7 @@ from unbroken.numerics.batches import Batch, load_batch
 from unbroken.numerics.both_ways import both_ways
 from unbroken.numerics.digests import keyed
 from unbroken.numerics.lone_updates import check_idle_steps, checking_new_groups
-from unbroken.numerics.miniatures import trial_settings, trial_steps_due
+from unbroken.numerics.miniatures import check_twins, trial_settings, trial_steps_due
 from unbroken.numerics.model import Model, describe_state
 from unbroken.numerics.outputs import checked_loss, checked_outputs, sum_unless_finite
 from unbroken.numerics.planned_optimizer import plan_of
@@ -250,6 +250,8 @@ class Step:
         scheduled = tuple(trial_settings(model, name, due) for name in known.owners)
         if not known.has_ended(self.number):
             return None
+        for name in known.owners:
+            check_twins(model, name, self.number)
         earlier = self._earlier_hashes
         terms = scheduled if self._rate is None else (rate_hash(self._rate),)
         own_rates.extend(model, self.number, earlier, terms)

@@ -92,6 +92,25 @@ class Ruled(SGD):
             group["rule"] = torch.sign
 
 
+class Swapping(SGD):
+    """Swaps its rule or its logger after its sixth real gradient. Each update also makes a function anew."""
+
+    def __init__(self, named: Named, at: int, swapped: str) -> None:
+        super().__init__([p for _, p in named], 0.05)
+        self.rule, self.logger, self.swapped, self.seen = (lambda g: g), (lambda g: None), swapped, 0
+
+    def step(self) -> None:
+        self.clip = lambda g: g.clamp(-1, 1)
+        for parameter in members(self):
+            self.logger(parameter.grad)
+            parameter.grad = self.rule(self.clip(parameter.grad))
+        super().step()
+        if (gradient := members(self)[0].grad).shape == (8, 8) and gradient.min() < 0 < gradient.max():
+            self.seen += 1
+            if self.seen == 6:
+                setattr(self, self.swapped, lambda g: g.sign())
+
+
 class SkipsSpikes(SGD):
     def __init__(self, named: Named, at: int) -> None:
         super().__init__([p for _, p in named], 0.05)
@@ -232,6 +251,8 @@ OPTIMIZERS: dict[str, Callable[..., Optimizer]] = {
     "watches": partial(hooked, watch, once=True),
     "ruled": Ruled,
     "touchy": partial(Ruled, is_touchy=True),
+    "swaps its rule": partial(Swapping, swapped="rule"),
+    "swaps its logger": partial(Swapping, swapped="logger"),
     "skips spikes": SkipsSpikes,
     "counts if used": Counting,
     "counts always": partial(Counting, skips=False),

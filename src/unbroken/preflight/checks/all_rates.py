@@ -9,7 +9,8 @@ import numpy
 
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.layer_state import LayerState
-from unbroken.numerics.model import Model, describe_state
+from unbroken.numerics.miniatures import twins_differ
+from unbroken.numerics.model import Model
 from unbroken.numerics.planned_optimizer import plan_of
 from unbroken.numerics.rate_hashes import RateHashes, scheduled_settings, settings_hash
 from unbroken.preflight.checks.backward import next_draws
@@ -113,12 +114,7 @@ def scheduler_hashes(model: Model, state: LayerState) -> bytes:
         if model.has_random_rates != was_random:
             return scheduler_hashes(model, state)
         if differing:
-            raise Refused(
-                f"The lr_scheduler of {describe_state(state.name)} cannot be made exact: a second one beside it gave "
-                f"other rates at step {differing[0]}. Each layer has a scheduler of its own, and they change something "
-                "that they share, or that a checkpoint would lose, such as a global. "
-                "Compute the rate from the step, or keep the state in the scheduler's own attributes."
-            )
+            raise Refused(twins_differ(state.name, differing[0]))
         if done < steps.stop:
             break
         if twin and (done >= resume_at or done < model.job.steps <= done + _BLOCK):
