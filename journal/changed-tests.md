@@ -1314,7 +1314,7 @@ The expected failure for a group's shared mistake now has machines of three work
 An independent auditor read these, and the changes of 3891788, 12aa9c2 and 769201c. Each old test was wrong or outdated, and each new one is as strict, with two exceptions.
 The longer guard against hangs was a looser limit, and has been undone. And the two fixes that 0f5f2bd undid have turned two tests into expected failures.
 
-## Dead workers in `chaos`
+## Dead workers in `chaos`, and late evictions
 
 Nobody else has checked these changes yet.
 
@@ -1327,3 +1327,4 @@ The longer guard against hangs is a looser limit, although that test had not fai
 
 `test_a_closure_that_changes_at_a_step_that_no_number_tells_is_refused` was an expected failure that asked the preflight alone. The run now stops that job, and a test of the same job asserts the step.
 The bug's expected failure is now `test_a_global_that_first_matters_beyond_the_table_is_refused`.
+| `PromiseCheck` (seed 30000001672) | Two hosts were cut off from each other, and both from etcd. It asked for the eviction of a running worker on the coordinator's host, which trained on, although no other coordinator could be elected. Such a worker's deadline now begins when it stops, or when some host reaches etcd. |

@@ -10,7 +10,7 @@ Severity: broken promise. Status: fixed.
 
 **Fix.** That coordinator cannot know of the first report, and its own host has never shown it, so it must report. But its key is older than the first report's.
 Readers now take a later report with an older key for a repeat, unless a layout has had the worker in between.
-`chaos` took the second report for one of a healthy worker. It now [judges the dead by themselves](../changed-tests.md#dead-workers-in-chaos).
+`chaos` took the second report for one of a healthy worker. It now [judges the dead by themselves](../changed-tests.md#dead-workers-in-chaos-and-late-evictions).
 
 **Test.** `tests/simulation/test_failovers.py::test_a_dead_worker_is_reported_once_although_a_later_coordinator_had_missed_that`, `tests/agent/test_event_feed.py::test_an_eviction_under_another_key_is_a_repeat_only_if_one_report_was_outdated`
 

@@ -153,6 +153,9 @@ class PromiseCheck:
             is_beside = owed.leader is leader and worker.host == leader.host
             if is_beside and now - worker.stopped_at <= _LOOK and not self._is_cut_off(worker):
                 owed.since = worker.stopped_at  # It trained on through a cut, and stopped just as that healed.
+            can_elect = any(host.running and run.network.connects(host, run.etcd) for host in run.hosts)
+            if is_beside and worker.running and leader.running and not can_elect:
+                owed.since = now  # It works with the only coordinator that there can be.
             owed.witnesses = [h for h in owed.witnesses if h.running and run.network.connects(h, leader)]
             worker = run.workers[name]
             if worker.host == leader.host and not (worker.running or run.network.cuts):
