@@ -6,6 +6,7 @@ from tests.simulation.test_findings import CoordinatorHarness, _checkpoint, _sta
 from unbroken import events
 from unbroken.agent.election_backoff import backoff
 from unbroken.comm import messages as m
+from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.plan.layout import Chunk, Layout
 
 _EARLIER = m.first_generation(1, 0)
@@ -63,3 +64,17 @@ def test_a_roster_from_just_after_a_pause_does_not_make_that_pause_count_twice(o
     for since, time, age in [(1.1, 4, 1.4), (0.1, 4.4, 0)][::order]:
         machine.hear_host("host", m.Roster(_EARLIER, frozenset(), {"dead-0-0": since}, time=time, age=age))
     assert machine.membership.awaited == {"dead-0-0": pytest.approx(-4.3)}
+
+
+@pytest.mark.parametrize(("later", "key"), [({}, "1.0"), ({"w-0-0": 1.0}, "1.1")], ids=["reported", "was back"])
+def test_a_withheld_eviction_keeps_an_inherited_key_when_a_later_roster_comes(
+    later: dict[str, float], key: str
+) -> None:
+    machine = CoordinatorHarness().machine
+    machine.membership.evictions.may_report = lambda *_: False
+    machine.hear_host("a", m.Roster(_EARLIER, frozenset(), {"w-0-0": 0}, time=1, keys={"w-0-0": "1.0"}))
+    machine.membership.give_up(["w-0-0"], Eviction(Reason.NEVER_REPORTED))
+    machine.hear_host("b", m.Roster(_EARLIER, frozenset(), later, time=9, keys=dict.fromkeys(later, "1.1")))
+    machine.membership.evictions.may_report = lambda *_: True
+    machine.commit.evict_awaited()
+    assert [event.key for event in machine.roster.unwritten] == [key]

@@ -42,7 +42,9 @@ class EvictionHandover:
         self._unwritten = {number: event for number, event in self._unwritten.items() if number > count}
 
     def inherit(self, roster: Roster, awaited: Iterable[str]) -> None:
-        self._inherited = {worker: roster.keys.get(worker, _key(roster.generation, 0)) for worker in awaited}
+        """A worker whose eviction is withheld is no longer awaited. It keeps its key, unless this roster lists it."""
+        listed = (w for w in (*awaited, *self._inherited) if w in roster.responsive or w in roster.silent)
+        self._inherited |= {worker: roster.keys.get(worker, _key(roster.generation, 0)) for worker in listed}
         for event in roster.unwritten:
             self._out.request(Record(copy := replace(event, is_copy=True)))
             self._keep(copy)
