@@ -10,6 +10,7 @@ from pathlib import Path
 from threading import Event
 from typing import Any
 
+import msgspec
 import pytest
 import torch
 
@@ -26,7 +27,7 @@ from unbroken.numerics.model import empty_model
 from unbroken.numerics.optimizer_plan import OptimizerPlan
 from unbroken.numerics.planned_optimizer import with_plan
 from unbroken.numerics.samples import UpdateSample
-from unbroken.preflight.checks.other_layers import check_other_layers
+from unbroken.preflight.checks.other_layers import check_idling, check_other_layers
 from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
 from unbroken.preflight.spot_checks.recompute import Inexact, Recomputer
 
@@ -42,6 +43,8 @@ OUTCOMES: list[tuple[dict[str, Any], str]] = [
     ({"optimizer": "never swaps", "scheduler": "swaps, and is replayed", "at": 200, "steps": 400}, ""),
     ({"scheduler": "watches", "at": 200, "steps": 400}, ""),
     ({"scheduler": "by size"}, "other rates at step 5.* the size of the parameters"),
+    ({"optimizer": "accumulates", "at": 4}, "zero_grad keeps gradients"),
+    ({"optimizer": "accumulates", "at": 1}, ""),
     ({"count": "learnt"}, r"count\.detach"),
     *(({"optimizer": name}, "") for name in ("clips each layer", "logs, and trains the head", "watches", "averages")),
     *(({"optimizer": name, "steps": 4000}, "") for name in ("clips", "adds", "ruled")),
@@ -59,7 +62,8 @@ def test_the_preflight_refuses_only_what_acts_within_the_run() -> None:
 def watched(**arguments: Any) -> Job:
     job = planned(load("across", steps=200, **arguments))
     specs = [spec for one in probe(job) for spec in one.parameters]
-    return with_plan(job, check_other_layers(empty_model(job), specs))
+    plan, never_idle = check_other_layers(empty_model(job), specs), check_idling(empty_model(job), specs)
+    return with_plan(job, msgspec.structs.replace(plan, never_idle=never_idle))
 
 
 def test_a_group_that_no_trial_saw_added_stops_the_run() -> None:
@@ -162,6 +166,14 @@ def test_a_hook_that_fails_when_it_is_confined_hides_no_dependence(tmp_path: Pat
 
     with nullcontext() if is_sound else pytest.raises(Inexact, match="depends on other parameters"):
         assert not spot_check(replace(load("across"), optimizer=optimizer))
+
+
+@pytest.mark.parametrize("optimizer", ["adds, and reports", "counts if used, and reports"])
+def test_nor_does_it_switch_off_what_the_run_watches_for(optimizer: str) -> None:
+    job = planned(load("across", steps=200, optimizer=optimizer, at=120, idle="bias", idle_steps=(3, 4)))
+    plan = late_trials.LateTrials(job, probe(job), 1, 1 << 30, 0).check_optimizers(int)
+    with pytest.raises(Refused, match=r"would never be trained|had no gradient in a step"):
+        hashes(empty_model(with_plan(job, plan)), 0, 130)
 
 
 def test_a_confined_trial_may_call_torch_save_and_fill_a_queue(tmp_path: Path) -> None:

@@ -2,6 +2,7 @@
 
 import collections
 import itertools
+import socket
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -158,6 +159,29 @@ def thawing(named: Named, at: int, frozen: str = "01", has_one_count: bool = Fal
     return optimizer
 
 
+def reporting(make: Callable[..., Optimizer], named: Named, at: int) -> Optimizer:
+    """Its hook fails in a confined process."""
+    (optimizer := make(named, at=at)).register_step_post_hook(lambda *_: socket.socket().close())
+    return optimizer
+
+
+class Accumulating(SGD):
+    """Updates and clears its gradients at every `at`th call."""
+
+    def __init__(self, named: Named, at: int) -> None:
+        super().__init__([p for _, p in named], 0.05)
+        self.at, self.calls = at, 0
+
+    def step(self) -> None:
+        self.calls += 1
+        if self.calls % self.at == 0:
+            super().step()
+
+    def zero_grad(self, set_to_none: bool = True) -> None:
+        if self.calls % self.at == 0:
+            super().zero_grad(set_to_none=False)
+
+
 def averaging(named: Named, at: int) -> Optimizer:
     def average(optimizer: Any, _: Named) -> None:
         optimizer.last.append([p.detach().clone() for _, p in named])
@@ -260,6 +284,9 @@ OPTIMIZERS: dict[str, Callable[..., Optimizer]] = {
     "thaws half of a group": partial(thawing, frozen="0"),
     "thaws a group, with one count": partial(thawing, has_one_count=True),
     "thaws into another group": partial(thawing, moves=True),
+    "adds, and reports": partial(reporting, partial(hooked, add, first="2.", once=True)),
+    "counts if used, and reports": partial(reporting, Counting),
+    "accumulates": Accumulating,
     "weights first": weights_first,
     "never swaps": lambda named, at: Ruled(named, 0),
     "averages": averaging,

@@ -26,7 +26,7 @@ from unbroken.numerics.optimizer_plan import OptimizerPlan
 from unbroken.numerics.planned_optimizer import plan_of
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.preflight.checks import late_rates, late_updates
-from unbroken.preflight.checks.other_layers import check_other_layers
+from unbroken.preflight.checks.other_layers import IdleSets, check_idling, check_other_layers, first_left_out
 from unbroken.preflight.profiling.passes import build_layer
 from unbroken.preflight.profiling.probe import LayerProbe
 
@@ -46,7 +46,11 @@ class LateTrials:
         specs = tuple({spec.name: spec for probe in self.probes for spec in probe.parameters}.values())
         plan = plan_of(self.job)
         if self.job.lr_scheduler or any(probe.has_own_optimizer for probe in self.probes):
-            plan = self._try(None, partial(check_other_layers, specs=specs), OptimizerPlan) or plan
+            untried = msgspec.structs.replace(plan, left_out=first_left_out(specs))
+            plan = self._try(None, partial(check_other_layers, specs=specs), OptimizerPlan) or untried
+        if any(probe.has_own_optimizer for probe in self.probes):
+            never_idle = self._try(None, partial(check_idling, specs=specs), IdleSets, is_confined=False)
+            plan = msgspec.structs.replace(plan, never_idle=never_idle or {})
         layers = [index for index, probe in enumerate(self.probes) if probe.has_own_optimizer]
         for index in layers:
             self._try(index, late_updates.check_late_resumes)
@@ -70,7 +74,7 @@ class LateTrials:
         find = partial(late_rates.suspect_step, beyond=rates.end)
         return max([0, *(self._try(index, find) or 0 for index in layers if 0 < rates.end < self.job.steps)])
 
-    def _try(self, index: int | None, check: Callable[[Model], Any], kind: Any = Any) -> Any:
+    def _try(self, index: int | None, check: Callable[[Model], Any], kind: Any = Any, is_confined: bool = True) -> Any:
         """What `check` returns for a model with this one layer or with none. None if it fails."""
 
         def run() -> Iterator[Any]:
@@ -80,8 +84,9 @@ class LateTrials:
                 model.sparse_dims, model.saved_step = self.probes[index].sparse_dims, self.saved_step
                 build_layer(model, index)
             torch.compiler.set_stance("force_eager")  # Miniatures are compared only with each other.
-            disconnect()
-            confine()
+            if is_confined:
+                disconnect()
+                confine()
             with suppress(JobFailed, MemoryError):
                 yield check(model)
 

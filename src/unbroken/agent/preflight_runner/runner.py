@@ -21,6 +21,7 @@ from unbroken.agent.fork_client import DataNotReproducible
 from unbroken.agent.preflight_runner.code_pages import BLOCK, Block, map_code, resident_code
 from unbroken.agent.preflight_runner.confinement import confine
 from unbroken.agent.preflight_runner.late_trials import LateTrials
+from unbroken.agent.preflight_runner.overwrites import spare_files_in
 from unbroken.agent.preflight_runner.plain_loop_check import PlainLoopCheck
 from unbroken.agent.preflight_runner.subprocesses import CallLog, NoAnswer, in_child, limit_growth
 from unbroken.checkpoint.shards import check_round_trip
@@ -92,7 +93,7 @@ def _preflight(
     model.saved_step = saved_step
     check_no_modes()
     loaded = psutil.Process().memory_info()
-    loop_check = PlainLoopCheck(empty_model(model.job), threads, call_timeout, 2 * memory + _RESERVED_BYTES)
+    loop_check = PlainLoopCheck(empty_model(job, spare_files_in), threads, call_timeout, 2 * memory + _RESERVED_BYTES)
     room = (memory - max(loaded.rss, _reserved(memory, loaded.data, loaded.vms))) // _WINDOW_DIVISOR
     probes: list[LayerProbe] = []
     counting: dict[int, _Probed | None] = {}  # The layers that count, each with the probe that has its inputs.

@@ -19,6 +19,7 @@ import torch
 from unbroken.agent.fork_client import Answer
 from unbroken.agent.job_processes import unshare_file_offsets
 from unbroken.agent.linux import die_with_parent, read_whole
+from unbroken.agent.preflight_runner.overwrites import spare_files_in
 from unbroken.errors import JobFailed, Refused, UnbrokenError
 from unbroken.preflight.profile import CallTimes
 
@@ -40,6 +41,7 @@ class CallLog:
         if self._name:
             os.write(self._file, msgspec.json.encode((self._name, now - self._began)) + b"\n")
         self._name, self._began = name, now
+        spare_files_in(name)
 
     def wait(self, pipe: Connection, timeout: float) -> bool:
         """Waits for a message while calls keep finishing. False if none has finished for `timeout` seconds."""

@@ -65,6 +65,12 @@ def check_optimizer(model: Model, state: LayerState) -> None:
                     f"{problem}: its update of one parameter depends on the others, which may be on other workers. "
                     "Use a per-parameter optimizer, and clip_norm for clipping."
                 )
+        with suppress(JobFailed):
+            if _carries_gradients(model, state, sparse):
+                raise Refused(
+                    f"{problem}: its zero_grad keeps gradients for the next step, and every step here begins with "
+                    "none. To accumulate, raise global_batch. Keep anything else in `state`."
+                )
 
 
 def kinds_of_gradient(state: LayerState) -> tuple[bool, ...]:
@@ -131,3 +137,20 @@ def _couples_parameters(model: Model, state: LayerState, sparse: bool) -> bool:
         if step >= 2 and time.process_time() > end:
             break
     return len({tuple(tensor_digest(t.parameter) for t in trial.trainables[:count]) for trial in trials.values()}) > 1
+
+
+def _carries_gradients(model: Model, state: LayerState, sparse: bool) -> bool:
+    """Whether the optimizer's own `zero_grad` leaves a gradient of a parameter that it trains."""
+    if getattr(getattr(state.optimizer, "zero_grad", None), "__func__", None) is torch.optim.Optimizer.zero_grad:
+        return False
+    trial, end = miniature(model, state), time.process_time() + LONG_TRIAL_SECONDS
+    if trial.optimizer is None or not hasattr(trial.optimizer, "zero_grad"):
+        return False
+    for step in (step for step in range(LONG_TRIAL_STEPS) if step < 3 or time.process_time() < end):
+        trial_update(model, trial, step, sparse)
+        with model.calls(f"the update of {describe_state(state.name)}", "at step 1", "check", step):
+            trial.optimizer.zero_grad()
+        grouped = {p for group in trial.optimizer.param_groups for p in group["params"]}
+        if any(p.grad is not None and p.grad.to_dense().any() for p in grouped):
+            return True
+    return False

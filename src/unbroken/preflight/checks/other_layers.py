@@ -30,6 +30,8 @@ _FIRST_UPDATES, _MULTIPLES, _SECONDS = 8, 6, 3.0
 """A scheduler may need to see several periods before it acts. A trial is given up after so much processor time."""
 _MOST_KINDS = 6
 
+IdleSets = dict[str, tuple[tuple[str, ...], ...]]
+
 
 class _Trial(SkippingTrial):
     """One optimizer and scheduler for these parameters. The `disturbed` layer states get other gradients and values."""
@@ -83,15 +85,31 @@ class _Trial(SkippingTrial):
 
 def check_other_layers(model: Model, specs: Specs) -> OptimizerPlan:
     """Takes an empty model. Returns its plan with what the run must watch for, or refuses the job."""
-    left_out, never_idle = "", dict[str, tuple[tuple[str, ...], ...]]()
-    for sparse in (False, True) if any(spec.may_be_sparse for spec in specs) else (False,):
+    found = []
+    for sparse in _kinds_of_gradient(specs):
         with suppress(JobFailed):  # As in `kinds_of_gradient`.
-            left_out = _check_left_out(model, specs, sparse) or left_out
+            found.append(_check_left_out(model, specs, sparse))
         with suppress(JobFailed):
             _check_independence(model, _sample(specs), sparse)
+    return msgspec.structs.replace(plan_of(model.job), left_out=max(found, default=first_left_out(specs)))
+
+
+def first_left_out(specs: Specs) -> str:
+    """`OptimizerPlan.left_out` if no trial could tell, as when a hook fails because it is confined."""
+    return next((spec.name for spec in specs if not spec.has_optimizer), "")
+
+
+def check_idling(model: Model, specs: Specs) -> IdleSets:
+    """Takes an empty model, and returns `OptimizerPlan.never_idle`. It uses no false count, so needs no confinement."""
+    found: IdleSets = {}
+    for sparse in _kinds_of_gradient(specs):
         with suppress(JobFailed):
-            never_idle |= hurt_by_idling(model, specs, sparse)
-    return msgspec.structs.replace(plan_of(model.job), left_out=left_out, never_idle=never_idle)
+            found |= hurt_by_idling(model, specs, sparse)
+    return found
+
+
+def _kinds_of_gradient(specs: Specs) -> tuple[bool, ...]:
+    return (False, True) if any(spec.may_be_sparse for spec in specs) else (False,)
 
 
 def _check_left_out(model: Model, specs: Specs, sparse: bool) -> str:

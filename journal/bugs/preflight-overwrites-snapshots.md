@@ -1,0 +1,15 @@
+# The preflight overwrites the weights that a hook has saved
+
+Severity: lost work. Status: fixed.
+
+**How it showed.** A hook called `torch.save` every 50 updates. After a resume, or a mere `plan`, the files of steps 50 and 100 held untrained miniatures.
+
+**Found by.** An independent tester of jobs and connectors.
+
+**Cause.** Only the trials at false counts were confined. The others run the job's hooks too.
+
+**Fix.** During the preflight's updates, what would replace an existing file goes to memory (`preflight_runner/overwrites.py`). That covers `open`, `os.replace`, `os.rename`, `torch.save` and `safetensors.torch`. [Other changes to files](trials-delete-a-hook-s-files.md) remain.
+
+**Test.** `tests/preflight/test_overwrites.py::test_saved_files_are_not_overwritten`.
+
+**Cost.** Up to 64 such files are held in memory while a layer is tried.

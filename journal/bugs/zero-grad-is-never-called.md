@@ -1,0 +1,15 @@
+# An optimizer that keeps gradients in its own `zero_grad` trains unlike the plain loop
+
+Severity: wrong answer. Status: fixed.
+
+**How it showed.** A wrapper stepped and cleared its gradients at every fourth call. Three of four gradients were lost, with exit 0.
+
+**Found by.** An independent tester of jobs and connectors.
+
+**Cause.** Each step sets the gradients anew, and no check looked at `zero_grad`.
+
+**Fix.** If `zero_grad` is not PyTorch's, the preflight calls it after up to 53 updates of a miniature. It refuses the job if a gradient is left that is not zero.
+
+**Test.** `tests/preflight/test_other_layers.py::test_the_preflight_refuses_only_what_acts_within_the_run`.
+
+**Cost.** Such a job is refused, even if its plain loop calls the model's `zero_grad`.
