@@ -312,3 +312,12 @@ def test_a_checkpoint_that_an_earlier_version_set_aside_is_reinstated() -> None:
     files.data["set-aside/step-000000020.json"] = files.data.pop("set-aside/step-000000020.1.json")
     catalog.reinstate(files)
     assert newest(files) == (20, 1)
+
+
+def test_a_clean_up_spares_what_an_operator_has_put_beside_a_checkpoint() -> None:
+    save(files := Files(), 0, 10, 20, 30, 40)
+    theirs = [f"{folder(step)}{end}" for step in (10, 40) for end in (".tar.gz", ".bak/manifest.json", "/export/model")]
+    files.data |= dict.fromkeys(theirs, b"kept")
+    for _ in range(2):
+        catalog.clean(files)
+        assert catalog.saved_steps(files) == [20, 30, 40] and all(map(files.data.get, theirs))

@@ -23,7 +23,7 @@ from unbroken.agent.spot_checks.confined import ConfinedTrials
 from unbroken.errors import Refused
 from unbroken.numerics import reference
 from unbroken.numerics.batches import data_order
-from unbroken.numerics.model import empty_model
+from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.optimizer_plan import OptimizerPlan
 from unbroken.numerics.planned_optimizer import with_plan
 from unbroken.numerics.samples import UpdateSample
@@ -239,3 +239,15 @@ def test_an_orthogonal_initialisation_is_that_of_the_whole_model() -> None:
     reference.build_whole(model := empty_model(planned(load("across", optimizer="orthogonal"))))
     norms = [layer.weight.norm().item() for layer in model.layers.values()]
     assert norms == pytest.approx([8**0.5, 8**0.5, 0.01 * 8**0.5], rel=1e-4)
+
+
+def test_a_restore_lays_the_weights_out_as_they_were(tmp_path: Path) -> None:
+    def strides(model: Model) -> list[tuple[int, ...]]:
+        return [one.parameter.stride() for state in model.layer_states.values() for one in state.trainables]
+
+    hashes(model := empty_model(job := watched(optimizer="transposes in memory", at=3)), 0, 2)
+    built, early = strides(model), checkpoint(model, tmp_path / "early")
+    hashes(model, 2, 4)
+    resumed = restored(empty_model(job), checkpoint(model, tmp_path / "late"))
+    assert strides(resumed) == strides(model) != built and hashes(resumed, 4, 6) == hashes(model, 4, 6)
+    assert strides(restored(model, early)) == built

@@ -224,7 +224,8 @@ def clean(
         except Damaged:
             wanted.update(path for path in files if _step_of(path) == step)
     for path in files:
-        if path not in wanted and (0 < _step_of(path) <= newest or attempt_of(path) in dead):
+        is_ours = path.rpartition("/")[0] == folder(_step_of(path))  # Not an archive or an export beside the shards.
+        if is_ours and path not in wanted and (0 < _step_of(path) <= newest or attempt_of(path) in dead):
             store.delete(path)
     for claim in store.list("claims") if len(steps) >= keep else ():
         if _step_of(claim) < min({*kept} - {reserve}, default=0):

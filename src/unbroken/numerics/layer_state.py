@@ -3,11 +3,12 @@
 Layer states are the same in every layout, so no optimizer can tell how the model was cut into stages.
 """
 
-from collections.abc import Callable, Collection, Container, Iterator
+from collections.abc import Callable, Collection, Container, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass, field
 from typing import Any
 
+import torch
 from torch import nn
 from torch.optim import Optimizer
 
@@ -24,7 +25,7 @@ from unbroken.numerics.tensors import is_block
 
 _SCALES = "grids"
 """The key of the scales in a checkpoint. It is part of the state hash, so it cannot be renamed."""
-_SWITCHED = ".@requires_grad"
+_SWITCHED, _REORDERED = ".@requires_grad", ".@dim_order"
 
 
 @dataclass(eq=False)
@@ -71,6 +72,8 @@ class LayerState:
     optimizer_state: OptimizerState | None = field(init=False)
     _switched: dict[int, bool] = field(init=False, default_factory=dict)
     """By place, the `requires_grad` of each trainable that updates have frozen or thawed."""
+    _built_orders: dict[int, list[int]] = field(init=False, default_factory=dict)
+    """By place, the first `_dim_order` of each trainable that has been given another, as by `weight.data = other`."""
     initial_groups: list[dict[str, Any]] = field(init=False)
     """The parameter groups as the job's `optimizer` made them, before any scheduler or update."""
 
@@ -101,10 +104,13 @@ class LayerState:
 
     @contextmanager
     def switching(self) -> Iterator[None]:
-        """Wraps code between two steps, to learn which parameters it freezes or thaws."""
+        """Wraps code between two steps, to learn which parameters it freezes, thaws or lays out anew."""
         before = [trainable.parameter.requires_grad for trainable in self.trainables]
+        strides = [trainable.parameter.stride() for trainable in self.trainables]
         yield
         for place, trainable in enumerate(self.trainables):
+            if trainable.parameter.stride() != strides[place]:
+                self._built_orders.setdefault(place, _dim_order(trainable.parameter.shape, strides[place]))
             if trainable.parameter.requires_grad != before[place] and self._switched.pop(place, None) is None:
                 self._switched[place] = not before[place]
 
@@ -125,6 +131,23 @@ class LayerState:
 
     def _switches(self) -> State:
         return {self._json_name + _SWITCHED: write_json(sorted(self._switched.items()))} if self._switched else {}
+
+    def _order_of(self, place: int) -> list[int]:
+        return _dim_order((parameter := self.trainables[place].parameter).shape, parameter.stride())
+
+    def _orders(self) -> State:
+        """A matrix product's bits can depend on how a weight lies in memory."""
+        orders = [(at, now) for at, built in sorted(self._built_orders.items()) if (now := self._order_of(at)) != built]
+        return {self._json_name + _REORDERED: write_json(orders)} if orders else {}
+
+    def _reorder(self, orders: dict[int, list[int]]) -> None:
+        """Loses the values of the parameters that it lays out anew."""
+        for place, order in (self._built_orders | orders).items():
+            if order != (now := self._order_of(place)):
+                self._built_orders.setdefault(place, now)
+                old = self.trainables[place].parameter
+                dims = [*(dim for dim in range(old.ndim) if dim not in order), *order]
+                old.data = torch.empty_permuted(old.shape, dims, dtype=old.dtype, device=old.device)
 
     def making_state(self) -> AbstractContextManager[None]:
         """Wraps an update once the gradients are set. A parameter's first update creates state that stays."""
@@ -157,7 +180,8 @@ class LayerState:
 
     def weights(self) -> State:
         """All of the state that a forward pass can read."""
-        return self._weights() | self._switches() | (self.extra_state.state() if self.extra_state else {})
+        extra = self.extra_state.state() if self.extra_state else {}
+        return self._weights() | self._switches() | self._orders() | extra
 
     def constants(self) -> State:
         """The frozen parameters and buffers that may be filled byte by byte, and then be passed to `load` as they are.
@@ -168,6 +192,8 @@ class LayerState:
         return {name: tensor for name, tensor in self._weights().items() if name not in trained and is_block(tensor)}
 
     def load_weights(self, state: State) -> None:
+        orders = state.get(self._json_name + _REORDERED)
+        self._reorder({} if orders is None else dict(read_json(orders)))
         trained = {trainable.name for trainable in self.trainables}
         for name, tensor in self._weights().items():
             if name in trained:
@@ -203,6 +229,11 @@ class LayerState:
 
     def _weights(self) -> State:
         return {name: storable(tensor, name) for name, tensor in (*self.parameters.items(), *self.buffers().items())}
+
+
+def _dim_order(shape: Sequence[int], strides: Sequence[int]) -> list[int]:
+    """The dimensions of several elements, from the outermost in memory to the innermost."""
+    return sorted((dim for dim, size in enumerate(shape[: len(strides)]) if size > 1), key=lambda dim: -strides[dim])
 
 
 def without_held_state(name: str, state: State) -> State:

@@ -69,6 +69,11 @@ def prune(_: Any, named: Named) -> None:
         parameter.register_hook(partial(torch.mul, parameter.detach() > 0))
 
 
+def transpose_in_memory(_: Any, named: Named) -> None:
+    for _, parameter in named:
+        parameter.data = parameter.data.t().contiguous().t()
+
+
 def watch(_: Any, named: Named) -> None:
     for _, parameter in named:
         parameter.register_hook(lambda gradient: None)
@@ -287,6 +292,7 @@ OPTIMIZERS: dict[str, Callable[..., Optimizer]] = {
     "adds, and reports": partial(reporting, partial(hooked, add, first="2.", once=True)),
     "counts if used, and reports": partial(reporting, Counting),
     "accumulates": Accumulating,
+    "transposes in memory": partial(hooked, transpose_in_memory, once=True),
     "weights first": weights_first,
     "never swaps": lambda named, at: Ruled(named, 0),
     "averages": averaging,
