@@ -5,6 +5,7 @@ import signal
 import threading
 from collections.abc import Iterator
 from contextlib import nullcontext
+from functools import partial
 from itertools import count, takewhile
 from pathlib import Path
 from types import SimpleNamespace
@@ -231,6 +232,39 @@ def test_so_is_one_that_was_made_since_the_last_checkpoint(tmp_path: Path, etcd:
             assert "another etcd" in host.wait(2).errors
         step_on(original)
         assert len(original.all("started")) == 1
+
+
+def test_a_host_with_another_etcd_stays_out_of_a_live_run_s_directory(tmp_path: Path, etcd: Etcd) -> None:
+    join = partial(start, tmp_path / "run", "--save-every", "1h", "--etcd", command="join")
+    with EtcdCluster(tmp_path / "other", size=1) as other, join(etcd.endpoints) as original:
+        original.wait_for("step")
+        with join(other.endpoints) as host:
+            assert "give this host that --etcd" in host.wait_for("warning")["message"] and not host.all("started")
+        with join(etcd.endpoints.replace("127.0.0.1", "localhost")) as host:
+            host.wait_for("started")
+            step_on(original)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/two-clusters-start-at-once.md")
+def test_nor_do_two_clusters_go_on_if_neither_saw_the_other_at_its_start(tmp_path: Path, etcd: Etcd) -> None:
+    join = partial(start, tmp_path / "run", "--save-every", "1h", "--etcd", command="join")
+    with EtcdCluster(tmp_path / "other", size=1) as other, join(etcd.endpoints) as first:
+        first.wait_for("step")
+        first.signal_all(signal.SIGSTOP)
+        with join(other.endpoints) as second:
+            second.wait_for("step")
+            first.signal_all(signal.SIGCONT)
+            for host in 3 * [first, second]:
+                step_on(host)
+            pytest.fail("both clusters train on")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/old-path-locks-out-the-moved-run.md")
+def test_the_copy_that_a_move_left_behind_is_not_resumed(etcd: Etcd) -> None:
+    for directory, step in (("/old", 10), ("/new", 20)):
+        Registration(etcd, TOKEN, directory).register(Registered("run", 0, step))
+    if (remembered := Registration(etcd, TOKEN, "/old").look()) and remembered.step != 20:
+        pytest.fail("etcd does not tell a host at the old path that the run has gone on")
 
 
 def keep_writing(etcd: Etcd, monkeypatch: pytest.MonkeyPatch) -> None:

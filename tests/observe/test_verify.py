@@ -349,3 +349,13 @@ def test_a_changed_digit_in_any_record_of_the_job_fails(honest: Path, tmp_path: 
         assert "does not match its checksum" in str(verify(str(copy)).findings)
         record.write_text(sound)
     assert verify(str(copy)).ok
+
+
+def test_a_flipped_bit_in_a_step_s_numbers_is_found(honest: Path, tmp_path: Path) -> None:
+    segment = max(shutil.copytree(honest / "run", copy := tmp_path / "run").glob("history/*"))
+    data = bytearray(segment.read_bytes())
+    data[data.index(b".", data.index(b'"grad_norm":')) + 1] ^= 1
+    segment.write_bytes(data)
+    assert not (result := verify(str(copy))).ok and "checksum" in str(result)
+    with pytest.raises(Damaged, match=segment.name):
+        read_terms(open_store(str(copy)))

@@ -60,7 +60,7 @@ class CopyCheck:
                     raise (_StatusStandsStill if has_files else Refused)(
                         f"This run is live in another directory, and {self._directory} lacks its latest files. If that "
                         "is a copy, give it another etcd, or stop the original first. Otherwise check that it is "
-                        "mounted."
+                        "mounted, and that no host has resumed an older copy of it."
                     )
                 self._is_settled = has_files and self._is_written()
                 if self._is_settled or (has_files and not self._is_a_new_path()):

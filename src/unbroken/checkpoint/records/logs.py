@@ -20,7 +20,7 @@ from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import term_of, timeline_of
 from unbroken.errors import Damaged
 from unbroken.events import Evaluated, Event, Evicted, Failed, LaidOut, Saved, Started, Stepped
-from unbroken.numerics.digests import Digests
+from unbroken.numerics.digests import Digests, digest
 
 _SEGMENT_BYTES = 128 << 10
 _LARGEST_SEGMENT = 1 << 30
@@ -68,7 +68,10 @@ class Log:
         self._write_failed = False
 
     def append(self, entry: msgspec.Struct) -> None:
-        self._pending.append(msgspec.json.encode(entry) + b"\n")
+        line = msgspec.json.encode(entry)
+        if isinstance(entry, Stepped | Evaluated):
+            line = b'%s,"sum":"%s"}' % (line[:-1], _checksum(line[:-1]))
+        self._pending.append(line + b"\n")
 
     def flush(self, always: bool = False) -> None:
         """Writes the new entries, which are kept for a retry if the store fails. `always` writes even without any."""
@@ -209,7 +212,7 @@ def _read_events(store: Store, path: str, skip: Skip | None) -> list[Event]:
     events: list[Event] = []
     for line in (store.get(path, _LARGEST_SEGMENT) or b"").splitlines():
         with suppress(Damaged), decoding(path):
-            events.append(msgspec.json.decode(line, type=Event))
+            events.append(msgspec.json.decode(_checked(line), type=Event))
     return events
 
 
@@ -325,4 +328,17 @@ def _list(store: Store, folder: str) -> list[str]:
 
 def _read(store: Store, path: str, kind: Any) -> list[Any]:
     with decoding(path):
-        return msgspec.json.Decoder(kind).decode_lines(store.get(path, _LARGEST_SEGMENT) or b"")
+        return msgspec.json.Decoder(kind).decode_lines(_checked(store.get(path, _LARGEST_SEGMENT) or b""))
+
+
+def _checked(lines: bytes) -> bytes:
+    """Raises `ValueError` if a line does not match its checksum. Only results have one, and not those of old runs."""
+    for line in lines.splitlines():
+        content, found, rest = line.rpartition(b',"sum":"')
+        if found and rest != _checksum(content) + b'"}':
+            raise ValueError("a result does not match its checksum")
+    return lines
+
+
+def _checksum(content: bytes) -> bytes:
+    return digest(content)[:8].encode()

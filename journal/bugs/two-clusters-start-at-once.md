@@ -1,0 +1,15 @@
+# Two clusters that start at once both train in one directory
+
+Severity: wrong answer. Status: open.
+
+**How it showed.** Two `join`s with an etcd each started together on a stopped run. Their rates differed, and both reported the same steps with other losses. One failed at the next checkpoint, and `verify` failed.
+
+**Found by.** An independent tester of the operator's tools.
+
+**Cause.** Neither has a status yet when the other [looks for one](second-cluster-in-a-live-dir.md). So it is if the first is frozen, or if the second's etcd has had this run before.
+
+**Fix.** In part, as in that file. Left to try: a coordinator that keeps finding a status of another etcd resigns. It must tell that from a partition of one cluster whose hosts spell their etcd differently, where both sides must go on.
+
+**Test.** `tests/agent/test_backups.py::test_nor_do_two_clusters_go_on_if_neither_saw_the_other_at_its_start` is expected to fail.
+
+**Cost.** With equal jobs the bits are right, and every step is computed twice.
