@@ -10,6 +10,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | bug | status |
 |---|---|
 | [A copy that lacks nothing yet can still join the original, or take it back](fresh-copy-of-a-live-run.md) | **open** |
+| [A hook can still delete or add files in the preflight's trials](trials-delete-a-hook-s-files.md) | **open** |
 | [A spot check that fails on a host that was long silent may find no checkpoint to go back to](finding-of-a-long-silent-host.md) | **open** |
 | [A stop saves nothing if one optimizer update outlasts --stop-timeout](stop-in-a-long-update-saves-nothing.md) | **open** |
 | [New hosts that do not fit keep the run if they have more workers than it had](larger-newcomer-takes-the-run.md) | **open** |
@@ -58,8 +59,10 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [One host that is alone in its stage and loses the store stops all checkpoints, or a restore](stage-without-the-store.md) | fixed |
 | [One miscalculated step in the history kept a run from ever resuming](wrong-history-blocks-every-resume.md) | fixed |
 | [SIGHUP ended a host with no checkpoint](hang-up-saves-nothing.md) | fixed |
+| [The clean-up deletes an operator's copy, archive or export in `saves/`](clean-up-deletes-the-operator-s-files.md) | fixed |
 | [The flag for a change of token switched off the wait for a late mount](token-change-flag-begins-a-second-run.md) | fixed |
 | [The other side of a split trained on after a failed spot check, and deleted the checkpoint to go back to](split-deletes-the-safe-checkpoint.md) | fixed |
+| [The preflight overwrites the weights that a hook has saved](preflight-overwrites-snapshots.md) | fixed |
 | [The preflight's trials overwrote files that the job had open or mapped](trials-write-to-open-files.md) | fixed |
 | [With a clock that was a minute ahead, `run` trained in a live cluster's directory](clock-ahead-starts-a-second-run.md) | fixed |
 | [With a new etcd or token, an old copy beneath a late mount was resumed](old-copy-beneath-a-late-mount.md) | fixed |
@@ -92,11 +95,13 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Extra state that a checkpoint cannot hold was assumed constant, even if the optimizer changed it](extra-state-that-cannot-be-saved.md) | **open** |
 | [In a large model, an `optimizer` that reads weights and rewrites the wide ones is not compared](large-model-s-optimizer-is-not-compared.md) | **open** |
 | [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | **open** |
+| [Two clusters that start at once both train in one directory](two-clusters-start-at-once.md) | **open** |
 | [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | **cannot be fixed** |
 | [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | **cannot be fixed** |
 | [A layer that acts on the clock or on a changing file, rarely or only later, is not exact and may go unnoticed](layer-reads-the-clock.md) | **cannot be fixed** |
 | [An optimizer's count that the preflight cannot set is left to spot checks](optimizer-counts-out-of-reach.md) | **cannot be fixed** |
 | [A `--from-save` that is refused still ends a tie](refused-going-back-ends-a-tie.md) | fixed |
+| [A `join` with another etcd trains in a live run's directory](second-cluster-in-a-live-dir.md) | fixed |
 | [A backbone that was thawed into another group trained unlike the plain loop](thaw-into-a-counted-group.md) | fixed |
 | [A barred host's restarted worker never hears of the bar, and trains alone after a failover](restarted-worker-misses-its-bar.md) | fixed |
 | [A batch lost its `requires_grad`, so layers with reentrant checkpointing were never trained](batch-loses-requires-grad.md) | fixed |
@@ -111,6 +116,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A group's count of steps fell behind in a layer that some batches did not use](group-count-with-skipped-layer.md) | fixed |
 | [A hash that is reported in a quiesce is lost with its worker, and the wrong update is kept](hash-in-a-quiesce-is-lost.md) | fixed |
 | [A hash that shows a wrong update is ignored if its worker is lost before the others report](reported-hash-is-lost-with-its-worker.md) | fixed |
+| [A hook that reports a metric switches off two checks of the run](logging-hook-hides-checks.md) | fixed |
 | [A hook that saved weights switched a check off](saving-hook-hides-a-dependence.md) | fixed |
 | [A host that is caught with a wrong update keeps the same step's update of another stage](outvoted-host-keeps-its-other-stage.md) | fixed |
 | [A host that slept while `steps` was raised reported the longer run as finished](old-host-reports-a-false-finish.md) | fixed |
@@ -150,10 +156,13 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A sparse gradient that came from no `nn.Embedding` reached the optimizer dense, or as whole rows](sparse-gradient-made-dense.md) | fixed |
 | [A state that the replicas' hashes had rejected was adopted by the next coordinator](rejected-state-adopted-after-failover.md) | fixed |
 | [A state that was reported as corrupt is adopted after a failover, if two workers of the faulty host hold it](two-condemned-workers-are-adopted.md) | fixed |
+| [A step hook that is registered globally, or in `lr_scheduler`, is not checked](hook-of-a-stock-optimizer-is-unseen.md) | fixed |
 | [A stop forgets an open tie, and one side then computes the disputed update alone](stop-forgets-an-open-tie.md) | fixed |
 | [A stop saved and exited without waiting for the spot checks](stop-skips-spot-checks.md) | fixed |
 | [A tied weight reached `optimizer` under another name than in the plain loop](tied-weight-has-another-name.md) | fixed |
+| [A weight that an update has laid out anew comes back in the builder's layout](weight-s-strides-are-not-saved.md) | fixed |
 | [A write through `.data` to a hook's huge tensor was not saved](huge-tensor-in-a-hook-not-saved.md) | fixed |
+| [After a flipped bit in the store, `history` prints a wrong number](flipped-bit-in-the-history.md) | fixed |
 | [After a restore under the same coordinator, recomputed steps were not compared with what it had reported](own-steps-do-not-bind.md) | fixed |
 | [After a tie, its faulty side can compute the steps since the checkpoint alone](side-of-a-tie-alone-before-the-tie.md) | fixed |
 | [After any failure, a wrong copy of a large data set was taken for a mend](any-failure-lets-other-data-in.md) | fixed |
@@ -161,6 +170,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An auxiliary loss that an autograd function injects was divided by the batch's count](injected-auxiliary-loss.md) | fixed |
 | [An earlier run could not be resumed if its scheduler had no `last_epoch`](earlier-scheduler-without-last-epoch.md) | fixed |
 | [An evaluation depended on which micro-batches a worker had seen](evaluation-depends-on-the-layout.md) | fixed |
+| [An optimizer that keeps gradients in its own `zero_grad` trains unlike the plain loop](zero-grad-is-never-called.md) | fixed |
 | [An optimizer that looked across layers only after a warm-up was accepted](late-coupling-accepted.md) | fixed |
 | [An outvoted host with most of the workers was never doubted, and later trained alone](outvoted-host-clears-itself.md) | fixed |
 | [An update that swapped a function or hooked a parameter resumed with other bits](update-swaps-a-function.md) | fixed |
@@ -237,6 +247,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A firewall that rejects connections caused two elections a second](rejecting-firewall-makes-elections-endless.md) | fixed |
 | [A healthy worker crashed as it looked at its training thread's frames](stall-timer-reads-a-freed-frame.md) | fixed |
 | [A hook that logged through a bounded queue delayed a start by 100 s](bounded-queue-stalls-trials.md) | fixed |
+| [A hook that waits for a pool of processes delays every start by minutes](process-pool-stalls-the-start.md) | fixed |
 | [A host of another version was not refused](host-of-another-version-waits-in-silence.md) | fixed |
 | [A host that missed the run's failure stayed paused for ever, and hid the failure](host-misses-the-failure.md) | fixed |
 | [A host that woke after --from-save made the run fail with "the checkpoint is damaged"](old-host-fails-the-run-after-from-save.md) | fixed |
@@ -299,6 +310,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 |---|---|
 | [A failed worker is never reported if all hosts that knew it are away during a failover](only-sleeping-hosts-know-the-worker.md) | **open** |
 | [A host with a slow cache is taken for a copy, if it starts before the coordinator](cached-mount-of-an-early-host.md) | **open** |
+| [A host with the old `--dir` resumes the copy that a move left behind](old-path-locks-out-the-moved-run.md) | **open** |
 | [A large constant in a hook slows every step](large-constant-in-a-hook-is-slow.md) | **open** |
 | [A one-way cut just before a pause of the coordinator is ended late](one-way-cut-just-before-a-pause.md) | **open** |
 | [A short stall that begins at the end of a slow election gets its worker evicted](hiccup-at-the-end-of-an-election.md) | **open** |
@@ -307,6 +319,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An isolated host that wins a second time reports the healthy workers](isolated-host-wins-again.md) | **open** |
 | [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **open** |
 | [The history has a gap if the run returns to steps whose mark was deleted](gap-after-deleted-marks.md) | **open** |
+| [The logs grow until a small store takes no checkpoint](logs-fill-the-store.md) | **open** |
 | [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | **cannot be fixed** |
 | [A killer that strikes only within one call is taken for a memory limit](killer-that-acts-as-a-memory-limit.md) | **cannot be fixed** |
 | [An export lacks sparse buffers, and extra state that is not one tensor](export-needs-strict-false.md) | **cannot be fixed** |

@@ -36,7 +36,7 @@ def check_version() -> None:
         for use in (version_of, base_of, has_hook, lambda t: sparse_pieces(t.to_sparse()), tree_leaves):
             use(tensor)
         forward_hooks(layer), is_persistent(layer, ""), tracks_statistics(layer), active_modes(), hooks_registered()
-        gloo_options(None, 1, timedelta())
+        gloo_options(None, 1, timedelta()), has_step_hooks(None)
     except AttributeError as error:
         raise Refused(f"Unbroken cannot keep a run exact on PyTorch {torch.__version__}: {error}. {advice}") from None
 
@@ -101,6 +101,13 @@ def forward_hooks(module: nn.Module) -> list[Callable[..., Any]]:
 def is_persistent(module: nn.Module, buffer: str) -> bool:
     """Whether the module's `state_dict` includes this buffer."""
     return buffer not in module._non_persistent_buffers_set
+
+
+def has_step_hooks(optimizer: object) -> bool:
+    """Whether a hook runs with its updates: one of its own, or one that is registered for all optimizers."""
+    module = sys.modules[torch.optim.Optimizer.__module__]
+    own = (getattr(optimizer, f"_optimizer_step_{when}_hooks", None) for when in ("pre", "post"))
+    return bool(any(own) or module._global_optimizer_pre_hooks or module._global_optimizer_post_hooks)
 
 
 OPTIMIZER_FLAGS = ("_opt_called", "_need_device_dtype_check_for_fused", "_warned_capturable_if_run_uncaptured")

@@ -3,6 +3,7 @@
 import multiprocessing
 import os
 import re
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import nullcontext
 from dataclasses import replace
 from itertools import islice
@@ -57,6 +58,13 @@ def test_the_preflight_refuses_only_what_acts_within_the_run() -> None:
     for arguments, refusal in OUTCOMES:
         status, message = found[str(arguments)]
         assert (status, bool(re.search(refusal, message))) == (2 if refusal else 0, True), (arguments, message)
+
+
+def test_step_hooks_are_tried_wherever_they_were_registered() -> None:
+    lossy: list[dict[str, object]] = [{"global_hook": "look-ahead"}, {"scheduler": "hooks a look-ahead"}]
+    cases = {str(one): one | {"steps": 200} for one in [*lossy, {"global_hook": "log"}, {"scheduler": "hooks a log"}]}
+    found = outcomes(path("across"), cases)
+    assert [(status, "would lose" in why) for status, why in found.values()] == 2 * [(2, True)] + 2 * [(0, False)]
 
 
 def watched(**arguments: Any) -> Job:
@@ -184,6 +192,11 @@ def test_a_confined_trial_may_call_torch_save_and_fill_a_queue(tmp_path: Path) -
         return [queue.put(number) for number in range(3)] == [None] * 3
 
     assert ConfinedTrials()(trial) and not queue.full() and not list(tmp_path.iterdir())
+
+
+def test_a_confined_trial_does_not_wait_for_a_pool_of_processes() -> None:
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
+        assert ConfinedTrials()(lambda: pool.submit(abs, -1).result() == 1)
 
 
 def test_a_confined_trial_that_waits_is_given_up_for_good() -> None:

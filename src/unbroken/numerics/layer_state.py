@@ -22,6 +22,7 @@ from unbroken.numerics.optimizer_state import OptimizerState, optimizers_within
 from unbroken.numerics.scheduler_state import SchedulerState
 from unbroken.numerics.state import EXTRA, State, hashing, read_json, storable, write_json
 from unbroken.numerics.tensors import is_block
+from unbroken.torch_private import has_step_hooks
 
 _SCALES = "grids"
 """The key of the scales in a checkpoint. It is part of the state hash, so it cannot be renamed."""
@@ -159,7 +160,9 @@ class LayerState:
     @property
     def has_own_optimizer(self) -> bool:
         """Whether an update runs the user's code, other than a scheduler."""
-        return self.optimizer_state is not None and self.optimizer_state.attributes is not None
+        if self.optimizer_state is None:
+            return False
+        return self.optimizer_state.attributes is not None or has_step_hooks(self.optimizer)
 
     @property
     def _json_name(self) -> str:

@@ -12,6 +12,7 @@ from seeding import seeded
 from torch import Tensor, nn
 from torch.optim import SGD, AdamW, Optimizer
 from torch.optim.lr_scheduler import LambdaLR, LRScheduler
+from torch.optim.optimizer import register_optimizer_step_post_hook
 
 from unbroken import Job
 
@@ -259,6 +260,18 @@ def by_size(optimizer: Optimizer, at: int) -> LRScheduler:
     return LambdaLR(optimizer, lambda step: 1 / (1 + max(step - at, 0) / size))
 
 
+def look_ahead(optimizer: Any, *_: object) -> None:
+    for parameter in members(optimizer):
+        slow = vars(parameter).setdefault("slow", parameter.detach().clone())
+        if optimizer.state[parameter]["step"] % 25 == 0:
+            parameter.detach().copy_(slow.lerp_(parameter.detach(), 0.5))
+
+
+def hooking(hook: Callable[..., None], optimizer: Optimizer, at: int) -> LRScheduler:
+    optimizer.register_step_post_hook(hook)
+    return torch.optim.lr_scheduler.StepLR(optimizer, 50)
+
+
 def head_first(named: Named, at: int) -> Optimizer:
     optimizer: Any = SGD([p for name, p in named if name.startswith("2.")], 0.05)
     optimizer.named = named
@@ -299,6 +312,8 @@ OPTIMIZERS: dict[str, Callable[..., Optimizer]] = {
     "orthogonal": orthogonal,
 }
 SCHEDULERS: dict[str, Callable[..., LRScheduler]] = {
+    "hooks a look-ahead": partial(hooking, look_ahead),
+    "hooks a log": partial(hooking, lambda optimizer, *_: [norm(members(optimizer))].clear()),
     "bounces": partial(Acting, decay_at_a_bounce),
     "logs": partial(Acting, note_norm),
     "by norm": partial(Acting, lambda scheduler: setattr(scheduler, "factor", 1 / norm(members(scheduler.optimizer)))),
@@ -341,7 +356,10 @@ def job(
     idle: str = "",
     idle_steps: tuple[int, ...] = (),
     count: str = "",
+    global_hook: str = "",
 ) -> Job:
+    if global_hook:
+        register_optimizer_step_post_hook(look_ahead if global_hook == "look-ahead" else lambda *_: None)
     inputs = torch.randn(20, 4, 8, generator=torch.Generator().manual_seed(0))
     inputs[:, 0, 0] = torch.arange(1, 21) / 100
     return Job(

@@ -11,6 +11,7 @@ import shutil
 import stat
 import sys
 from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import nullcontext, suppress
 from functools import cache, partial
 from pathlib import Path
@@ -105,6 +106,8 @@ def disconnect() -> None:
     if queues := sys.modules.get("multiprocessing.queues"):  # Only the job loads it: we neither make nor read a queue.
         for kind in (queues.Queue, queues.JoinableQueue):  # Nobody would free the place that an item takes.
             kind.put = lambda *_, **__: None
+    if pools := sys.modules.get("concurrent.futures.process"):  # A hook would wait for their results in vain.
+        pools.ProcessPoolExecutor.submit = _call_here
     null = os.open(os.devnull, os.O_RDWR)
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with suppress(OSError):
@@ -114,6 +117,15 @@ def disconnect() -> None:
     if platform.machine() == "x86_64":
         with suppress(OSError):  # If not, `confine` lets no socket be opened.
             deny_system_calls([_SOCKET], {}, 0)
+
+
+def _call_here(_: object, function: Callable[..., Any], /, *arguments: Any, **options: Any) -> Future[Any]:
+    future = Future[Any]()
+    try:
+        future.set_result(function(*arguments, **options))
+    except Exception as error:
+        future.set_exception(error)
+    return future
 
 
 def _deny_changes(event: str, _: object) -> None:

@@ -96,6 +96,8 @@ def miniature(model: Model, state: LayerState, twins: bool = False, scheduled: b
     # With one name, a dictionary would keep only the twin.
     trainables = corners(state) + (corners(state, ".twin.") if twins else [])
     trial = with_new_optimizer(model, state.name, trainables, scheduled)
+    if not scheduled and state.has_own_optimizer and not trial.has_own_optimizer:
+        model.make_scheduler(trial.name, trial.optimizer)  # For the hooks that it registers.
     return trial if scheduled else with_trial_rates(trial)
 
 

@@ -1,0 +1,15 @@
+# A step hook that is registered globally, or in `lr_scheduler`, is not checked
+
+Severity: wrong answer. Status: fixed.
+
+**How it showed.** Such a hook kept slow weights, and a resume had other bits with exit 0. One that clipped the whole model's gradients clipped each layer's.
+
+**Found by.** An independent tester of jobs and connectors.
+
+**Cause.** An optimizer counted as PyTorch's own by the hooks that it had when `optimizer` returned it. So no long trial was made.
+
+**Fix.** Those hooks now count as the job's code, for the preflight and the spot checks. State that they keep is not saved, since that would change the hashes of sound runs. So the job is refused if that state acts.
+
+**Test.** `tests/preflight/test_other_layers.py::test_step_hooks_are_tried_wherever_they_were_registered`.
+
+**Cost.** Such jobs start a few seconds later. Register a hook with state in `optimizer`.
