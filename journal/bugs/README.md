@@ -80,6 +80,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A `zero_grad` that first keeps gradients after 53 updates is ignored](zero-grad-that-acts-late.md) | **open** |
 | [A barred host trains alone if all who knew of its bar are gone](bar-dies-with-all-who-knew.md) | **open** |
 | [A frozen host can undo a backup that needed no --forget-run](backup-that-nobody-recognises.md) | **open** |
 | [A random mask in `optimizer` can hide a factor that is meant for one layer](random-mask-hides-a-factor.md) | **open** |
@@ -294,6 +295,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Replicas were evicted as corrupt if the optimizer's groups were made from sets](groups-from-sets-look-corrupt.md) | fixed |
 | [Saving one large tensor got its healthy worker evicted, again and again](large-tensor-evicts-its-writer.md) | fixed |
 | [Some bad input gave a traceback and status 1, or a run that only paused](bad-input-gives-a-traceback.md) | fixed |
+| [Sound optimizers were refused for their `zero_grad`](sound-zero-grad-is-refused.md) | fixed |
+| [Sparing a hook's files made sound hooks fail](spared-files-break-hooks.md) | fixed |
 | [The preflight never ended if a layer's inputs took a sixteenth of `--memory`](preflight-loops-on-large-inputs.md) | fixed |
 | [The run waited at the end of its table of rates](table-s-end-stalls-the-run.md) | fixed |
 | [The wait after five kills lasted six times an earlier pause](wait-after-kills-counts-a-pause.md) | fixed |

@@ -8,7 +8,7 @@ Severity: lost work. Status: fixed.
 
 **Cause.** Only the trials at false counts were confined. The others run the job's hooks too.
 
-**Fix.** During the preflight's updates, what would replace an existing file goes to memory (`preflight_runner/overwrites.py`). That covers `open`, `os.replace`, `os.rename`, `torch.save` and `safetensors.torch`. [Other changes to files](trials-delete-a-hook-s-files.md) remain.
+**Fix.** During the preflight's trial updates, what would replace an existing file goes to memory (`preflight/overwrites.py`). That covers calls by the names `open`, `os.replace`, `os.rename` and `torch.save`, and `safetensors.torch`. [Other changes to files](trials-delete-a-hook-s-files.md) remain.
 
 **Test.** `tests/preflight/test_overwrites.py::test_saved_files_are_not_overwritten`.
 

@@ -8,7 +8,7 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** Each step sets the gradients anew, and no check looked at `zero_grad`.
 
-**Fix.** If `zero_grad` is not PyTorch's, the preflight calls it after up to 53 updates of a miniature. It refuses the job if a gradient is left that is not zero.
+**Fix.** If `zero_grad` is not PyTorch's, the preflight makes up to 53 updates of a miniature with it, and without. It refuses the job if the weights differ. [One that acts later](zero-grad-that-acts-late.md) remains.
 
 **Test.** `tests/preflight/test_other_layers.py::test_the_preflight_refuses_only_what_acts_within_the_run`.
 

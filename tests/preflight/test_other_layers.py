@@ -46,6 +46,7 @@ OUTCOMES: list[tuple[dict[str, Any], str]] = [
     ({"scheduler": "by size"}, "other rates at step 5.* the size of the parameters"),
     ({"optimizer": "accumulates", "at": 4}, "zero_grad keeps gradients"),
     ({"optimizer": "accumulates", "at": 1}, ""),
+    ({"optimizer": "has master weights"}, ""),
     ({"count": "learnt"}, r"count\.detach"),
     *(({"optimizer": name}, "") for name in ("clips each layer", "logs, and trains the head", "watches", "averages")),
     *(({"optimizer": name, "steps": 4000}, "") for name in ("clips", "adds", "ruled")),
@@ -65,6 +66,12 @@ def test_step_hooks_are_tried_wherever_they_were_registered() -> None:
     cases = {str(one): one | {"steps": 200} for one in [*lossy, {"global_hook": "log"}, {"scheduler": "hooks a log"}]}
     found = outcomes(path("across"), cases)
     assert [(status, "would lose" in why) for status, why in found.values()] == 2 * [(2, True)] + 2 * [(0, False)]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/zero-grad-that-acts-late.md")
+def test_a_zero_grad_that_keeps_gradients_only_later_is_refused() -> None:
+    with pytest.raises(Refused):
+        hashes(empty_model(watched(optimizer="accumulates late", at=4)), 0, 110)
 
 
 def watched(**arguments: Any) -> Job:

@@ -172,20 +172,39 @@ def reporting(make: Callable[..., Optimizer], named: Named, at: int) -> Optimize
 
 
 class Accumulating(SGD):
-    """Updates and clears its gradients at every `at`th call."""
+    """Updates and clears its gradients at every `at`th call, and at each of the `first`."""
 
-    def __init__(self, named: Named, at: int) -> None:
+    def __init__(self, named: Named, at: int, first: int = 0) -> None:
         super().__init__([p for _, p in named], 0.05)
-        self.at, self.calls = at, 0
+        self.at, self.calls = at, -first
 
     def step(self) -> None:
         self.calls += 1
-        if self.calls % self.at == 0:
+        if self.calls < 0 or self.calls % self.at == 0:
             super().step()
 
     def zero_grad(self, set_to_none: bool = True) -> None:
-        if self.calls % self.at == 0:
+        if self.calls < 0 or self.calls % self.at == 0:
             super().zero_grad(set_to_none=False)
+
+
+class Mastered(SGD):
+    """Updates copies in float64, and leaves their gradients in place."""
+
+    def __init__(self, named: Named, at: int) -> None:
+        self.pairs = [(p, p.detach().double()) for _, p in named]
+        super().__init__([master for _, master in self.pairs], 0.05)
+
+    def step(self) -> None:
+        for parameter, master in self.pairs:
+            master.grad = parameter.grad.double()
+        super().step()
+        for parameter, master in self.pairs:
+            parameter.detach().copy_(master)
+
+    def zero_grad(self, set_to_none: bool = True) -> None:
+        for parameter, _ in self.pairs:
+            parameter.grad = None
 
 
 def averaging(named: Named, at: int) -> Optimizer:
@@ -305,6 +324,8 @@ OPTIMIZERS: dict[str, Callable[..., Optimizer]] = {
     "adds, and reports": partial(reporting, partial(hooked, add, first="2.", once=True)),
     "counts if used, and reports": partial(reporting, Counting),
     "accumulates": Accumulating,
+    "accumulates late": partial(Accumulating, first=100),
+    "has master weights": Mastered,
     "transposes in memory": partial(hooked, transpose_in_memory, once=True),
     "weights first": weights_first,
     "never swaps": lambda named, at: Ruled(named, 0),

@@ -1,6 +1,7 @@
-"""A job whose optimizer saves its weights after each update, in one of several ways."""
+"""A job whose optimizer saves its weights after each update from the third on, in one of several ways."""
 
 import os
+import tempfile
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -20,8 +21,13 @@ def save(weights: dict[str, torch.Tensor], way: str, file: Path) -> None:
     elif way == "safetensors":
         safetensors.torch.save_file(weights, file)
     elif way == "replace":
-        (draft := file.with_suffix(f".{os.getpid()}")).write_text(str(weights))
-        draft.replace(file)
+        with tempfile.NamedTemporaryFile(dir=file.parent, delete=False) as draft:
+            torch.save(weights, draft)
+        os.replace(draft.name, file)
+    elif way == "verify":
+        safetensors.torch.save_file(weights, file)
+        with safetensors.safe_open(file, "pt") as saved:
+            assert set(saved.keys()) == weights.keys()
     elif way == "rotate":
         os.rename(file, file.with_suffix(".old"))
         file.write_text(str(weights))
@@ -31,8 +37,15 @@ def save(weights: dict[str, torch.Tensor], way: str, file: Path) -> None:
 
 def job(way: str, folder: str) -> Job:
     def optimizer(named: list[tuple[str, Any]]) -> torch.optim.Optimizer:
-        made = torch.optim.SGD([p for _, p in named], 0.1)
-        made.register_step_post_hook(lambda *_: save({n: p.detach() for n, p in named}, way, Path(folder, way)))
+        made: Any = torch.optim.SGD([p for _, p in named], 0.1)
+        made.updates = 0
+
+        def hook(*_: object) -> None:
+            made.updates += 1
+            if made.updates > 2 or way == "verify":
+                save({name: parameter.detach() for name, parameter in named}, way, Path(folder, way))
+
+        made.register_step_post_hook(hook)
         return made
 
     return Job(

@@ -21,7 +21,6 @@ from unbroken.agent.fork_client import DataNotReproducible
 from unbroken.agent.preflight_runner.code_pages import BLOCK, Block, map_code, resident_code
 from unbroken.agent.preflight_runner.confinement import confine
 from unbroken.agent.preflight_runner.late_trials import LateTrials
-from unbroken.agent.preflight_runner.overwrites import spare_files_in
 from unbroken.agent.preflight_runner.plain_loop_check import PlainLoopCheck
 from unbroken.agent.preflight_runner.subprocesses import CallLog, NoAnswer, in_child, limit_growth
 from unbroken.checkpoint.shards import check_round_trip
@@ -45,6 +44,7 @@ from unbroken.preflight.checks.layers import check_no_modes
 from unbroken.preflight.checks.lr_schedules import check_learning_rate, check_rate_after_passes, learning_rates
 from unbroken.preflight.checks.whole_optimizer import check_whole_optimizer
 from unbroken.preflight.fingerprint import PreflightResult, bits_differences, example_of, job_differences
+from unbroken.preflight.overwrites import spare_files_in
 from unbroken.preflight.profile import CallTimes
 from unbroken.preflight.profiling.assembly import assemble, source_digest
 from unbroken.preflight.profiling.probe import LayerProbe, builder_signature, probe_layer

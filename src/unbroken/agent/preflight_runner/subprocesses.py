@@ -19,8 +19,8 @@ import torch
 from unbroken.agent.fork_client import Answer
 from unbroken.agent.job_processes import unshare_file_offsets
 from unbroken.agent.linux import die_with_parent, read_whole
-from unbroken.agent.preflight_runner.overwrites import spare_files_in
 from unbroken.errors import JobFailed, Refused, UnbrokenError
+from unbroken.preflight.overwrites import spare_files_in
 from unbroken.preflight.profile import CallTimes
 
 ANSWER_PIPES: set[int] = set()

@@ -4,6 +4,7 @@ optimizer_resume.py checks that it can be resumed, and whole_optimizer.py compar
 """
 
 import inspect
+import operator
 import time
 from collections.abc import Sequence
 from contextlib import suppress
@@ -65,12 +66,12 @@ def check_optimizer(model: Model, state: LayerState) -> None:
                     f"{problem}: its update of one parameter depends on the others, which may be on other workers. "
                     "Use a per-parameter optimizer, and clip_norm for clipping."
                 )
-        with suppress(JobFailed):
-            if _carries_gradients(model, state, sparse):
-                raise Refused(
-                    f"{problem}: its zero_grad keeps gradients for the next step, and every step here begins with "
-                    "none. To accumulate, raise global_batch. Keep anything else in `state`."
-                )
+    with suppress(JobFailed):
+        if _zero_grad_acts(model, state):
+            raise Refused(
+                f"{problem}: its zero_grad keeps gradients or changes the next update, and a run only drops the "
+                "gradients. To accumulate, raise global_batch. Do anything else in `step`."
+            )
 
 
 def kinds_of_gradient(state: LayerState) -> tuple[bool, ...]:
@@ -141,18 +142,25 @@ def _couples_parameters(model: Model, state: LayerState, sparse: bool) -> bool:
     return len({tuple(tensor_digest(t.parameter) for t in trial.trainables[:count]) for trial in trials.values()}) > 1
 
 
-def _carries_gradients(model: Model, state: LayerState, sparse: bool) -> bool:
-    """Whether the optimizer's own `zero_grad` leaves a gradient of a parameter that it trains."""
+def _zero_grad_acts(model: Model, state: LayerState) -> bool:
+    """Whether the optimizer's own `zero_grad` gives other weights than dropping the gradients does, as a run would."""
+
+    def weights(steps: int, calls_it: bool) -> list[list[str]]:
+        trial, found, end = miniature(model, state), [], time.process_time() + LONG_TRIAL_SECONDS
+        assert trial.optimizer is not None
+        for step in (step for step in range(steps) if step < 3 or time.process_time() < end):
+            with model.calls(f"the update of {describe_state(state.name)}", "at step 1", "check", step):
+                for parameter in (one.parameter for one in trial.trainables):
+                    values, kept = torch.rand_like(parameter), parameter.grad if calls_it else None
+                    parameter.grad = values if kept is None else kept.add_(values)  # As autograd does.
+                trial.optimizer.step()
+                if calls_it:
+                    trial.optimizer.zero_grad()
+            found.append([tensor_digest(one.parameter) for one in trial.trainables])
+        return found
+
     if getattr(getattr(state.optimizer, "zero_grad", None), "__func__", None) is torch.optim.Optimizer.zero_grad:
         return False
-    trial, end = miniature(model, state), time.process_time() + LONG_TRIAL_SECONDS
-    if trial.optimizer is None or not hasattr(trial.optimizer, "zero_grad"):
-        return False
-    for step in (step for step in range(LONG_TRIAL_STEPS) if step < 3 or time.process_time() < end):
-        trial_update(model, trial, step, sparse)
-        with model.calls(f"the update of {describe_state(state.name)}", "at step 1", "check", step):
-            trial.optimizer.zero_grad()
-        grouped = {p for group in trial.optimizer.param_groups for p in group["params"]}
-        if any(p.grad is not None and p.grad.to_dense().any() for p in grouped):
-            return True
-    return False
+    usual = weights(LONG_TRIAL_STEPS, False)
+    differs = [any(map(operator.ne, usual, weights(len(usual), calls_it))) for calls_it in (True, False)]
+    return differs == [True, False]  # Otherwise the trials share some state, which other checks look for.

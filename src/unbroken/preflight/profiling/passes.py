@@ -18,6 +18,7 @@ from unbroken.numerics.step_result import StepResult
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight.checks.single_graph import copies, first_uses, ties_of
 from unbroken.preflight.checks.sketches import outputs_digest
+from unbroken.preflight.overwrites import unspared
 
 _NO_DERIVATIVE = re.compile(r"derivative for .* is not implemented|NotImplementedError")
 _MIN_SECONDS = 1e-6
@@ -80,6 +81,7 @@ class LayerRunner:
         except JobFailed:
             return None
 
+    @unspared()
     def update(self, step: Step) -> None:
         """Steps the optimizers with the gradients of the latest pass, whose `step` this is."""
         model = self._model

@@ -1,0 +1,15 @@
+# Sparing a hook's files made sound hooks fail
+
+Severity: crash or hang. Status: fixed.
+
+**How it showed.** A hook that read back what it had saved ended the start with status 1. One that renamed a temporary file left hundreds behind.
+
+**Found by.** An independent tester of [the fix](preflight-overwrites-snapshots.md). No release had this bug.
+
+**Cause.** Readers in C saw the old file, and temporary files were not known to be the trial's own.
+
+**Fix.** A layer's real first update is not turned aside, and an error in any other only ends a trial. `safetensors.torch` reads the copy. Empty and fresh files count as the trial's own.
+
+**Test.** Both passing tests in `tests/preflight/test_overwrites.py`.
+
+**Cost.** A hook that saves in the first update overwrites its file, as before.
