@@ -1328,3 +1328,8 @@ The longer guard against hangs is a looser limit, although that test had not fai
 `test_a_closure_that_changes_at_a_step_that_no_number_tells_is_refused` was an expected failure that asked the preflight alone. The run now stops that job, and a test of the same job asserts the step.
 The bug's expected failure is now `test_a_global_that_first_matters_beyond_the_table_is_refused`.
 | `PromiseCheck` (seed 30000001672) | Two hosts were cut off from each other, and both from etcd. It asked for the eviction of a running worker on the coordinator's host, which trained on, although no other coordinator could be elected. Such a worker's deadline now begins when it stops, or when some host reaches etcd. |
+## Bars in the roster
+
+| Test | Change |
+|---|---|
+| `test_a_barred_host_that_no_coordinator_has_reached_since_does_not_train_alone` | Its scenario now passes, as `test_a_barred_host_does_not_train_alone_although_all_workers_have_died`. The expected failure now cuts the host off before its bar, which is what remains. |

@@ -78,3 +78,12 @@ def test_a_withheld_eviction_keeps_an_inherited_key_when_a_later_roster_comes(
     machine.membership.evictions.may_report = lambda *_: True
     machine.commit.evict_awaited()
     assert [event.key for event in machine.roster.unwritten] == [key]
+
+
+@pytest.mark.parametrize("went_back", [False, True])
+def test_a_host_hands_its_bar_on_unless_the_run_has_gone_back_since(went_back: bool) -> None:
+    machine = CoordinatorHarness(term=m.first_term(went_back) + 2).machine
+    blame, bar = machine.recovery.blame, m.Bar((m.HOST, "bad-a1"), "wrong", 5, since=90, seconds=15)
+    machine.hear_host("host", m.Roster(_EARLIER, time=100, age=2, bars=(bar,)))
+    assert blame.doubted(["bad-a1-0-7", "bad-b2-0-0"]) == (set() if went_back else {"bad-a1-0-7"})
+    assert [(bar.since, bar.seconds) for bar in machine.roster.bars] == ([] if went_back else [(-12, 15)])

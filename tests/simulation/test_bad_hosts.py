@@ -679,6 +679,28 @@ def test_a_barred_host_s_restarted_worker_hears_of_the_bar(monkeypatch: pytest.M
     assert script.leader.machine.commit.paused
 
 
+@jitters
+@pytest.mark.parametrize("then", ["it is mended and restarted", "two sound hosts join"])
+def test_a_barred_host_does_not_train_alone_although_all_workers_have_died(
+    seed: int, then: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = training(seed, (0, 1, 1, 1), steps=20)
+    script.declare("miscompute", "kill_host", "kill_worker", "kill_coordinator")
+    make_the_same_mistake("h1", monkeypatch)
+    script.until(lambda: any("keep recurring on h1," in warning.message for warning in script.events(events.Warned)))
+    script.run.workers["h1-0-0"].kill()
+    for host in (host for host in script.run.hosts if host.name != "h1"):
+        host.kill()
+    script.wait(8 * DEADLINE)
+    assert script.leader.machine.commit.paused
+    if then == "it is mended and restarted":
+        script.leader.home.kill()
+    else:
+        script.run.add_host(1)
+    script.run.add_host(1)
+    script.finish()
+
+
 @pytest.mark.parametrize("side", ["sender", "receiver"])
 def test_a_garbling_host_does_not_end_the_run_while_a_sound_one_is_paused(
     side: str, monkeypatch: pytest.MonkeyPatch

@@ -259,10 +259,13 @@ def test_a_barred_host_that_no_coordinator_has_reached_since_does_not_train_alon
     script = training(seed, (0, 1, 1, 1), steps=1000)
     script.declare("kill_worker")
     spoil(script, lambda worker, _: m.host_of(worker) == "h1", monkeypatch)
+    script.until(lambda: script.leader.machine.recovery.blame.doubted(["h1-0-0"]))
+    heal = script.cut(["h1"], ["h0", "h2", "h3"])
     script.until(lambda: any("keep recurring on h1," in warning.message for warning in script.events(events.Warned)))
     script.run.workers["h1-0-0"].kill()
     for host in (host for host in script.run.hosts if host.name != "h1"):
         host.kill()
+    heal()
     try:
         script.wait(8 * DEADLINE)
     except Violation as violation:

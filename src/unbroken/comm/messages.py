@@ -694,6 +694,8 @@ class Roster(msgspec.Struct, frozen=True):
     """Whether the coordinator would not notice that another has been elected. Its hosts then look for it."""
     long_silent: frozenset[str] = frozenset()
     """Awaited workers that an earlier coordinator had heard, and then long missed. They are not just slow to arrive."""
+    bars: tuple[Bar, ...] = ()
+    """Those for wrong results. A barred host's workers know of them too, but the host outlives its workers."""
 
     @property
     def due_since(self) -> list[float]:

@@ -298,9 +298,17 @@ class Blame:
         for fault in record.faults:
             if (known := self._faults.get(_key(fault))) is None or _is_outdated(known, fault):
                 self._faults[_key(fault)] = replace(fault, time=min(fault.time + shift, now))
-        for bar in record.bars:
+        self.inherit_bars(record.bars, shift)
+
+    @property
+    def wrong_bars(self) -> tuple[m.Bar, ...]:
+        return tuple(bar for bar in self._bars.values() if bar.kind == "wrong")
+
+    def inherit_bars(self, bars: Iterable[m.Bar], shift: float) -> None:
+        """`shift` is the time at which the clock of their coordinator showed 0."""
+        for bar in bars:
             if (last := self._bars.get(bar.scope)) is None or last.step < bar.step:
-                self._bars[bar.scope] = replace(bar, since=min(bar.since + shift, now))
+                self._bars[bar.scope] = replace(bar, since=min(bar.since + shift, self._clock()))
 
 
 def _count(faults: Iterable[Fault], kind: FaultKind, by_step: bool = False) -> int:

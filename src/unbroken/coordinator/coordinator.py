@@ -109,13 +109,14 @@ class Coordinator:
     @property
     def roster(self) -> m.Roster:
         """It stays the same object while nothing changes."""
-        if not self._roster_is_current:
+        bars = self.recovery.blame.wrong_bars
+        if not self._roster_is_current or bars != self._roster.bars:
             membership, silent = self.membership, self.membership.silences()
             responsive = frozenset(membership.live.keys() - membership.leaving - silent.keys())
             roster = m.Roster(self.config.generation, responsive, silent, self.self_check.is_outnumbered())
             roster = replace(roster, complete=self.rendezvous.knows_the_run, cut_since=membership.cut_since)
             roster = replace(roster, back_since=membership.back_since(), long_silent=self.rendezvous.long_silent())
-            roster = self._handover.add_to(replace(roster, lacks_etcd=self.self_check.lacks_etcd))
+            roster = self._handover.add_to(replace(roster, lacks_etcd=self.self_check.lacks_etcd, bars=bars))
             self._roster, self._roster_is_current = self._roster if roster == self._roster else roster, True
             if any(_HURRY < (membership.now - since) / self.config.deadline < 1 for since in roster.due_since):
                 self._hurry_until = membership.now + (1 - _HURRY) * self.config.deadline
@@ -252,7 +253,7 @@ class Coordinator:
             return
         if self.self_check.is_starved(report) and not (self.ended or self.commit.closing or self.commit.finding):
             self.out.request(Resign(m.term_of(self.config.generation)))
-        if not (left_behind := self._is_left_behind(report)):
+        if not (left_behind := self._is_left_behind(report.seq.generation)):
             self.commit.halt_for(report.finding)
         if self.ended or left_behind:
             self.out.send([worker], m.Shutdown())
@@ -292,6 +293,8 @@ class Coordinator:
     def hear_host(self, host: str, roster: m.Roster | None) -> None:
         """Takes a host's heartbeat, with its copy of the previous coordinator's roster if it has just arrived."""
         self.self_check.hear_host(host)
+        if roster and not self.commit.laid_out and not self._is_left_behind(roster.generation):
+            self.recovery.blame.inherit_bars(roster.bars, self.membership.now - roster.age - roster.time)
         if roster and self.rendezvous.inherit(roster):
             self.self_check.inherit(roster)
             self._handover.inherit(roster, self.membership.awaited)
@@ -322,9 +325,8 @@ class Coordinator:
             self.out.request(Resign(m.term_of(generation)))
         return superseded
 
-    def _is_left_behind(self, report: m.Report) -> bool:
-        """Whether the worker's state and news are from before the run went back. Its host normally ends it first."""
-        generation = report.seq.generation
+    def _is_left_behind(self, generation: int) -> bool:
+        """Whether state and news of `generation` are from before the run went back. A host ends such workers."""
         return generation != 0 and m.timeline_of(generation) < m.timeline_of(self.config.generation)
 
     def _route(self, worker: str, report: m.Report) -> None:
