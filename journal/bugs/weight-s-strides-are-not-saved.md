@@ -8,8 +8,8 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** A matrix product's bits depend on the strides, and only the weights' values were saved.
 
-**Fix.** If updates have changed the order of a weight's dimensions in memory, that order is part of the layer's state.
+**Fix.** If updates have changed a weight's strides, those are part of the layer's state. A first form kept only the order of the dimensions. An independent tester broke that with 1x1 convolutions, which choose their kernel by the other strides.
 
-**Test.** `tests/preflight/test_other_layers.py::test_a_restore_lays_the_weights_out_as_they_were`.
+**Test.** `tests/preflight/test_other_layers.py::test_a_restore_lays_the_weights_out_as_they_were`, and the test after it.
 
 **Cost.** One more small tensor in such a job's checkpoints and state hashes. An earlier checkpoint [lacks it](earlier-checkpoint-lacks-state.md).

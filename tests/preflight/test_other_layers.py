@@ -24,6 +24,7 @@ from unbroken.agent.spot_checks.confined import ConfinedTrials
 from unbroken.errors import Refused
 from unbroken.numerics import reference
 from unbroken.numerics.batches import data_order
+from unbroken.numerics.layer_state import LayerState, Trainable
 from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.optimizer_plan import OptimizerPlan
 from unbroken.numerics.planned_optimizer import with_plan
@@ -271,3 +272,14 @@ def test_a_restore_lays_the_weights_out_as_they_were(tmp_path: Path) -> None:
     resumed = restored(empty_model(job), checkpoint(model, tmp_path / "late"))
     assert strides(resumed) == strides(model) != built and hashes(resumed, 4, 6) == hashes(model, 4, 6)
     assert strides(restored(model, early)) == built
+
+
+def test_so_it_does_if_they_differ_only_in_dimensions_of_one_element() -> None:
+    def built() -> LayerState:
+        weight = torch.nn.Parameter(torch.ones(4, 4, 1, 1))
+        return LayerState("0", {"0.weight": weight}, dict, [Trainable("0.weight", weight)], None)
+
+    with (state := built()).switching():
+        state.trainables[0].parameter.data = torch.ones(4, 4, 1, 1).to(memory_format=torch.channels_last)
+    (resumed := built()).load(state.state())
+    assert resumed.trainables[0].parameter.stride() == (4, 1, 4, 4) and resumed.digests() == state.digests()

@@ -26,7 +26,7 @@ from unbroken.torch_private import has_step_hooks
 
 _SCALES = "grids"
 """The key of the scales in a checkpoint. It is part of the state hash, so it cannot be renamed."""
-_SWITCHED, _REORDERED = ".@requires_grad", ".@dim_order"
+_SWITCHED, _STRIDES = ".@requires_grad", ".@strides"
 
 
 @dataclass(eq=False)
@@ -73,8 +73,8 @@ class LayerState:
     optimizer_state: OptimizerState | None = field(init=False)
     _switched: dict[int, bool] = field(init=False, default_factory=dict)
     """By place, the `requires_grad` of each trainable that updates have frozen or thawed."""
-    _built_orders: dict[int, list[int]] = field(init=False, default_factory=dict)
-    """By place, the first `_dim_order` of each trainable that has been given another, as by `weight.data = other`."""
+    _built_strides: dict[int, Sequence[int]] = field(init=False, default_factory=dict)
+    """By place, the first strides of each trainable that has been given others, as by `weight.data = other`."""
     initial_groups: list[dict[str, Any]] = field(init=False)
     """The parameter groups as the job's `optimizer` made them, before any scheduler or update."""
 
@@ -110,8 +110,8 @@ class LayerState:
         strides = [trainable.parameter.stride() for trainable in self.trainables]
         yield
         for place, trainable in enumerate(self.trainables):
-            if trainable.parameter.stride() != strides[place]:
-                self._built_orders.setdefault(place, _dim_order(trainable.parameter.shape, strides[place]))
+            if (now := trainable.parameter.stride()) != strides[place] and len(now) == len(strides[place]):
+                self._built_strides.setdefault(place, _dense(trainable.parameter.shape, strides[place]))
             if trainable.parameter.requires_grad != before[place] and self._switched.pop(place, None) is None:
                 self._switched[place] = not before[place]
 
@@ -133,22 +133,20 @@ class LayerState:
     def _switches(self) -> State:
         return {self._json_name + _SWITCHED: write_json(sorted(self._switched.items()))} if self._switched else {}
 
-    def _order_of(self, place: int) -> list[int]:
-        return _dim_order((parameter := self.trainables[place].parameter).shape, parameter.stride())
+    def _new_strides(self) -> State:
+        """The bits of a matrix product or a convolution can depend on how a weight lies in memory."""
+        parameters = {place: self.trainables[place].parameter for place in sorted(self._built_strides)}
+        now = {place: _dense(one.shape, one.stride()) for place, one in parameters.items()}
+        changed = [(place, strides) for place, strides in now.items() if strides != self._built_strides[place]]
+        return {self._json_name + _STRIDES: write_json(changed)} if changed else {}
 
-    def _orders(self) -> State:
-        """A matrix product's bits can depend on how a weight lies in memory."""
-        orders = [(at, now) for at, built in sorted(self._built_orders.items()) if (now := self._order_of(at)) != built]
-        return {self._json_name + _REORDERED: write_json(orders)} if orders else {}
-
-    def _reorder(self, orders: dict[int, list[int]]) -> None:
+    def _lay_out(self, changed: dict[int, Sequence[int]]) -> None:
         """Loses the values of the parameters that it lays out anew."""
-        for place, order in (self._built_orders | orders).items():
-            if order != (now := self._order_of(place)):
-                self._built_orders.setdefault(place, now)
-                old = self.trainables[place].parameter
-                dims = [*(dim for dim in range(old.ndim) if dim not in order), *order]
-                old.data = torch.empty_permuted(old.shape, dims, dtype=old.dtype, device=old.device)
+        for place, strides in (self._built_strides | changed).items():
+            old = self.trainables[place].parameter
+            if (strides := _dense(old.shape, strides)) != old.stride():
+                self._built_strides.setdefault(place, _dense(old.shape, old.stride()))
+                old.data = old.data.new_empty_strided(old.shape, strides)
 
     def making_state(self) -> AbstractContextManager[None]:
         """Wraps an update once the gradients are set. A parameter's first update creates state that stays."""
@@ -184,7 +182,7 @@ class LayerState:
     def weights(self) -> State:
         """All of the state that a forward pass can read."""
         extra = self.extra_state.state() if self.extra_state else {}
-        return self._weights() | self._switches() | self._orders() | extra
+        return self._weights() | self._switches() | self._new_strides() | extra
 
     def constants(self) -> State:
         """The frozen parameters and buffers that may be filled byte by byte, and then be passed to `load` as they are.
@@ -195,8 +193,8 @@ class LayerState:
         return {name: tensor for name, tensor in self._weights().items() if name not in trained and is_block(tensor)}
 
     def load_weights(self, state: State) -> None:
-        orders = state.get(self._json_name + _REORDERED)
-        self._reorder({} if orders is None else dict(read_json(orders)))
+        strides = state.get(self._json_name + _STRIDES)
+        self._lay_out({} if strides is None else dict(read_json(strides)))
         trained = {trainable.name for trainable in self.trainables}
         for name, tensor in self._weights().items():
             if name in trained:
@@ -234,9 +232,9 @@ class LayerState:
         return {name: storable(tensor, name) for name, tensor in (*self.parameters.items(), *self.buffers().items())}
 
 
-def _dim_order(shape: Sequence[int], strides: Sequence[int]) -> list[int]:
-    """The dimensions of several elements, from the outermost in memory to the innermost."""
-    return sorted((dim for dim, size in enumerate(shape[: len(strides)]) if size > 1), key=lambda dim: -strides[dim])
+def _dense(shape: Sequence[int], strides: Sequence[int]) -> tuple[int, ...]:
+    """These strides, or if they have gaps or overlaps, others in the same order."""
+    return torch.empty_like(torch.empty_strided(shape, strides, device="meta")).stride()
 
 
 def without_held_state(name: str, state: State) -> State:
