@@ -393,6 +393,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [After a loss of power, a dead coordinator's pulse got the real directory refused as a copy](pulse-outlives-a-loss-of-power.md) | fixed |
 | [After a refused --from-save, `status` said that a finished run was at step 0](status-after-a-refused-going-back.md) | fixed |
 | [After a return to a checkpoint that was set aside, the steps in between were not read](detour-hides-recorded-steps.md) | fixed |
+| [After a short pause the coordinator waited for etcd, and an eviction was late](pause-waits-for-etcd.md) | fixed |
 | [After two quick failovers, a long silent worker was evicted late](second-successor-waits-for-a-long-silent-worker.md) | fixed |
 | [An `optimizer` that gives each matrix a random sparse mask was refused by chance](random-mask-refused.md) | fixed |
 | [An `optimizer` that zeroes whole parameters at random was refused by chance](random-zeroing-refused-by-chance.md) | fixed |

@@ -12,4 +12,4 @@ Severity: broken promise. Status: fixed.
 
 **Test.** `tests/simulation/test_failovers.py::test_a_coordinator_that_a_hurried_election_has_replaced_reports_nothing_when_it_wakes`
 
-**Cost.** One request to etcd after such a pause. If etcd has gone away during the pause, the eviction waits for that request's timeout.
+**Cost.** One request to etcd after such a pause. If etcd has gone away during the pause, the eviction waits for a fiftieth of a deadline, or a little more with several members.

@@ -1,11 +1,16 @@
 """How long a new coordinator waits for the workers of the last."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from tests.simulation.test_findings import CoordinatorHarness, _checkpoint, _state
 from unbroken import events
 from unbroken.agent.election_backoff import backoff
 from unbroken.comm import messages as m
+from unbroken.comm.etcd import EtcdAway
+from unbroken.coordinator.election import Claim, Leadership
+from unbroken.coordinator.lease import Lease
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.plan.layout import Chunk, Layout
 
@@ -87,3 +92,11 @@ def test_a_host_hands_its_bar_on_unless_the_run_has_gone_back_since(went_back: b
     machine.hear_host("host", m.Roster(_EARLIER, time=100, age=2, bars=(bar,)))
     assert blame.doubted(["bad-a1-0-7", "bad-b2-0-0"]) == (set() if went_back else {"bad-a1-0-7"})
     assert [(bar.since, bar.seconds) for bar in machine.roster.bars] == ([] if went_back else [(-12, 15)])
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_after_a_short_pause_a_due_eviction_does_not_wait_for_etcd(is_replaced: bool) -> None:
+    patient, hasty, later = Mock(), Mock(), Claim(m.first_generation(3, 0), "later")
+    hasty.look.side_effect = [Leadership(later, 1) if is_replaced else EtcdAway()]
+    (lease := Lease(patient, Claim(m.first_generation(2, 0), "own"), 5.0, hasty)).hurried = True
+    assert lease.rival_after_pause(0.6) == 3 * is_replaced and not patient.mock_calls

@@ -1,6 +1,5 @@
 """A coordinator's side of the election: wins the leadership, renews its etcd lease, and watches for rivals."""
 
-import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -15,7 +14,9 @@ from unbroken.coordinator.election import Claim, Election, lease_seconds
 
 
 class Lease:
-    def __init__(self, election: Election, claim: Claim, deadline: float) -> None:
+    def __init__(self, election: Election, claim: Claim, deadline: float, hasty: Election | None = None) -> None:
+        """`hasty` is the same election with a short timeout."""
+        self._hasty = hasty or election
         self.weak, self.hosts = False, 0
         self.workers: int | None = 0
         self.has_log = False
@@ -89,9 +90,14 @@ class Lease:
 
     def rival_after_pause(self, seconds: float) -> int:
         """Like `rival`, if the process has just not run for long enough to be replaced. Hurried hosts need less."""
+        if seconds > self._deadline / 2:
+            return self.rival()
         is_quick = self.hurried and self.replaceable and timeout_scale(self.hosts) == 1
-        election = min(self._deadline / 2, 2 * shortest_doubt_seconds(self._deadline) if is_quick else math.inf)
-        return self.rival() if seconds > election else 0
+        if is_quick and seconds > 2 * shortest_doubt_seconds(self._deadline):
+            with suppress(EtcdAway):  # An eviction is nearly due, and cannot wait for etcd.
+                if (claim := self._hasty.look().claim) and claim.generation > self._claim.generation:
+                    return term_of(claim.generation)
+        return 0
 
     def doubt(self) -> int:
         """Like `rival`, but returns this coordinator's term if its claim has lapsed: anyone may have led meanwhile."""

@@ -86,7 +86,8 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
     election = Election(Etcd(settings.etcd, timeout=max(1.0, settings.deadline / 5)), credentials.run, keys)
     claim = replace(candidacy.claim(generation, address), directory=directory_tag(settings.directory))
     claim = replace(claim, second_address=older_hosts.listen(settings, credentials))
-    lease = Lease(election, claim, settings.deadline)
+    hasty = Election(Etcd(settings.etcd, timeout=settings.deadline / 50), credentials.run, keys)
+    lease = Lease(election, claim, settings.deadline, hasty)
     win = partial(lease.win, candidacy.revision, candidacy.challenged)
     if claim_stop(store, candidacy.stops_after, claim) if candidacy.stops_after else win():
         agent.send(encode(Claim(generation, address)))
