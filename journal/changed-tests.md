@@ -1333,3 +1333,4 @@ The bug's expected failure is now `test_a_global_that_first_matters_beyond_the_t
 | Test | Change |
 |---|---|
 | `test_a_barred_host_that_no_coordinator_has_reached_since_does_not_train_alone` | Its scenario now passes, as `test_a_barred_host_does_not_train_alone_although_all_workers_have_died`. The expected failure now cuts the host off before its bar, which is what remains. |
+| `PromiseCheck` (seed 30000003588) | A worker had been cut off from its coordinator for 4.5 s, while its host still heard that one. The check called it untouched when a rival evicted it, half a second after the first had. That cut now counts too, but only while the worker follows that coordinator and its host reaches it. |

@@ -76,6 +76,8 @@ class PromiseCheck:
             others = list(self._run.workers.values())
         elif self._run.network.connects(leader, self._run.etcd) or self._could_not_find(leader, event):
             others.append(self._run.etcd)  # Its host needs etcd to find this coordinator.
+        if (line := worker.line) and self._host_hears(worker, line):
+            others.append(line)  # Its host sees no reason to look for another, so a cut from this one keeps it silent.
         cuts = [cut for cut, time in self._cuts.items() if time > recent]
         if not any(_separates(cut, worker, other) for cut in cuts for other in others):
             raise Violation("healthy", f"no fault touched {worker.name}, which was evicted: {event.reason}")
@@ -172,6 +174,10 @@ class PromiseCheck:
         """Whether the worker's host lacked etcd while the others had the time to find this coordinator there."""
         looks = self._unfound[leader.name, self._run.workers[event.worker].host]
         return has_reason(event, Reason.NEVER_REPORTED) and looks * _LOOK > _FINDING
+
+    def _host_hears(self, worker: "Worker", leader: "Leader") -> bool:
+        hosts = (host for host in self._run.hosts if host.name == worker.host)
+        return leader.running and any(self._run.network.connects(host, leader) for host in hosts)
 
     def _just_stopped(self, process: Process) -> bool:
         return self._world.now - process.stopped_at < 2 * DEADLINE
