@@ -85,8 +85,8 @@ class PromiseCheck:
     def heard(self, name: str) -> None:
         """A worker that wakes, is heard and stops again has a new fault, even if all that falls between two looks."""
         worker, owed = self._run.workers[name], self._owed.get(name)
-        if owed and owed.since < worker.thawed_at <= worker.stopped_at and not self._is_cut_off(worker):
-            owed.since = worker.stopped_at
+        if owed and owed.since < worker.thawed_at and not self._is_cut_off(worker):
+            owed.since = self._world.now if worker.running else worker.stopped_at
 
     def _look(self) -> None:
         run, now, network = self._run, self._world.now, self._run.network
