@@ -317,6 +317,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A large constant in a hook slows every step](large-constant-in-a-hook-is-slow.md) | **open** |
 | [A one-way cut just before a pause of the coordinator is ended late](one-way-cut-just-before-a-pause.md) | **open** |
 | [A short stall that begins at the end of a slow election gets its worker evicted](hiccup-at-the-end-of-an-election.md) | **open** |
+| [A stalled worker that wakes into a one-way cut gets a new deadline](stall-that-ends-in-a-one-way-cut.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
 | [An eviction is late if the coordinator fails just before it, and no election fits in the rest of the deadline](election-outlasts-the-rest-of-a-deadline.md) | **open** |
 | [An isolated host that wins a second time reports the healthy workers](isolated-host-wins-again.md) | **open** |

@@ -89,6 +89,18 @@ def test_a_hiccup_that_begins_at_the_end_of_a_slow_election_evicts_nobody(seed: 
     expect(not happens(script, script.evicted, within=DEADLINE), "a stall of under half a deadline was reported")
 
 
+def test_a_stalled_worker_gets_no_new_deadline_if_it_wakes_into_a_one_way_cut(seed: int) -> None:
+    """Seed 30000004641."""
+    script = training(seed, (0, 1, 1, 1), step_seconds=0.3)
+    script.declare("hiccup", "cut_host")
+    script.run.checks.promise._judge = lambda *_: None  # It would fail before `expect` does.
+    (worker := script.run.workers["h3-0-0"]).freeze()
+    script.world.after(0.25 * DEADLINE, None, script.leader._command, worker, m.Ping())
+    script.world.after(0.3 * DEADLINE, None, script.cut, ["h0", "h1", "h2", "etcd"], ["h3"], False)
+    script.world.after(0.35 * DEADLINE, None, worker.thaw)
+    expect(happens(script, script.evicted, within=DEADLINE), "nobody was evicted within the deadline")
+
+
 def test_an_isolated_host_that_wins_again_reports_no_healthy_worker(seed: int) -> None:
     """Seed 46000000971."""
     script = training(seed, (1, 1, 1, 1, 1))
