@@ -8,8 +8,8 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** Only `run` and `reference` looked for a live run. A `join` took a status with another etcd for a copy's.
 
-**Fix.** A `join` whose etcd has never seen the run watches such a status. While that is rewritten, the host waits, and after 12 deadlines it exits 2. [Two starts at once](two-clusters-start-at-once.md) remain.
+**Fix.** A `join` whose etcd has never seen the run watches such a status. If that is rewritten, the host waits for that run to stop, and after 12 deadlines it exits 2. A first form waited only while it changed, and an independent tester got in during a failover. [Two starts at once](two-clusters-start-at-once.md) remain.
 
-**Test.** `tests/agent/test_backups.py::test_a_host_with_another_etcd_stays_out_of_a_live_run_s_directory`.
+**Test.** `tests/agent/test_backups.py::test_a_host_with_another_etcd_stays_out_of_a_live_run_s_directory`, and the test after it.
 
 **Cost.** A start with a new etcd takes 3 s longer after a kill, or on a copy of a live run.

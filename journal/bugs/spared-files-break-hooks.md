@@ -2,14 +2,14 @@
 
 Severity: crash or hang. Status: fixed.
 
-**How it showed.** A hook that read back what it had saved ended the start with status 1. One that renamed a temporary file left hundreds behind.
+**How it showed.** A hook that read back what it had saved ended the start with status 1. One that renamed a temporary file left hundreds behind, and one that swapped a link left a draft, on which the run then failed.
 
 **Found by.** An independent tester of [the fix](preflight-overwrites-snapshots.md). No release had this bug.
 
 **Cause.** Readers in C saw the old file, and temporary files were not known to be the trial's own.
 
-**Fix.** A layer's real first update is not turned aside, and an error in any other only ends a trial. `safetensors.torch` reads the copy. Empty and fresh files count as the trial's own.
+**Fix.** A layer's real first update is not turned aside, and an error in any other only ends a trial. `safetensors.torch` reads the copy. Empty and fresh files count as the trial's own, and links are renamed as usual.
 
-**Test.** Both passing tests in `tests/preflight/test_overwrites.py`.
+**Test.** The passing tests in `tests/preflight/test_overwrites.py`.
 
 **Cost.** A hook that saves in the first update overwrites its file, as before.

@@ -6,7 +6,7 @@ Severity: wrong answer. Status: open.
 
 **Found by.** An independent tester of the operator's tools.
 
-**Cause.** Neither has a status yet when the other [looks for one](second-cluster-in-a-live-dir.md). So it is if the first is frozen, or if the second's etcd has had this run before.
+**Cause.** Neither has a status yet when the other [looks for one](second-cluster-in-a-live-dir.md). So it is if the first is frozen or in a failover just then, or if the second's etcd has had this run before.
 
 **Fix.** In part, as in that file. Left to try: a coordinator that keeps finding a status of another etcd resigns. It must tell that from a partition of one cluster whose hosts spell their etcd differently, where both sides must go on.
 

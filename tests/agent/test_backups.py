@@ -23,7 +23,7 @@ from tests.support.servers import EtcdCluster, eventually
 from unbroken import events
 from unbroken.agent import going_back
 from unbroken.agent.copies import CopyCheck
-from unbroken.agent.startup_checks import forgotten_timeline, register, require_registered_run
+from unbroken.agent.startup_checks import forgotten_timeline, register, require_one_cluster, require_registered_run
 from unbroken.checkpoint import catalog, timelines
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import Evidence, history_log, read_recorded_results
@@ -243,6 +243,19 @@ def test_a_host_with_another_etcd_stays_out_of_a_live_run_s_directory(tmp_path: 
         with join(etcd.endpoints.replace("127.0.0.1", "localhost")) as host:
             host.wait_for("started")
             step_on(original)
+
+
+def test_it_still_does_while_that_run_fails_over(etcd: Etcd, monkeypatch: pytest.MonkeyPatch) -> None:
+    times, seen = iter([1, 2]), set[str]()
+    settings: Any = SimpleNamespace(etcd="own:1", directory="/run")
+    monkeypatch.setattr("unbroken.agent.startup_checks._STATUS_SECONDS", 0)
+    monkeypatch.setattr(
+        "unbroken.agent.startup_checks.read_status",
+        lambda _: SimpleNamespace(live=True, etcd="other:1", time=next(times, 2)),
+    )
+    for _ in range(2):
+        with pytest.raises(StoreError, match="other:1"):
+            require_one_cluster(Files(), Binding(etcd, "run", Keys(TOKEN, "run")), settings, seen)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/two-clusters-start-at-once.md")

@@ -27,6 +27,10 @@ def test_a_hook_may_read_back_what_it_has_saved(tmp_path: Path) -> None:
     after_a_preflight(tmp_path, ["verify"], [])
 
 
+def test_a_hook_that_swaps_a_link_leaves_no_draft(tmp_path: Path) -> None:
+    assert after_a_preflight(tmp_path, ["link"], ["link.old"]).keys() == {"link", "link.old"}
+
+
 @pytest.mark.xfail(strict=True, raises=KeyError, reason="journal/bugs/trials-delete-a-hook-s-files.md")
 def test_saved_files_are_not_deleted(tmp_path: Path) -> None:
     assert after_a_preflight(tmp_path, ["delete"], [])["delete"] == b"saved"

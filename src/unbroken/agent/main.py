@@ -154,7 +154,8 @@ def run_agent(
         else:
             retry(lambda: finish.run_unless_finished(lambda: checks.refuse_wrong_token(election, settings.deadline)))
             retry(lambda: finish.run_unless_finished(copy_check.refuse_a_copy))
-            retry(lambda: finish.run_unless_finished(lambda: checks.require_one_cluster(store, binding, settings)))
+            one_cluster = partial(checks.require_one_cluster, store, binding, settings, set())
+            retry(lambda: finish.run_unless_finished(one_cluster))
             retry(lambda: finish.run_unless_finished(same_flags))
             salt = retry(lambda: finish.run_unless_finished(bind)) or ""
             retry(lambda: finish.run_unless_finished(deliver_findings))

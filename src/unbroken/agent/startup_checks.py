@@ -337,10 +337,11 @@ def last_status(store: Store, settings: Settings) -> Status | None:
     return status if status and _endpoints(status.etcd) & _endpoints(settings.etcd) else None
 
 
-def require_one_cluster(store: Store, binding: Binding, settings: Settings) -> None:
+def require_one_cluster(store: Store, binding: Binding, settings: Settings, seen: set[str]) -> None:
     """Raises while a cluster with another etcd trains in --dir. That may be ending, so the caller retries.
 
     An etcd that knows the run may be the same one under another name. A copy of the directory has a status that stands.
+    So has a cluster in a failover, and `seen` therefore keeps the etcds of those that were found at work.
     """
 
     def other() -> Status | None:
@@ -348,7 +349,8 @@ def require_one_cluster(store: Store, binding: Binding, settings: Settings) -> N
         is_other = status and status.live and status.etcd and not _endpoints(status.etcd) & _endpoints(settings.etcd)
         return status if is_other and not binding.look()[1] else None
 
-    if (first := other()) and _wait_until(lambda: other() != first, _STATUS_SECONDS) and (later := other()):
+    if (first := other()) and _wait_until(lambda: seen or other() != first, _STATUS_SECONDS) and (later := other()):
+        seen.add(later.etcd)
         raise StoreError(
             f"A cluster with the etcd {later.etcd} is training in {settings.directory}: "
             "give this host that --etcd, or stop the other hosts first."

@@ -19,8 +19,8 @@ import torch
 
 _UPDATES = ("the update of", "the lr_scheduler of", "the trial of lr_scheduler")
 _MOST_COPIES = 64
-_DRAFT_SECONDS = 2.0
-"""A file that is renamed so soon after it was written is the trial's own."""
+_DRAFT_SECONDS = 60.0
+"""A file that is renamed so soon after it was written is the trial's own. A file server's clock may be off."""
 
 _copies: dict[str, int] = {}
 _new: set[str] = set()
@@ -70,11 +70,13 @@ def _open(usual: Callable[..., Any], file: Any, mode: str = "r", *more: Any, **o
 
 
 def _replace(usual: Callable[..., Any], src: Any, dst: Any, **options: Any) -> None:
-    if options or not _is_path(src) or not os.path.isfile(src) or _to_write(dst) is dst:
+    are_files = all(_is_path(one) and os.path.isfile(one) and not os.path.islink(one) for one in (src, dst))
+    if options or not are_files or _to_write(dst) is dst:
         usual(src, dst, **options)
         return
     Path(dst).write_bytes(Path(src).read_bytes())
-    if os.path.realpath(src) in _new or abs(time.time() - os.path.getmtime(src)) < _DRAFT_SECONDS:
+    draft = os.stat(src)
+    if os.path.realpath(src) in _new or draft.st_nlink > 1 or abs(time.time() - draft.st_mtime) < _DRAFT_SECONDS:
         os.remove(src)
 
 

@@ -28,6 +28,9 @@ def save(weights: dict[str, torch.Tensor], way: str, file: Path) -> None:
         safetensors.torch.save_file(weights, file)
         with safetensors.safe_open(file, "pt") as saved:
             assert set(saved.keys()) == weights.keys()
+    elif way == "link":
+        (link := file.with_suffix(".draft")).symlink_to(file.with_suffix(".old"))
+        link.replace(file)
     elif way == "rotate":
         os.rename(file, file.with_suffix(".old"))
         file.write_text(str(weights))
