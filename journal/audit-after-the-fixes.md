@@ -107,6 +107,7 @@ Both failed again at bf110e5 and at 7c9c9b9, at a load of 50. The first is [the 
 `make storm` at 769201c was ended after five of its runs, with 586 faults, on 15 cores of a busy machine. No bit was wrong, and two runs failed. Three of their findings are [late or repeated reports of dead workers](bugs/dead-worker-is-reported-again.md).
 The other two were a wait of 2.27 s where 2.15 s were allowed, and a worker that was evicted as cut off from one whose cut had just ended. Their records are gone, but a second storm had findings of both kinds.
 One is [a slow connection](bugs/stale-connection-after-a-cut.md). The other, of 2.18 s, is [the known late eviction](bugs/election-outlasts-the-rest-of-a-deadline.md): most hosts were lost, and the winner ran at half speed on a machine with a load of 60.
+After these fixes, seed 0 had 348 faults at a load of 100. Its only findings were three such evictions, late by up to 0.11 s. The storm has not been run whole, nor on an idle machine.
 
 After the last fixes, another auditor ran the recorder of `make audit` with seeds 4201 to 4211, each on one store: four at 0f5f2bd, and seven at 2d09aeb. They had 140 faults, 3,524 steps and 715 checkpoints.
 No bit was wrong and no checkpoint was lost. All seven runs at 2d09aeb had no finding. The recorder has no episode for a copy or a backup of the store.

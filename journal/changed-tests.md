@@ -1335,3 +1335,4 @@ The bug's expected failure is now `test_a_global_that_first_matters_beyond_the_t
 | `test_a_barred_host_that_no_coordinator_has_reached_since_does_not_train_alone` | Its scenario now passes, as `test_a_barred_host_does_not_train_alone_although_all_workers_have_died`. The expected failure now cuts the host off before its bar, which is what remains. |
 | `PromiseCheck` (seed 30000003588) | A worker had been cut off from its coordinator for 4.5 s, while its host still heard that one. The check called it untouched when a rival evicted it, half a second after the first had. That cut now counts too, but only while the worker follows that coordinator and its host reaches it. |
 | `PromiseCheck` (seed 30000004636) | A worker woke, was heard, and was struck again, all between two looks. The check began a new deadline only if the report arrived after the second fault. It now does so too if it arrived before. |
+| `EvictionCheck` (seed 10000001999) | In a large run it asked a successor to evict a dead worker that an earlier coordinator had reported, but that was still in the last layout. It no longer asks for that second report. |

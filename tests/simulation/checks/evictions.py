@@ -132,6 +132,7 @@ class EvictionCheck:
         if not self._inherited or not machine.membership.is_large_run or now - self._inherited_at < DEADLINE / 15:
             return
         self._inherited -= {*self._heard, *self._evicted, *machine.membership.departed}
+        self._inherited -= self._leader.run.checks.unreported.reported_dead.keys()
         vacant = self._elected - (machine.config.vacancy if machine.config.vacancy < DEADLINE else 0)
         for worker in map(self._leader.run.workers.__getitem__, sorted(self._inherited)):
             since = self._elected if worker.running else min(max(worker.stopped_at, vacant), self._elected)

@@ -27,7 +27,7 @@ class UnreportedCheck:
         self._generation = 0
         self._reported: set[str] = set()
         """The workers that have been evicted since the last layout that they were in."""
-        self._reported_dead: dict[str, Leader] = {}
+        self.reported_dead: dict[str, Leader] = {}
         """The workers that were dead when they were evicted, each with the coordinator that evicted it."""
         self._owed: dict[str, tuple[float, float]] = {}
         """For each eviction that is due: when the worker stopped, and when a layout first lacked it."""
@@ -38,7 +38,7 @@ class UnreportedCheck:
         self._reported.add(worker)
         self.reports.setdefault(worker, []).append((self._run.world.now, leader))
         if self._is_dead(worker):
-            self._reported_dead[worker] = leader
+            self.reported_dead[worker] = leader
         self._owed.pop(worker, None)
 
     def laid_out(self, leader: "Leader", event: events.LaidOut) -> None:
@@ -56,7 +56,7 @@ class UnreportedCheck:
             self._owed = {}  # Only workers can tell a successor.
         self._leader, self._placed, self._generation = leader, placed, event.generation
         # A rival that wakes may list a worker whose death another coordinator has reported.
-        self._reported -= {name for name in placed if self._reported_dead.get(name, leader) is leader}
+        self._reported -= {name for name in placed if self.reported_dead.get(name, leader) is leader}
 
     def tick(self, leader: "Leader") -> None:
         if leader is not self._leader:
