@@ -1336,3 +1336,10 @@ The bug's expected failure is now `test_a_global_that_first_matters_beyond_the_t
 | `PromiseCheck` (seed 30000003588) | A worker had been cut off from its coordinator for 4.5 s, while its host still heard that one. The check called it untouched when a rival evicted it, half a second after the first had. That cut now counts too, but only while the worker follows that coordinator and its host reaches it. |
 | `PromiseCheck` (seed 30000004636) | A worker woke, was heard, and was struck again, all between two looks. The check began a new deadline only if the report arrived after the second fault. It now does so too if it arrived before. |
 | `EvictionCheck` (seed 10000001999) | In a large run it asked a successor to evict a dead worker that an earlier coordinator had reported, but that was still in the last layout. It no longer asks for that second report. |
+
+## Two changes that a reader found weaker
+
+| Test | Finding | Change |
+|---|---|---|
+| `of_the_dead` in `chaos` | It passed another host's second report however late that came. | That must come when an eviction would be due after the return of a host that was away for the first. Its test's passing case now has that absence. |
+| The hiccup at the end of an election | The case of 0.35 deadlines still failed with one jitter, and had been dropped. | It is back, as `test_nor_does_it_if_the_election_is_held_back_a_little`, with that jitter expected to fail. |

@@ -311,10 +311,12 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A death is in the history twice if an outdated coordinator reports it first](dead-worker-twice-in-the-history.md) | **open** |
 | [A failed worker is never reported if all hosts that knew it are away during a failover](only-sleeping-hosts-know-the-worker.md) | **open** |
 | [A host with a slow cache is taken for a copy, if it starts before the coordinator](cached-mount-of-an-early-host.md) | **open** |
 | [A host with the old `--dir` resumes the copy that a move left behind](old-path-locks-out-the-moved-run.md) | **open** |
 | [A large constant in a hook slows every step](large-constant-in-a-hook-is-slow.md) | **open** |
+| [A one-way cut just before a failover is ended late, if no peer watches the worker](one-way-cut-before-a-failover.md) | **open** |
 | [A one-way cut just before a pause of the coordinator is ended late](one-way-cut-just-before-a-pause.md) | **open** |
 | [A short stall that begins at the end of a slow election gets its worker evicted](hiccup-at-the-end-of-an-election.md) | **open** |
 | [A stalled worker that wakes into a one-way cut gets a new deadline](stall-that-ends-in-a-one-way-cut.md) | **open** |

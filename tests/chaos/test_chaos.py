@@ -197,6 +197,7 @@ def test_the_eviction_of_a_healthy_worker_is_found(host: int, time: float, healt
     ("shown", "elections", "found"),
     [
         pytest.param([[10.1], [14]], [], "", id="again, by a host that had missed it"),
+        pytest.param([[10.1], [600]], [], "again", id="again, long after that host's return"),
         pytest.param([[10.1, 14]], [], "twice", id="again, by the same host"),
         pytest.param([[10.1, 11]], [], "twice", id="again, before the restart"),
         pytest.param([[14]], [], "only after 4.00 s", id="late"),
@@ -212,6 +213,7 @@ def test_the_eviction_of_a_dead_worker_is_found_if_it_is_late_or_repeated(
     restarted = events.Evicted(14, "host0-new-0-0", "silent")
     log = [events.LaidOut(1, 1, events.Process("host1", 2), workers, "1f1b"), *(e for own in evicted for e in own)]
     faults = [InjectedFault(10, "crash", (0,), 12)]
+    faults += [InjectedFault(9, "cut", (2,), 13)] * (len(shown) > 1)
     faults += [InjectedFault(time, "crash", (host,), 30, coordinator=True) for host, time in enumerate(elections, 1)]
     assert of_the_healthy([*log, restarted], faults, 1, named=True) == [restarted]
     assert [found in finding for finding in of_the_dead(log, evicted, faults, 1, named=True)] == [True] * bool(found)

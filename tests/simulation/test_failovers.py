@@ -11,7 +11,11 @@ from tests.simulation.relayed.test_regressions import relay_and_leaf, with_relay
 from tests.simulation.run import simulate
 from tests.simulation.scenario import FAILOVERS, PAUSES, workers_for
 from tests.simulation.script import JITTERS, Script, scenario
-from tests.simulation.test_known_issues import cut_off_etcd, expect_that_unreported_needs_no_excuse
+from tests.simulation.test_known_issues import (
+    cut_off_etcd,
+    expect_no_eviction_for_a_hiccup,
+    expect_that_unreported_needs_no_excuse,
+)
 from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.checkpoint.records.logs import read_terms
@@ -322,6 +326,16 @@ def test_a_hiccup_that_begins_at_the_end_of_an_election_evicts_nobody(stages: in
         script.world.after(0.75 * DEADLINE, None, worker.thaw)
         script.wait(1.3 * DEADLINE)
         assert not script.evicted()
+
+
+_STILL_EVICTED = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/hiccup-at-the-end-of-an-election.md"
+)
+
+
+@pytest.mark.parametrize("seed", [0, 1, pytest.param(2, marks=_STILL_EVICTED)])
+def test_nor_does_it_if_the_election_is_held_back_a_little(seed: int) -> None:
+    expect_no_eviction_for_a_hiccup(seed, 0.35)
 
 
 def test_a_long_silent_worker_is_evicted_in_time_although_a_successor_dies_at_its_first_layout() -> None:

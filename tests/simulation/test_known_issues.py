@@ -77,12 +77,16 @@ def test_a_one_way_cut_is_ended_in_time_although_its_last_reports_arrive_in_a_pa
 
 
 def test_a_hiccup_that_begins_at_the_end_of_a_slow_election_evicts_nobody(seed: int) -> None:
+    expect_no_eviction_for_a_hiccup(seed, 0.45)
+
+
+def expect_no_eviction_for_a_hiccup(seed: int, election: float) -> None:
     script = training(seed, (0, 1, 1, 1))
     script.declare("freeze_coordinator", "hiccup")
     script.leader.freeze()
     for host in script.run.hosts:
         host.may_stand = False
-    script.wait(0.45 * DEADLINE)
+    script.wait(election * DEADLINE)
     (worker := script.run.workers["h3-0-0"]).freeze()
     script.world.after(0.45 * DEADLINE, None, worker.thaw)
     script.elect(script.run.hosts[1])
@@ -98,6 +102,16 @@ def test_a_stalled_worker_gets_no_new_deadline_if_it_wakes_into_a_one_way_cut(se
     script.world.after(0.25 * DEADLINE, None, script.leader._command, worker, m.Ping())
     script.world.after(0.3 * DEADLINE, None, script.cut, ["h0", "h1", "h2", "etcd"], ["h3"], False)
     script.world.after(0.35 * DEADLINE, None, worker.thaw)
+    expect(happens(script, script.evicted, within=DEADLINE), "nobody was evicted within the deadline")
+
+
+def test_a_one_way_cut_of_a_lone_worker_is_ended_in_time_although_the_coordinator_freezes_next(seed: int) -> None:
+    script = training(seed, (0, 0, 1))
+    script.declare("cut_coordinator", "cut_host", "freeze_coordinator")
+    script.run.checks.promise.evicted = lambda *_: None
+    script.cut(["h0", "h1", "etcd"], ["h2"], both_ways=False)
+    script.world.after(0.32 * DEADLINE, None, script.leader.freeze)
+    script.world.after(0.2 * DEADLINE, None, script.cut, ["h0", "h1"], ["h2"])  # TCP's window is full.
     expect(happens(script, script.evicted, within=DEADLINE), "nobody was evicted within the deadline")
 
 

@@ -110,22 +110,27 @@ def of_the_dead(
 ) -> Iterator[str]:
     """The evictions of killed workers that came twice, or too late for `waits`, which ends when their host restarts.
 
-    `shown` has the evictions that each start of a host has shown. One that missed a report may show a later one.
+    `shown` has the evictions that each start of a host has shown. One that was away during a report may make
+    another, in the deadline after its return.
     """
     known, layouts = numbers or {}, sorted((e for e in log if isinstance(e, events.LaidOut)), key=lambda e: e.time)
     evicted = dict.fromkeys(event for own in shown for event in own)
     killers = {event: fault for event in evicted if (fault := _killer(event, log, faults, named, known))}
-    repeated = (w for own in shown for w, n in Counter(e.worker for e in own if e in killers).items() if n > 1)
+    repeated = [w for own in shown for w, n in Counter(e.worker for e in own if e in killers).items() if n > 1]
     yield from (f"a host showed the eviction of the dead worker {worker} twice" for worker in dict.fromkeys(repeated))
     obstacles, told = _Obstacles(layouts, faults, deadline, known), [e for e in log if isinstance(e, events.Evicted)]
     for event, fault in killers.items():
         if event.time < (fault.until or math.inf) + deadline:
             continue
-        if any(e.worker == event.worker and fault.time - _GRACE <= e.time < event.time for e in told):
-            continue
         laid_out = max((layout.time for layout in layouts if layout.time <= fault.time), default=math.inf)
         elections = _elections([f for f in faults if laid_out <= f.time < event.time], layouts)
-        if deadline >= _DEFAULT_DEADLINE or event.time > obstacles.due(fault.time, elections) + _GRACE:
+        if earlier := [e.time for e in told if e.worker == event.worker and fault.time - _GRACE <= e.time < event.time]:
+            away = (f for f in faults if f.kind not in (*FATAL, "slow", "join") and f.time < min(earlier) + deadline)
+            returns = (f.until or math.inf for f in away if (f.until or math.inf) > min(earlier))
+            due = max((obstacles.due(back, [back, *elections]) for back in returns), default=0)
+            if event.worker not in repeated and event.time > due + _GRACE:
+                yield f"the dead worker {event.worker} was evicted again, after {event.time - fault.time:.2f} s"
+        elif deadline >= _DEFAULT_DEADLINE or event.time > obstacles.due(fault.time, elections) + _GRACE:
             yield f"the dead worker {event.worker} was evicted only after {event.time - fault.time:.2f} s"
 
 
