@@ -76,7 +76,7 @@ class PromiseCheck:
             others = list(self._run.workers.values())
         elif self._run.network.connects(leader, self._run.etcd) or self._could_not_find(leader, event):
             others.append(self._run.etcd)  # Its host needs etcd to find this coordinator.
-        if (line := worker.line) and self._host_hears(worker, line):
+        if (line := worker.line) and line in self._run.leaders.values() and self._host_hears(worker, line):
             others.append(line)  # Its host sees no reason to look for another, so a cut from this one keeps it silent.
         cuts = [cut for cut, time in self._cuts.items() if time > recent]
         if not any(_separates(cut, worker, other) for cut in cuts for other in others):
