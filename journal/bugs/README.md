@@ -25,6 +25,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A copy that had slipped in trained along for a minute, and ended the original](copy-gets-in-for-a-minute.md) | fixed |
 | [A copy that was mounted at the original's path took the live original down](copy-at-the-same-path.md) | fixed |
 | [A frozen coordinator could commit or prune checkpoints after --from-save](old-coordinator-commits-after-from-save.md) | fixed |
+| [A frozen host that is stopped as it wakes is dismissed with the last copy of its layers](woken-holder-is-dismissed.md) | fixed |
 | [A host of fae5830 that was frozen during the upgrade undid --from-save](older-host-undoes-from-save.md) | fixed |
 | [A job whose `collate` padded in `torch.empty` could never be resumed](uninitialised-padding-blocks-a-resume.md) | fixed |
 | [A late write and a stale listing together hid the newest checkpoint](late-hint-and-a-stale-listing.md) | fixed |
@@ -36,6 +37,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A restore replayed the scheduler on the restored state, and so never had the agreed hash](scheduler-replay-ruins-the-restore.md) | fixed |
 | [A resume believed a listing that lacked the newest checkpoint](short-listing-restores-an-older-save.md) | fixed |
 | [A run from before commit eed2d49 was refused by later versions](runs-of-early-commits.md) | fixed |
+| [A run that a cut between two workers has paused is stopped without a checkpoint](stop-after-a-cut-saves-nothing.md) | fixed |
 | [A run that failed on a bad example could not go on, if the fingerprint had sampled that example](mended-example-is-refused.md) | fixed |
 | [A scheduler with hidden state that added a parameter group could not be restored](replay-adds-a-group-again.md) | fixed |
 | [A spent --retract was obeyed again after a refused going back](spent-retract-acts-again.md) | fixed |
@@ -58,6 +60,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Nothing was saved if the coordinator's host lost its mount, and the other host had the same name](one-host-name-stops-all-checkpoints.md) | fixed |
 | [One host that is alone in its stage and loses the store stops all checkpoints, or a restore](stage-without-the-store.md) | fixed |
 | [One miscalculated step in the history kept a run from ever resuming](wrong-history-blocks-every-resume.md) | fixed |
+| [One reset of a worker's connection to the coordinator loses all unsaved steps](reset-loses-a-live-holder.md) | fixed |
 | [SIGHUP ended a host with no checkpoint](hang-up-saves-nothing.md) | fixed |
 | [The clean-up deletes an operator's copy, archive or export in `saves/`](clean-up-deletes-the-operator-s-files.md) | fixed |
 | [The flag for a change of token switched off the wait for a late mount](token-change-flag-begins-a-second-run.md) | fixed |

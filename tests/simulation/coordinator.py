@@ -23,6 +23,7 @@ from unbroken.coordinator.effects import (
     Effect,
     Emit,
     FindCheckpoint,
+    FindDead,
     FindRival,
     MarkInDoubt,
     Record,
@@ -232,6 +233,9 @@ class Leader(Process):
                 self.storage_thread.take_on(effect)
             case FindRival():
                 self.storage_thread.find_rival(effect)
+            case FindDead():
+                if not ((worker := run.workers[effect.worker]).alive and run.network.connects(self, worker)):
+                    self.post(self.machine.found_dead, worker.name)
             case CleanUp():
                 self.storage_thread.clean_up(effect)
             case BorrowStore():

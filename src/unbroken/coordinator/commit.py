@@ -37,7 +37,7 @@ from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.catch_up import CatchUpTracker, up_to_date
 from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.config import CoordinatorConfig
-from unbroken.coordinator.effects import EffectQueue, MarkInDoubt
+from unbroken.coordinator.effects import EffectQueue, FindDead, MarkInDoubt
 from unbroken.coordinator.inputs import (
     Difference,
     Disputes,
@@ -318,6 +318,7 @@ class CommitProtocol:
             return self._recompute(_UNLIKE_THE_HISTORY, dict.fromkeys(suspects))
         self._rates.applied(RateHashes(), step, result.carried_rates)
         self.recovery.completed(step, members, command.seq.generation)
+        self.membership.recalls.clear()
         keep = self.catch_up.updates_to_keep(self.membership.may_rejoin({*members, *self.catch_up.learners}), step)
         seconds, self.step_started_at = self.membership.now - self.step_started_at, self.membership.now
         evaluated = self._evaluation() if command.evaluate else None
@@ -463,6 +464,7 @@ class CommitProtocol:
 
     def _after_quiesce(self, command: m.Quiesce) -> None:
         membership, rendezvous = self.membership, self.rendezvous
+        membership.recalled = set()
         undelivered = self.log.decisions.keys() - {decision.voted_seq for decision in command.decisions}
         answers = (report.answer for report in self.round.reports().values())
         if any(isinstance(answer, m.Inventory) and answer.prepared in undelivered for answer in answers):
@@ -497,6 +499,10 @@ class CommitProtocol:
         if failure := self.recovery.failure:
             return self.end(events.Failed(self.out.wall, failure.message, failure.status))
         self.checkpointing.abandon_if_unagreed()
+        if state is None and self._recall_holders():
+            return None
+        if state and state.step > self.log.saved and membership.leaving and membership.unlinked & self.round.members:
+            return None if self.checkpointing.checkpoint else self._save_without_layout(state)
         if self.waits_for_a_pass:
             return self._stop_beside_a_pass(state)
         if holders := self.recovery.out_of_reach(self.round.state_hashes()):
@@ -523,6 +529,20 @@ class CommitProtocol:
         self.round.add(outsiders)
         self.out.send(outsiders, self.round.command)
         return bool(outsiders)
+
+    def _recall_holders(self) -> bool:
+        """Whether to wait for evicted workers, since a restore or a dismissal would give up steps that they hold."""
+        if not (evicted := self.membership.recallable()):
+            return False
+        hashes = self.round.state_hashes() | {worker: report.state_hashes for worker, report in evicted.items()}
+        step = max(own.step for own in hashes.values())
+        # A worker may have applied one more step than it has reported, or be about to.
+        held = {worker: own.digests for worker, own in hashes.items() if own.digests and own.step >= step - 1}
+        if step > self.log.saved and set(chain(*held.values())).issuperset(self.config.profile.layer_states()):
+            self.membership.recalled = evicted.keys() & held.keys()
+        for worker, address in self.membership.closed_unexplained().items():
+            self.out.request(FindDead(worker, address))
+        return bool(self.membership.recalled)
 
     def _save_without_layout(self, state: m.StateHashes) -> None:
         """Has the members write a checkpoint from where they are. That takes a holder of each layer, not a pipeline."""

@@ -220,7 +220,8 @@ class Coordinator:
         if linked:
             placed = [w for w in (*self.round.members, *self.catch_up.learners) if self.round.has_reached(w, 1)]
         else:  # The workers still watch their peers of the last layout, even if that never stood.
-            placed = [worker for group in groups for worker in group if worker in self.round.members]
+            watched = self.round.members - membership.unlinked if membership.leaving else self.round.members
+            placed = [worker for group in groups for worker in group if worker in watched]
         cuts = cache(lambda: self.recovery.blame.cuts(membership.cuts))
 
         @cache
@@ -274,12 +275,24 @@ class Coordinator:
             if not waiting:
                 self.commit.advance()
         elif not was_live:
-            self.out.send([worker], m.Shutdown() if report.leaving else m.Probe(membership.to_probe(worker)))
+            may_go = report.leaving and not self._may_be_needed(report)
+            self.out.send([worker], m.Shutdown() if may_go else m.Probe(membership.to_probe(worker)))
+
+    def _may_be_needed(self, evicted: m.Report) -> bool:
+        """Whether this quiesce may yet depend on an evicted worker's unsaved state."""
+        worker, membership = evicted.peer.id, self.membership
+        is_out = membership.evicted_for(worker, Reason.LEFT) or m.host_of(worker) in membership.turned_away
+        is_unsaved = bool(evicted.state_hashes.digests) and evicted.state_hashes.step > self.log.saved
+        return self.round.is_quiesce and is_unsaved and not (is_out or evicted.hung_call)
 
     def closed(self, workers: Iterable[str]) -> None:
         """These workers' connections have closed."""
         if not self.ended:
             self.commit.evict({worker: Eviction(Reason.CLOSED) for worker in workers if worker in self.membership.live})
+        self.commit.advance()
+
+    def found_dead(self, worker: str) -> None:
+        self.membership.found_dead(worker)
         self.commit.advance()
 
     def disconnect(self, disconnect: m.Disconnect) -> None:

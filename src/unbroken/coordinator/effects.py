@@ -58,6 +58,13 @@ class FindRival(Struct, frozen=True):
     asked_at: float
 
 
+class FindDead(Struct, frozen=True):
+    """Try the address of a worker whose connection has closed. Answered by `found_dead`, unless it still listens."""
+
+    worker: str
+    address: str
+
+
 class CommitCheckpoint(Struct, frozen=True):
     """Flush the history, then write this manifest. Answered by `checkpoint_committed`."""
 
@@ -99,7 +106,8 @@ class BorrowStore(Struct, frozen=True):
     worker: str
 
 
-_Request = Record | FindCheckpoint | FindRival | CommitCheckpoint | CleanUp | MarkInDoubt | BorrowStore | Resign
+_Lookup = FindCheckpoint | FindRival | FindDead
+_Request = _Lookup | Record | CommitCheckpoint | CleanUp | MarkInDoubt | BorrowStore | Resign
 Effect = Send | Emit | _Request
 
 

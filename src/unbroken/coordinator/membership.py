@@ -41,6 +41,8 @@ _BACKLOG, _MAX_WAITED = 0.05, 0.15
 """How long the coordinator reads the reports that waited through its pause, and how much of a pause counts."""
 
 _MISSED_HEARTBEATS, _MIN_PATIENCE_SECONDS = 3.5, 0.3
+_RECALLS = 3
+"""So often a worker is recalled with no step in between. Then it would cost more time than its state saves."""
 
 
 @dataclass
@@ -64,6 +66,8 @@ class _Record:
     """The peers that it was cut off from. It may return only once it reaches them."""
     lagging_since: float = math.inf
     relay_died_at: float = math.inf
+    is_dead: bool | None = None
+    """While it is evicted for a closed connection. None until that is looked into, and False unless it is shown."""
 
 
 def _alarm_counter(alarms: Sequence[str]) -> Callable[[str], int]:
@@ -115,6 +119,12 @@ class Membership:
         """For each pair of workers of which one cannot hear the other, when that was first reported."""
         self.cut_since: float | None = None
         """When the oldest cut between two responsive workers began."""
+        self.recalled: set[str] = set()
+        """The evicted workers whose state a quiesce waits for. They return despite a backoff or a cut."""
+        self.recalls = Counter[str]()
+        """How often each has so returned since the last step."""
+        self.unlinked: set[str] = set()
+        """The live workers that have returned for a stop, though they may still be cut off from a peer."""
 
     @property
     def is_large_run(self) -> bool:
@@ -151,7 +161,12 @@ class Membership:
         if worker not in self.live:
             if record.eviction and not self._may_return(record, needed):
                 return False
-            record.eviction, record.must_reach = None, frozenset()
+            if worker in self.recalled:
+                self.recalled.remove(worker)
+                self.recalls[worker] += 1
+            if self._unreached(record):
+                self.unlinked.add(worker)
+            record.eviction, record.must_reach, record.is_dead = None, frozenset(), None
             for missing in (self.awaited, self._lost_at, self.evictions.withheld):
                 missing.pop(worker, None)
             self.liveness.move(worker, Liveness.ACTIVE, self.now)
@@ -179,6 +194,19 @@ class Membership:
             self._lost_at[worker] = self.now
         del self.live[worker]
         self.leaving.discard(worker)
+        self.unlinked.discard(worker)
+
+    def closed_unexplained(self) -> dict[str, str]:
+        """The addresses of the recalled workers that may have died. Each is returned once."""
+        closed = {w: self._records[w] for w in sorted(self.recalled) if self.evicted_for(w, Reason.CLOSED)}
+        addresses = {worker: r.report.peer.address for worker, r in closed.items() if r.is_dead is None}
+        for worker in addresses:
+            closed[worker].is_dead = False
+        return addresses
+
+    def found_dead(self, worker: str) -> None:
+        if self.evicted_for(worker, Reason.CLOSED):
+            self._records[worker].is_dead = True
 
     def wait_for(self, silent_since: Mapping[str, float]) -> None:
         """Awaits those of a previous coordinator's workers that are not accounted for, in place of any others."""
@@ -208,6 +236,7 @@ class Membership:
     def laid_out(self, workers: Sequence[str], previous: Sequence[str]) -> None:
         self.evictions.laid_out(workers, previous)
         self.departed.clear()
+        self.unlinked.clear()
 
     # Failure detection.
 
@@ -396,6 +425,18 @@ class Membership:
         recent = {worker for worker in evicted if self._records[worker].evicted_at[-1] > since}
         return self.awaited.keys() | {worker for worker in recent if not self.evicted_for(worker, Reason.LEFT)}
 
+    def recallable(self) -> dict[str, Report]:
+        """The evicted workers that could be back at once: after a reset connection, or for a stop."""
+        recent, evicted = self.now - _RECENT * self._deadline, self.liveness.workers(Liveness.EVICTED)
+        records = {w: self._records[w] for w in evicted if self.recalls[w] < _RECALLS}
+        closed = {w: r for w, r in records.items() if self.evicted_for(w, Reason.CLOSED) and not r.is_dead}
+        found = {worker: record.report for worker, record in closed.items() if record.evicted_at[-1] > recent}
+        barred = Reason.LEFT, Reason.OUTVOTED, Reason.DEAF, Reason.CLOSED
+        heard = {w: r for w, r in records.items() if r.heard_at > recent and not self.evicted_for(w, *barred)}
+        in_touch = {worker: record.report for worker, record in heard.items() if not self._is_unwell(record)}
+        is_stop = self.leaving or any(report.leaving for report in (found | in_touch).values())
+        return found | in_touch if is_stop else found
+
     def to_probe(self, worker: str) -> dict[str, str]:
         """The peers that an evicted worker was cut off from, with their addresses."""
         peers = record.must_reach if (record := self._records.get(worker)) else ()
@@ -467,9 +508,13 @@ class Membership:
     def _may_return(self, record: _Record, needed: bool) -> bool:
         repeats = 0 if needed else min(len(record.evicted_at) - 1, 8)
         backoff = min(_FIRST_BACKOFF * 3**repeats, _MAX_BACKOFF) * self._deadline
-        unreached = (record.must_reach & self.live.keys()) - set(record.report.reached)
-        unwell = (
-            record.report.hung_call
-            or max(record.report.coordinator_silence, self._age(record.report)) > _RECENT * self._deadline
-        )
-        return self.now - record.evicted_at[-1] >= backoff and not (unwell or unreached)
+        is_cut_off = self._unreached(record) and not (needed and record.report.leaving)
+        is_due = self.now - record.evicted_at[-1] >= backoff and not is_cut_off
+        return (is_due or record.report.peer.id in self.recalled) and not self._is_unwell(record)
+
+    def _unreached(self, record: _Record) -> Set[str]:
+        return (record.must_reach & self.live.keys()) - set(record.report.reached)
+
+    def _is_unwell(self, record: _Record) -> bool:
+        report = record.report
+        return bool(report.hung_call) or max(report.coordinator_silence, self._age(report)) > _RECENT * self._deadline

@@ -26,7 +26,7 @@ from unbroken.comm import timings
 from unbroken.comm.etcd import Etcd
 from unbroken.comm.listener import Listener
 from unbroken.comm.sockets import Keys, Network, Socket, encode
-from unbroken.comm.system import Inbox
+from unbroken.comm.system import REAL_SYSTEM, Inbox
 from unbroken.coordinator import older_hosts, pulse
 from unbroken.coordinator.binding import Binding
 from unbroken.coordinator.config import CoordinatorConfig
@@ -38,6 +38,7 @@ from unbroken.coordinator.effects import (
     CommitCheckpoint,
     Emit,
     FindCheckpoint,
+    FindDead,
     FindRival,
     MarkInDoubt,
     Record,
@@ -66,6 +67,8 @@ _LINGER_SECONDS = 0.3
 """How long the coordinator stays after its host begins to stop, in case all hosts do and a checkpoint is needed."""
 _LAST_LENDERS = 3  # So many hosts may be asked in turn to record the end of a run that borrows its store.
 _LAST_ENTRY_SECONDS = 2.0  # At most so long, a coordinator that exits waits for etcd to note its last checkpoint.
+_KNOCK_SECONDS, _KNOCK_PAUSES = 0.1, (0.0, 0.01, 0.05, 0.2)
+"""A worker that accepts no connection so soon counts as dead. One that is dying may still accept the first."""
 
 
 def stand(candidacy: Candidacy, agent: socket.socket) -> None:
@@ -308,6 +311,8 @@ class _Server:
                     self._storage.submit(effect)
                 case FindRival():
                     self._storage.find_rival(effect)
+                case FindDead():
+                    REAL_SYSTEM.start("knock", partial(self._find_dead, effect))
                 case CleanUp():
                     self._storage.clean_up(effect)
                 case BorrowStore():
@@ -320,6 +325,16 @@ class _Server:
         self._dispatcher.flush(now, at_once=self._resigned or self._leave_at is not None)
         if self._lease.replaceable and not self._coordinator.commit.closing:
             self._store.lender, self._is_borrowing = "", False  # A host that has the store is the better coordinator.
+
+    def _find_dead(self, request: FindDead) -> None:
+        """Runs on a thread of its own."""
+        host, _, port = request.address.rpartition(":")
+        try:
+            for pause in _KNOCK_PAUSES:
+                time.sleep(pause)
+                socket.create_connection((host, int(port)), timeout=_KNOCK_SECONDS).close()
+        except (OSError, ValueError, OverflowError):
+            self._inbox.post(partial(self._coordinator.found_dead, request.worker))
 
     def _send_request(self, worker: str, request: m.StoreRequest) -> None:
         """Any thread may call this."""

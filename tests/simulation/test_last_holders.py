@@ -1,0 +1,101 @@
+"""An evicted worker that lives, and holds the last copy of its layers, costs no step."""
+
+import pytest
+
+from tests.simulation.arithmetic import Shape
+from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.worker import Worker
+from tests.simulation.world import DEADLINE
+from unbroken import events
+from unbroken.comm import messages as m
+from unbroken.comm.settings import Cadence
+from unbroken.coordinator.effects import FindCheckpoint
+from unbroken.plan.layout import LayoutConfig
+
+pytestmark = pytest.mark.parametrize("seed", JITTERS)
+
+
+def _unsaved(seed: int, hosts: tuple[int, ...]) -> tuple[Script, Worker]:
+    """A run of two stages with no checkpoint, and a worker that is alone in its stage."""
+    script = Script(scenario(hosts, Shape(4, False, 6), LayoutConfig(2, 2), cadence=Cadence(1000)), seed)
+    script.until_event(events.Stepped, step=4)
+    return script, next(group[0] for group in reversed(script.dp_groups()) if len(group) == 1)
+
+
+def _reset(script: Script, worker: Worker) -> None:
+    """As ZeroMQ does, the worker connects again a moment later."""
+    script.declare("reset_connection")
+    script.leader.hang_up(worker)
+    script.run.network.delays[worker.name] = 0.2
+    script.world.after(0.2, None, script.run.network.delays.pop, worker.name)
+
+
+def _expect_a_saved_stop(script: Script, workers: list[Worker]) -> None:
+    script.declare("leave")
+    for worker in workers:
+        worker.leave()
+    script.until(lambda: all(worker.dismissed for worker in workers), within=4 * DEADLINE)
+    assert [saved.step for saved in script.events(events.Saved)] == [script.events(events.Stepped)[-1].step]
+    assert not script.events(events.Restored)
+
+
+def test_a_reset_connection_causes_no_restore(seed: int) -> None:
+    script, lone = _unsaved(seed, (0, 1, 1, 1))
+    for step in range(6, 18, 2):
+        _reset(script, lone)
+        script.until_event(events.Stepped, step=step)
+    script.finish()
+    assert not script.events(events.Restored)
+
+
+def test_a_stop_saves_despite_a_reset_connection(seed: int) -> None:
+    script, lone = _unsaved(seed, (0, 1, 1, 1))
+    _reset(script, lone)
+    _expect_a_saved_stop(script, list(script.run.workers.values()))
+
+
+def test_a_restore_does_not_wait_for_a_dead_worker(seed: int) -> None:
+    script, lone = _unsaved(seed, (0, 1, 1, 1))
+    script.declare("kill_worker")
+    lone.kill()
+    script.until_command(m.Quiesce)
+    script.until(lambda: not script.leader.machine.round.unanswered)
+    seen = len(script.effects)
+    script.until(lambda: FindCheckpoint() in script.effects[seen - 2 :], within=0.01)
+
+
+def test_a_worker_that_is_reset_again_and_again_is_given_up(seed: int) -> None:
+    script, lone = _unsaved(seed, (0, 1, 1, 1))
+    for _ in range(20):
+        _reset(script, lone)
+        script.wait(0.25)
+        script.until(lambda: lone.name in script.leader.machine.membership.live or script.events(events.Restored))
+        if script.events(events.Restored):
+            return
+    pytest.fail("the run stands still")
+
+
+@pytest.mark.parametrize("write_seconds", [0, 2 * DEADLINE])
+@pytest.mark.parametrize("leaving", ["both", "evicted", "other"])
+def test_a_stop_saves_a_run_that_a_cut_has_paused(seed: int, leaving: str, write_seconds: float) -> None:
+    script, _ = _unsaved(seed, (0, 1, 1))
+    one, other = workers = list(script.run.workers.values())
+    script.declare("cut_pair")
+    script.cut([one.name], [other.name])
+    script.until_event(events.Paused)
+    script.wait(2 * DEADLINE)
+    if write_seconds:
+        script.declare("store_away")
+        script.world.after(write_seconds, None, script.cut([one.name, other.name], ["store"]))
+    chosen = [w for w in workers if leaving in ("both", "evicted" if w.name in script.evicted() else "other")]
+    _expect_a_saved_stop(script, chosen)
+
+
+def test_a_frozen_worker_that_is_stopped_as_it_wakes_saves(seed: int) -> None:
+    script, lone = _unsaved(seed, (0, 1, 1))
+    script.declare("freeze_worker")
+    lone.freeze()
+    script.until_event(events.Paused)
+    lone.protocol.leaving = True
+    lone.thaw()
+    _expect_a_saved_stop(script, [lone])
