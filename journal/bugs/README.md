@@ -13,6 +13,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A hook can still delete or add files in the preflight's trials](trials-delete-a-hook-s-files.md) | **open** |
 | [A spot check that fails on a host that was long silent may find no checkpoint to go back to](finding-of-a-long-silent-host.md) | **open** |
 | [A stop saves nothing if one optimizer update outlasts --stop-timeout](stop-in-a-long-update-saves-nothing.md) | **open** |
+| [A stop that comes during a checkpoint needs time for two](stop-during-a-checkpoint.md) | **open** |
 | [New hosts that do not fit keep the run if they have more workers than it had](larger-newcomer-takes-the-run.md) | **open** |
 | [--from-save was obeyed again at each restart, also after the run had finished](from-save-obeyed-again.md) | fixed |
 | [A --forget-run that was left on the line acted again](spent-forget-run-acts-again.md) | fixed |
@@ -46,6 +47,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A stop saved nothing if one forward or backward pass outlasted --stop-timeout](stop-in-a-long-pass-saves-nothing.md) | fixed |
 | [A stop saved nothing if the coordinator was gone and etcd was away](stop-with-no-coordinator-saves-nothing.md) | fixed |
 | [A stop saved nothing if the step under way outlasted --stop-timeout](stop-in-a-long-step-saves-nothing.md) | fixed |
+| [A stop saves nothing while a layout is being loaded](stop-during-a-load-saves-nothing.md) | fixed |
 | [A worker that gave its state to many newcomers over a slow link was evicted as cut off](giver-of-state-evicted-as-cut-off.md) | fixed |
 | [A worker that received frozen layers held them twice, and ran out of memory](frozen-layers-held-twice.md) | fixed |
 | [A write to S3 that arrived late took steps out of the history](late-s3-write-shortens-the-history.md) | fixed |
@@ -138,6 +140,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A loss's count that had a gradient was detached in silence](count-with-a-gradient.md) | fixed |
 | [A model with `is_causal: false` was trained with causal attention](huggingface-is-causal-ignored.md) | fixed |
 | [A rebuilt read-only mapping lost its attributes or its class](read-only-mapping-loses-its-class.md) | fixed |
+| [A repaired group stays on one machine while a learner builds](learner-keeps-a-group-on-one-machine.md) | fixed |
 | [A restarted side of a tie computes the steps before it alone](restarted-side-trains-alone.md) | fixed |
 | [A restore lost a scheduler's attributes that could not be flattened](scheduler-state-dropped-in-silence.md) | fixed |
 | [A resume lost an optimizer's own tensors, and those of a hook that is a method or an object](own-attributes-left-out.md) | fixed |
@@ -247,6 +250,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A bug that hits hundreds of workers is retried for ever](faults-of-a-large-run-crowd-each-other-out.md) | fixed |
 | [A call in which every worker was killed was retried for ever](killed-call-is-retried-for-ever.md) | fixed |
 | [A coordinator that kept crashing was replaced for ever](crashing-coordinator-is-replaced-for-ever.md) | fixed |
+| [A cut is never ended while one of its ends keeps stalling](cut-with-a-stuttering-end.md) | fixed |
 | [A deposed coordinator overwrote the status, even after the run had finished](deposed-coordinator-overwrites-the-status.md) | fixed |
 | [A firewall that rejects connections caused two elections a second](rejecting-firewall-makes-elections-endless.md) | fixed |
 | [A healthy worker crashed as it looked at its training thread's frames](stall-timer-reads-a-freed-frame.md) | fixed |

@@ -12,4 +12,4 @@ Severity: broken promise. Status: fixed.
 
 **Test.** `tests/simulation/test_failovers.py::test_a_worker_that_stalls_twice_does_not_get_its_peer_evicted`.
 
-**Cost.** A real cut is ended later if one of its ends keeps stalling for over a quarter of a deadline. Other cuts are still ended within the deadline.
+**Cost.** A real cut is [ended later](cut-with-a-stuttering-end.md) if one of its ends keeps stalling for over a quarter of a deadline. Other cuts are still ended within the deadline.

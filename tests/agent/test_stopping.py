@@ -15,7 +15,7 @@ import psutil
 import pytest
 
 from tests.support.checkpoint_runs import JOB, UNHURRIED, assert_exact, last, run, start, step_on
-from tests.support.fault_trial import DEADLINE, Trial, boss, pids, settled
+from tests.support.fault_trial import DEADLINE, Trial, boss, dp_groups, pids, settled
 from tests.support.harness import PATIENCE, Command, Event, sets
 from tests.support.servers import EtcdCluster, eventually
 from unbroken.checkpoint.catalog import saved_steps
@@ -559,6 +559,18 @@ def test_a_stop_checkpoints_although_a_recovery_is_already_waiting_for_a_long_pa
         trial.arm("forward", "sleep", 3600, only=slow).fired()
         os.kill(dies, signal.SIGKILL)
         host.wait_for("evicted")
+        host.process.terminate()
+        host.wait(TERMINATED)
+    assert saved_steps(open_store(str(trial.directory))) == [last(host, "step")]
+
+
+def test_a_stop_checkpoints_although_a_hand_over_is_waiting_for_a_builder(tmp_path: Path) -> None:
+    flags = ("--stages", 2, "--max-stages", 2, "--save-every", "1h", "--stop-timeout", 15, "--max-restarts", 0)
+    with Trial(tmp_path, *flags) as trial:
+        (lone,), pair = sorted(dp_groups(settled(host := trial.run(3), 3)), key=len)
+        traps = [trial.arm("in-a-builder", "sleep", 3600, only=pid) for pid in pair]
+        os.kill(lone, signal.SIGTERM)
+        eventually(lambda: any(trap.firings() for trap in traps), "a builder")
         host.process.terminate()
         host.wait(TERMINATED)
     assert saved_steps(open_store(str(trial.directory))) == [last(host, "step")]

@@ -101,6 +101,7 @@ PHASES = {
     "giving-in-a-quiesce": Point("unbroken.worker.hand_over:HandOver", "_send_pieces", lambda own: own.owed),
     "joining": Point("unbroken.numerics.layer_state:LayerState", "load", after=True),
     "building": Point("unbroken.numerics.model:Model", "build"),
+    "in-a-builder": Point("torch.nn:Linear", "reset_parameters"),
     "sending-an-update": Point("unbroken.worker.catch_up:StateTransfer", "send_update"),
     "keeping-up": Point("unbroken.worker.catch_up:StateTransfer", "_receive_updates", after=True),
 }

@@ -14,6 +14,7 @@ from tests.simulation.run import simulate
 from tests.simulation.scenario import WRONG_HOSTS
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.test_bad_hosts import make_the_same_mistake, placed, training
+from tests.simulation.test_stops import build_slowly
 from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE
 from unbroken import events
@@ -465,6 +466,27 @@ def test_a_group_that_is_left_on_one_host_is_mixed_again(change: str) -> None:
     assert all(len({worker.host for worker in group}) == 2 for group in script.dp_groups())
     script.finish()
     assert len(script.events(events.LaidOut)) == layouts
+
+
+@jitters
+def test_a_repaired_group_is_mixed_again_although_a_learner_is_building(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = training(seed, (0, 3, 3), stages=2, step_seconds=4.0, steps=30)
+    script.declare("kill_worker")
+    build_slowly(monkeypatch, 20.0)
+    script.until_event(events.Stepped)
+    script.wait(2.0)
+    group = script.dp_groups()[0]
+    next(worker for worker in group if [other.host for other in group].count(worker.host) == 1).kill()
+    script.until_event(events.LaidOut, repaired=True)
+    script.until(lambda: script.leader.machine.catch_up.learners)
+    script.until_event(events.Stepped)
+    script.wait(1.0)
+    assert all(len({worker.host for worker in group}) == 2 for group in script.dp_groups())
+    monkeypatch.undo()
+    script.finish()
+    assert len(script.events(events.LaidOut)[-1].workers) == 6
 
 
 @pytest.mark.parametrize("faulty", ["h1-0", "h1-1", "h2-0", "h2-1"])

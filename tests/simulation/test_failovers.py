@@ -748,6 +748,26 @@ def test_a_worker_that_stalls_twice_does_not_get_its_peer_evicted(
 
 
 @_jittered
+@pytest.mark.parametrize(("stall", "stages"), [(0.3, 1), (0.3, 3), (0.6, 3)])
+def test_a_cut_is_ended_although_one_end_keeps_stalling(seed: int, stall: float, stages: int) -> None:
+    script = _training(seed, (0, 1, 1, 1), stages=stages)
+    script.declare("freeze_worker", "partition")
+    workers = [worker for group in script.dp_groups() for worker in group]
+
+    def stutter(times: int) -> None:
+        for _ in range(times):
+            workers[1].freeze()
+            script.wait(stall * DEADLINE)
+            workers[1].thaw()
+            script.wait(0.07 * DEADLINE)
+
+    stutter(15)
+    script.cut([workers[0].host], [workers[1].host])
+    stutter(7)
+    assert script.evicted() == {workers[1].name}
+
+
+@_jittered
 def test_a_host_that_had_no_time_to_find_one_coordinator_gets_time_to_find_the_next(seed: int) -> None:
     """etcd goes away before h3 has seen the winner, which then freezes. h3 also sees the next winner a little late."""
     script = _training(seed, (0, 1, 1, 1))

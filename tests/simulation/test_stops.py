@@ -8,13 +8,17 @@ import pytest
 from msgspec.structs import replace
 
 from tests.simulation.arithmetic import Shape
+from tests.simulation.instrumented import _Model
+from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.test_findings import CoordinatorHarness, _checkpoint, _state, _working
 from unbroken import events
 from unbroken.comm import messages as m
+from unbroken.comm.settings import Cadence
 from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.dispatcher import Dispatcher
 from unbroken.coordinator.recovery import Recovery
 from unbroken.numerics.data_order import HeldOut
+from unbroken.plan.layout import LayoutConfig
 
 
 def _wait(harness: CoordinatorHarness, start: int, end: int) -> None:
@@ -136,3 +140,60 @@ def test_a_worker_at_an_older_step_writes_no_frozen_layer_for_a_paused_run(monke
     machine.membership.leaving.add("a")
     machine.commit.advance()
     assert machine.command.writers == {"0": ("a",), "1": ("a",)}
+
+
+def build_slowly(monkeypatch: pytest.MonkeyPatch, seconds: float) -> None:
+    build = _Model.build
+
+    def slowly(model: _Model, index: int, at_start: bool) -> None:
+        build(model, index, at_start)
+        model._worker.world.sleep(seconds)
+
+    monkeypatch.setattr(_Model, "build", slowly)
+
+
+def _unsaved(seed: int, hosts: tuple[int, ...], stages: int) -> Script:
+    script = Script(scenario(hosts, Shape(8, False, 6), LayoutConfig(stages, stages), cadence=Cadence(100)), seed)
+    script.until_event(events.Stepped, step=5)
+    script.declare("stop_host")
+    return script
+
+
+def _last_step_is_saved(script: Script) -> bool:
+    return [saved.step for saved in script.events(events.Saved)] == [script.events(events.Stepped)[-1].step]
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+@pytest.mark.parametrize("closing", [False, True])
+@pytest.mark.parametrize("cause", ["newcomer", "hand-over"])
+def test_a_stop_does_not_wait_for_a_long_load(
+    seed: int, closing: bool, cause: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = _unsaved(seed, (0, 1), 1) if cause == "newcomer" else _unsaved(seed, (0, 1, 1, 1), 2)
+    build_slowly(monkeypatch, 25.0)
+    if cause == "newcomer":
+        script.run.add_host(2)
+    else:
+        min(script.dp_groups(), key=len)[0].leave()
+    script.until_command(m.Assign)
+    script.wait(1.0)
+    machine = script.leader.machine
+    machine.commit.closing = closing
+    for host in script.run.hosts[1:]:
+        host.stop()
+    script.until(lambda: not machine.membership.live and not machine.owes_checkpoint(), within=40.0)
+    assert _last_step_is_saved(script)
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_a_stop_goes_back_to_its_load_if_only_the_newcomers_can_write(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = _unsaved(seed, (0, 1), 1)
+    script.declare("partition")
+    build_slowly(monkeypatch, 1.0)
+    script.cut(["h1"], ["store"])
+    script.run.add_host(2)
+    script.until_command(m.Assign)
+    script.leader.machine.commit.closing = True
+    script.until(lambda: _last_step_is_saved(script), within=40.0)

@@ -75,7 +75,7 @@ class Admission:
         ready = (outsiders - coming) & {*self._direct, *catch_up.learners, *proposed}
         due = self._batch_is_due(ready, coming, len(members)) or balancer.wants_new_layout
         self._welcoming = due or bool(catch_up.being_fed())
-        if self._welcoming and self._direct & outsiders:
+        if balancer.must_mix or (self._welcoming and self._direct & outsiders):
             return True
         return due and not catch_up.learners  # A quiesce would set the learners back, and their joining brings one.
 

@@ -137,6 +137,9 @@ class CommitProtocol:
     _rates: CarriedRates = field(default_factory=CarriedRates)
     _disputes: Disputes = field(default_factory=Disputes)
     _stop_asked_at: float = math.inf
+    _assigned_at: float = 0.0
+    _gave_up_load: bool = False
+    """Whether this stop has abandoned an `Assign`. It then saves the state from where that is."""
     _is_waiting: bool = False
     """Whether this generation has waited, as for `_must_wait`. It then computes nothing."""
 
@@ -425,25 +428,37 @@ class CommitProtocol:
         return not usable(live - leaving - self.recovery.blame.avoided(live, usable))
 
     def hurry_stop(self) -> None:
-        """Abandons a step or an evaluation that keeps a stop waiting. The step before it is whole, and can be saved."""
+        """Abandons a step, an evaluation or a load that keeps a stop waiting. The last step is whole, and is saved."""
         asked, command = self._stop_is_asked(), self.round.command
         self._stop_asked_at = min(self._stop_asked_at, self.membership.now) if asked else math.inf
+        self._gave_up_load &= asked
         if not asked or self.out.ended or self._final_checkpoint:
             return
+        if self._gave_up_load and self.checkpointing.blocking():  # The load may get the state to those who can write.
+            self._gave_up_load = False
+            self.checkpointing.abandon()
+        if isinstance(command, m.Assign) and self._load_delays_saving(command):
+            self._gave_up_load = True
+            self.quiesce()
         computes = isinstance(command, m.Work) and (command.compute or command.evaluate)
         waits_for_passes = isinstance(command, m.Quiesce) and not command.for_a_stop and self.round.unanswered
         if (computes or waits_for_passes) and self._stop_is_overdue():
             self.recovery.may_repair &= self.stopping()  # A repair would keep the leaving workers in their places.
             self.quiesce()
 
+    def _load_delays_saving(self, command: m.Assign) -> bool:
+        seconds = self.membership.now - max(self._stop_asked_at, self._assigned_at)
+        is_overdue = seconds > _STOP_PATIENCE * self.config.stop_timeout and command.step > self.log.saved
+        return is_overdue and self.stopping() and not self.checkpointing.unable
+
     def _stop_is_asked(self) -> bool:
         return self.closing or not self.membership.leaving.isdisjoint(self.round.members)
 
     @property
-    def waits_for_a_pass(self) -> bool:
-        """Whether a member has answered a stop's quiesce from within a pass."""
+    def stops_without_layout(self) -> bool:
+        """Whether a stop gets no layout in time: it gave up a load, or a member has answered from within a pass."""
         answers = (report.answer for report in self.round.reports().values())
-        return any(isinstance(answer, m.Inventory) and answer.in_pass for answer in answers)
+        return self._gave_up_load or any(isinstance(answer, m.Inventory) and answer.in_pass for answer in answers)
 
     def _stop_is_overdue(self) -> bool:
         patience = _STOP_PATIENCE if self.stopping() else _HAND_OVER_PATIENCE
@@ -503,8 +518,8 @@ class CommitProtocol:
             return None
         if state and state.step > self.log.saved and membership.leaving and membership.unlinked & self.round.members:
             return None if self.checkpointing.checkpoint else self._save_without_layout(state)
-        if self.waits_for_a_pass:
-            return self._stop_beside_a_pass(state)
+        if self.stops_without_layout:
+            return self._stop_without_layout(state)
         if holders := self.recovery.out_of_reach(self.round.state_hashes()):
             return self._hand_over_through_the_store(holders, state)
         if self.recovery.loops.suspects_loading and self.balancer.usable(self.round.members) and self._must_wait():
@@ -570,8 +585,8 @@ class CommitProtocol:
     def _has_other_writers(self) -> bool:
         return self.recovery.can_do_without_writers(self.checkpointing.unable)
 
-    def _stop_beside_a_pass(self, state: m.StateHashes | None) -> None:
-        """No layout can be made until the pass ends. So those that are leaving save the state, and not hand it over."""
+    def _stop_without_layout(self, state: m.StateHashes | None) -> None:
+        """No layout can be made in time. So those that are leaving save the state, and not hand it over."""
         if self.checkpointing.checkpoint or not self._stop_is_asked():
             return
         if state and state.step > self.log.saved:
@@ -616,6 +631,7 @@ class CommitProtocol:
         self.round.members = {*layout.workers, *(transfer.sender for transfer in transfers)}
         left_out = set(previous.workers if previous else ()) - set(layout.workers)
         self.rendezvous.assigned()
+        self._assigned_at = self.membership.now
         self.recovery.loops.began_loading(self.round.command.seq.generation)
         self.open_checks.left(left_out, state.step)
         if previous is None:

@@ -131,7 +131,7 @@ class Coordinator:
         if self.commit.finding:
             return False
         stuck = self.commit.paused and not self.round.unanswered
-        done = stuck or (self.log.progress <= self.log.saved and (self._idle or self.commit.waits_for_a_pass))
+        done = stuck or (self.log.progress <= self.log.saved and (self._idle or self.commit.stops_without_layout))
         return self.commit.closing and bool(self.checkpointing.checkpoint or (self.round.members and not done))
 
     def another_host_would_save(self) -> bool:

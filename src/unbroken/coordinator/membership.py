@@ -40,6 +40,8 @@ _LISTED = 0.07
 _BACKLOG, _MAX_WAITED = 0.05, 0.15
 """How long the coordinator reads the reports that waited through its pause, and how much of a pause counts."""
 
+_MAX_RESTARTS = 3
+"""A complaint that an end's stalls have restarted so often is due."""
 _MISSED_HEARTBEATS, _MIN_PATIENCE_SECONDS = 3.5, 0.3
 _RECALLS = 3
 """So often a worker is recalled with no step in between. Then it would cost more time than its state saves."""
@@ -117,6 +119,10 @@ class Membership:
         """The previous coordinator's `back_since`."""
         self._cuts: dict[tuple[str, str], float] = {}
         """For each pair of workers of which one cannot hear the other, when that was first reported."""
+        self._aging: set[tuple[str, str]] = set()
+        """The cuts whose ends were both on time at the last check."""
+        self._restarts: Counter[tuple[str, str]] = Counter()
+        """For each complaint that still stands, how often a stall has restarted it."""
         self.cut_since: float | None = None
         """When the oldest cut between two responsive workers began."""
         self.recalled: set[str] = set()
@@ -318,24 +324,34 @@ class Membership:
         # A worker that has stalled again is not cut off. So a complaint starts anew while either end is late.
         aging = {pair: since for pair, since in self._cuts.items() if not any(map(self._is_late, pair))}
         self._cuts = {pair: aging.get(pair, self.now) for pair in sorted(pairs)}
-        lasting = self._lasting_cuts(workers)
+        stutterers, lasting = self._note_restarts(), self._lasting_cuts(workers)
         if not lasting:
             self.cut_since = None
         elif self.cut_since is None or min(lasting.values()) > self.cut_since + _LISTED * self._deadline:
             self.cut_since = min(lasting.values())  # It is kept steady, since each change is sent to all hosts.
         if any(self.now - since > SILENCE * self._deadline for since in lasting.values()):
             self._cuts = dict.fromkeys(sorted(lasting), self.now) | self._cuts
-        elif all(self.now - since < _COMPLAINTS * self._deadline for since in self._cuts.values()):
+        elif not stutterers and all(self.now - since < _COMPLAINTS * self._deadline for since in self._cuts.values()):
             return {}
         found, pairs = {}, set(self._cuts)
         while pairs:
             counts = Counter(worker for pair in pairs for worker in pair)
             counts.update(w for w in list(counts) for peer in self.live[w].peer_silences if peer in self.awaited)
-            worst = max(counts, key=lambda worker: (counts[worker], rank(worker), worker))
+            worst = max(counts, key=lambda worker: (counts[worker], worker in stutterers, rank(worker), worker))
             others = sorted(a if b == worst else b for a, b in pairs if worst in (a, b))
             found[worst] = Eviction(Reason.CUT_OFF, ", ".join(others[:3]))
             pairs = {pair for pair in pairs if worst not in pair}
         return found
+
+    def _note_restarts(self) -> set[str]:
+        """Returns the late ends of the complaints that have now been restarted too often."""
+        late, live = {pair for pair in self._cuts if any(map(self._is_late, pair))}, self.live
+        restarted, self._aging = late & self._aging, self._cuts.keys() - late
+        self._restarts.update(restarted)
+        for a, b in list(self._restarts):
+            if not (a in live and b in live and (b in live[a].unreachable or a in live[b].unreachable)):
+                del self._restarts[a, b]
+        return {w for pair in restarted if self._restarts[pair] >= _MAX_RESTARTS for w in pair if self._is_late(w)}
 
     def _lasting_cuts(self, workers: Collection[str]) -> dict[tuple[str, str], float]:
         """Since when each pair has been cut off while both reported, whatever layouts and coordinators came between."""

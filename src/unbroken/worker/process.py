@@ -141,7 +141,7 @@ class _TrainingThread:
             self._is_reseeded = True  # All threads share the generators.
             return
         self._is_loading = False
-        self.stand_in.announce(in_call=False)
+        self.stand_in.announce("")
         if self._is_reseeded:
             self._is_reseeded = False
             self.announce_call("")
@@ -153,7 +153,7 @@ class _TrainingThread:
             self._transport.check(self._generation)
         self._watchdog.write(self._generation, call, self._timer.announce(call))
         if call:
-            self.stand_in.announce(in_call=True)
+            self.stand_in.announce(call)
         self._is_loading = call in LOADING
 
     def give_up_load(self, *_: object) -> None:

@@ -1,6 +1,6 @@
-"""Lets a stop save a worker's state while its training thread is in a pass that may outlast --stop-timeout.
+"""Lets a stop save a worker's state while it is in a pass or a builder that may outlast --stop-timeout.
 
-A pass changes no state, so another thread can copy it. If a layer does touch a buffer meanwhile, the copy lacks the
+Neither changes state, so another thread can copy it. If a layer does touch a buffer meanwhile, the copy lacks the
 agreed hash, and the coordinator drops it. If the copy calls `get_extra_state`, the pass does not count.
 """
 
@@ -11,7 +11,8 @@ from collections.abc import Callable, Sequence
 from typing import NoReturn
 
 from unbroken.comm.messages import SequenceNumber
-from unbroken.worker.protocol import Compute, Snapshot, SnapshotWithoutLayout, Stop, Task
+from unbroken.numerics.names import BUILDING
+from unbroken.worker.protocol import CatchUp, Compute, Load, Snapshot, SnapshotWithoutLayout, Stop, Task
 
 _PATIENCE = 0.2
 """The fraction of --stop-timeout for which a pass may go on. After its end, a hand-over needs no checkpoint."""
@@ -25,7 +26,7 @@ class StandIn:
         self._patience = _PATIENCE * stop_timeout
         self._offers: queue.SimpleQueue[Sequence[Task]] = queue.SimpleQueue()
         self._task: Task | None = None
-        self._in_call = False
+        self._call = ""
         self._call_ends = threading.Lock()
         """Held while standing in, which keeps the training thread inside the user's code."""
         self._served = SequenceNumber(0, 0)
@@ -40,10 +41,10 @@ class StandIn:
         self._task = task
         return not (isinstance(task, Snapshot) and task.seq <= self._served)
 
-    def announce(self, in_call: bool) -> None:
-        """For the training thread, as it enters and leaves the user's code."""
+    def announce(self, call: str) -> None:
+        """For the training thread, as it enters the user's code, and with an empty name as it leaves."""
         with self._call_ends:
-            self._in_call = in_call
+            self._call = call
 
     def offer(self, tasks: Sequence[Task]) -> None:
         """Takes the tasks of a stop's `Quiesce`, which the training thread has been given too."""
@@ -57,18 +58,24 @@ class StandIn:
             while self._offers.empty() and (task := self._task) and task.seq < tasks[0].seq:
                 if task is not waited_for:
                     waited_for, due = task, time.monotonic() + self._patience
-                if isinstance(task, Compute) and time.monotonic() > due and self._serve(task, tasks, perform):
+                if time.monotonic() > due and self._serve(task, tasks, perform):
                     break
                 time.sleep(_POLL_SECONDS)
 
-    def _serve(self, long_task: Compute, tasks: Sequence[Task], perform: Callable[[Task], None]) -> bool:
+    def _serve(self, long_task: Task, tasks: Sequence[Task], perform: Callable[[Task], None]) -> bool:
         with self._call_ends:
-            if not (self._in_call and self._task is long_task):
+            if not (self._task is long_task and _is_harmless(long_task, self._call)):
                 return False
             self._served = tasks[0].seq
             for task in tasks:
                 perform(task)
         return True
+
+
+def _is_harmless(task: Task, call: str) -> bool:
+    if isinstance(task, Load | CatchUp):  # These also apply updates.
+        return call.startswith(BUILDING)
+    return isinstance(task, Compute) and bool(call)
 
 
 def _leaves_state_alone(task: Task) -> bool:

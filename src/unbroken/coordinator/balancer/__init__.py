@@ -55,11 +55,15 @@ class Balancer:
         """The layout to switch to at the next quiesce."""
         self.planned_for: Set[str] = set()
         """The workers that were available for the last plan."""
+        self.must_mix = False
+        """Whether a repair has left a group on one machine, and the members alone can change that."""
         self._config, self._membership = config, membership
         self._costs, self._calibration = Costs(config.profile), Calibration(config.profile)
         self._drift, self._link = LayerDrift(), REMOTE_BYTES_PER_SECOND
         self._recent_seconds: deque[float] = deque(maxlen=_RECENT_STEPS)
         self._plan_is_stale, self._after_eviction, self._repairing = True, False, False
+        self._is_repaired = False
+        """Whether the layout came from a repair, and not from the planner."""
         self._proposal_is_faster = False
         """Whether the proposal is worth a quiesce even apart from what its newcomers add."""
         self._searched_at: Sequence[float] = ()
@@ -210,6 +214,7 @@ class Balancer:
         gain_beyond_size = seconds * min(len(members) / len(placed), 1) - plan.seconds
         # A repair may have left a group on one host.
         safer = placed == members and not keep_shape and _on_one_host(plan.layout) < _on_one_host(self.layout)
+        self.must_mix = self._is_repaired and not keep_shape and self._can_mix(members, held)
         self._proposal_is_faster = faster = safer or gain_beyond_size > self._min_gain(seconds, len(candidates))
         self.proposal = plan.layout if faster or placed - members or has_learners else None
         if faster or (self.proposal and self.proposal.cuts != self.layout.cuts):
@@ -221,7 +226,8 @@ class Balancer:
         """Call this when `workers` are laid out. Returns the proposal, if it suits them and there is no repair."""
         proposal, planned_for = self.proposal, self.planned_for
         self.proposal, self.planned_for, self._plan_is_stale, self._repairing = None, set(workers), True, repairing
-        self._after_eviction = self._proposal_is_faster = False
+        self._after_eviction = self._proposal_is_faster = self.must_mix = False
+        self._is_repaired = repairing
         if repairing or not proposal or not set(proposal.workers) <= set(workers) <= planned_for:
             return None
         if self.layout and set(proposal.workers) == set(self.layout.workers):
@@ -239,6 +245,12 @@ class Balancer:
             return False
         self._restarted, self._restart_gain = restart, 0.0
         return True
+
+    def _can_mix(self, members: Set[str], held: Mapping[str, frozenset[str]]) -> bool:
+        assert self.layout is not None
+        unmixed = _on_one_host(self.layout)
+        workers = self.usable(members) if unmixed else []
+        return bool(workers) and _on_one_host(self.plan({w: held[w] for w in workers})) < unmixed
 
     def _min_gain(self, seconds: float, workers: int) -> float:
         """The seconds that a new layout must take off a step. A gain that pays back in one step is always enough."""
