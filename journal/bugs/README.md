@@ -88,6 +88,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A `zero_grad` that first keeps gradients after 53 updates is ignored](zero-grad-that-acts-late.md) | **open** |
 | [A barred host trains alone if all who knew of its bar are gone](bar-dies-with-all-who-knew.md) | **open** |
 | [A frozen host can undo a backup that needed no --forget-run](backup-that-nobody-recognises.md) | **open** |
+| [A global or scheduler's step hook loses state that first acts beyond the trials](unsaved-state-of-a-global-hook.md) | **open** |
 | [A random mask in `optimizer` can hide a factor that is meant for one layer](random-mask-hides-a-factor.md) | **open** |
 | [A resume loses an optimizer's tensors in a global](optimizer-state-in-a-global.md) | **open** |
 | [A scheduler may first go wrong beyond the steps that are tried](scheduler-beyond-its-trials.md) | **open** |
@@ -177,6 +178,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An auxiliary loss that an autograd function injects was divided by the batch's count](injected-auxiliary-loss.md) | fixed |
 | [An earlier run could not be resumed if its scheduler had no `last_epoch`](earlier-scheduler-without-last-epoch.md) | fixed |
 | [An evaluation depended on which micro-batches a worker had seen](evaluation-depends-on-the-layout.md) | fixed |
+| [An optimizer that goes by signs could accumulate through `zero_grad` unnoticed](sign-hides-a-zero-grad.md) | fixed |
 | [An optimizer that keeps gradients in its own `zero_grad` trains unlike the plain loop](zero-grad-is-never-called.md) | fixed |
 | [An optimizer that looked across layers only after a warm-up was accepted](late-coupling-accepted.md) | fixed |
 | [An outvoted host with most of the workers was never doubted, and later trained alone](outvoted-host-clears-itself.md) | fixed |
@@ -272,6 +274,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A read error under a large spilled shard killed the worker](disk-error-under-a-large-spill.md) | fixed |
 | [A restarted host could not rejoin once the checkpoint of its --from-save had been pruned](from-save-locks-a-restarted-host-out.md) | fixed |
 | [A run never ends if only workers that were left out as slow can write its last checkpoint](slow-worker-is-not-called-in-to-write.md) | fixed |
+| [A scheduler whose hook counts in the scheduler was refused](scheduler-s-hook-is-refused.md) | fixed |
 | [A stop took twice --stop-timeout, or never ended if nobody read the output](stop-overruns-its-timeout.md) | fixed |
 | [A temporary folder that hung under a spilled shard stopped all checkpoints](hung-temporary-folder-stops-checkpoints.md) | fixed |
 | [A temporary folder that was missing, cleaned or read-only crashed the host](temporary-folder-crashes-the-host.md) | fixed |

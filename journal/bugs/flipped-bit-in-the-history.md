@@ -8,8 +8,8 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** The history's lines had no checksum.
 
-**Fix.** The lines of steps and evaluations end in one. A mismatch makes the file damaged, like one that cannot be parsed.
+**Fix.** The lines of steps and evaluations end in one. At a mismatch `verify` fails, and `history` exits 1. Other events have none, and the dashboard, `status` and a resume do not check it.
 
 **Test.** `tests/observe/test_verify.py::test_a_flipped_bit_in_a_step_s_numbers_is_found`.
 
-**Cost.** 17 bytes a step, in a field that earlier versions ignore. Their own lines stay unchecked.
+**Cost.** 17 bytes a step, in a field that earlier versions ignore. Their own lines stay unchecked. Those two commands read the history twice.

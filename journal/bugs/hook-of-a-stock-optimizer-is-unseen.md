@@ -8,7 +8,7 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** An optimizer counted as PyTorch's own by the hooks that it had when `optimizer` returned it. So no long trial was made.
 
-**Fix.** Those hooks now count as the job's code, for the preflight and the spot checks. State that they keep is not saved, since that would change the hashes of sound runs. So the job is refused if that state acts.
+**Fix.** Those hooks now count as the job's code, for the preflight and the spot checks. State that they keep is not saved, since that would change the hashes of sound runs. So the job is refused if that state acts [in a trial](unsaved-state-of-a-global-hook.md).
 
 **Test.** `tests/preflight/test_other_layers.py::test_step_hooks_are_tried_wherever_they_were_registered`.
 

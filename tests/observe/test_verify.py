@@ -357,5 +357,4 @@ def test_a_flipped_bit_in_a_step_s_numbers_is_found(honest: Path, tmp_path: Path
     data[data.index(b".", data.index(b'"grad_norm":')) + 1] ^= 1
     segment.write_bytes(data)
     assert not (result := verify(str(copy))).ok and "checksum" in str(result)
-    with pytest.raises(Damaged, match=segment.name):
-        read_terms(open_store(str(copy)))
+    assert segment.name in unbroken("history", copy, status=1).errors

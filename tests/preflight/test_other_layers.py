@@ -45,9 +45,6 @@ OUTCOMES: list[tuple[dict[str, Any], str]] = [
     ({"optimizer": "never swaps", "scheduler": "swaps, and is replayed", "at": 200, "steps": 400}, ""),
     ({"scheduler": "watches", "at": 200, "steps": 400}, ""),
     ({"scheduler": "by size"}, "other rates at step 5.* the size of the parameters"),
-    ({"optimizer": "accumulates", "at": 4}, "zero_grad keeps gradients"),
-    ({"optimizer": "accumulates", "at": 1}, ""),
-    ({"optimizer": "has master weights"}, ""),
     ({"count": "learnt"}, r"count\.detach"),
     *(({"optimizer": name}, "") for name in ("clips each layer", "logs, and trains the head", "watches", "averages")),
     *(({"optimizer": name, "steps": 4000}, "") for name in ("clips", "adds", "ruled")),
@@ -55,9 +52,19 @@ OUTCOMES: list[tuple[dict[str, Any], str]] = [
 ]
 
 
-def test_the_preflight_refuses_only_what_acts_within_the_run() -> None:
-    found = outcomes(path("across"), {str(arguments): {"steps": 40_000} | arguments for arguments, _ in OUTCOMES})
-    for arguments, refusal in OUTCOMES:
+CLEARING_AND_HOOKS: list[tuple[dict[str, Any], str]] = [
+    ({"optimizer": "accumulates", "at": 4}, "zero_grad keeps gradients"),
+    ({"optimizer": "accumulates", "at": 1}, ""),
+    ({"optimizer": "accumulates signs", "at": 4}, "zero_grad keeps gradients"),
+    ({"scheduler": "shrinks", "steps": 200}, ""),
+    ({"optimizer": "has master weights"}, ""),
+]
+
+
+@pytest.mark.parametrize("cases", [OUTCOMES, CLEARING_AND_HOOKS], ids=["across layers", "zero_grad and hooks"])
+def test_the_preflight_refuses_only_what_acts_within_the_run(cases: list[tuple[dict[str, Any], str]]) -> None:
+    found = outcomes(path("across"), {str(arguments): {"steps": 40_000} | arguments for arguments, _ in cases})
+    for arguments, refusal in cases:
         status, message = found[str(arguments)]
         assert (status, bool(re.search(refusal, message))) == (2 if refusal else 0, True), (arguments, message)
 
@@ -67,6 +74,11 @@ def test_step_hooks_are_tried_wherever_they_were_registered() -> None:
     cases = {str(one): one | {"steps": 200} for one in [*lossy, {"global_hook": "log"}, {"scheduler": "hooks a log"}]}
     found = outcomes(path("across"), cases)
     assert [(status, "would lose" in why) for status, why in found.values()] == 2 * [(2, True)] + 2 * [(0, False)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unsaved-state-of-a-global-hook.md")
+def test_so_is_one_whose_state_first_acts_beyond_the_trials() -> None:
+    assert outcomes(path("across"), {"": {"scheduler": "hooks a later look-ahead", "steps": 200}})[""][0] == 2
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/zero-grad-that-acts-late.md")

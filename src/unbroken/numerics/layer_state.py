@@ -158,9 +158,12 @@ class LayerState:
     @property
     def has_own_optimizer(self) -> bool:
         """Whether an update runs the user's code, other than a scheduler."""
-        if self.optimizer_state is None:
-            return False
-        return self.optimizer_state.attributes is not None or has_step_hooks(self.optimizer)
+        return self.saves_attributes or (self.optimizer is not None and has_step_hooks(self.optimizer))
+
+    @property
+    def saves_attributes(self) -> bool:
+        """False for PyTorch's own optimizers, even with a hook that is global or that `lr_scheduler` has added."""
+        return self.optimizer_state is not None and self.optimizer_state.attributes is not None
 
     @property
     def _json_name(self) -> str:

@@ -9,10 +9,10 @@ from itertools import chain
 import msgspec
 
 from unbroken.checkpoint.records.in_doubt import without_retracted
-from unbroken.checkpoint.records.logs import read_terms
+from unbroken.checkpoint.records.logs import changed_results, read_terms
 from unbroken.checkpoint.records.run import RunRecord, read_run
 from unbroken.checkpoint.store import Store, StoreError, open_store
-from unbroken.errors import Refused
+from unbroken.errors import Damaged, Refused
 from unbroken.events import Event, Evicted, Saved, SeenEvictions, Stepped, is_overtaken, is_repeated
 from unbroken.numerics.job_file import JobFile
 
@@ -67,6 +67,8 @@ def history(directory: str, examples: bool) -> Iterator[Event]:
     evictions: SeenEvictions = {}
     store, run = open_run(directory)
     terms = terms_with_examples(store, run) if examples else read_terms(store)
+    for change in changed_results(store):
+        raise Damaged(f"The run's record is damaged: {change}.")
     for event in _in_order(chain.from_iterable(without_retracted(terms))):
         if isinstance(event, Stepped):
             event = msgspec.structs.replace(event.brief(), examples=event.examples if examples else None)

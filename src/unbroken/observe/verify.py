@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping
 from unbroken.checkpoint import catalog, timelines
 from unbroken.checkpoint.manifest import Manifest, manifest_path
 from unbroken.checkpoint.records import fingerprints, in_doubt
-from unbroken.checkpoint.records.logs import read_evidence, read_steps
+from unbroken.checkpoint.records.logs import changed_results, read_evidence, read_steps
 from unbroken.checkpoint.records.run import RunRecord, read_bits
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Damaged
@@ -43,6 +43,7 @@ def _verify(directory: str, against: str | None) -> Verification:
     # A report with the very same time is the same report: the other directory is this one, or a copy of it.
     independent = [step for step in common if steps[step].time != other_steps[step].time]
     found = [
+        *((Promise.EXACT, change) for change in changed_results(store)),
         *history_checks.check_steps(terms, steps),
         *history_checks.check_examples(steps, run.job.order),
         *history_checks.check_evaluations(terms, max(steps, default=0), run.job.held_out),

@@ -207,6 +207,13 @@ class Mastered(SGD):
             parameter.grad = None
 
 
+class AccumulatingSigns(Accumulating):
+    def step(self) -> None:
+        self.calls += 1
+        for parameter in members(self) if self.calls % self.at == 0 else ():
+            parameter.detach().sub_(parameter.grad.sign(), alpha=0.01)
+
+
 def averaging(named: Named, at: int) -> Optimizer:
     def average(optimizer: Any, _: Named) -> None:
         optimizer.last.append([p.detach().clone() for _, p in named])
@@ -279,16 +286,33 @@ def by_size(optimizer: Optimizer, at: int) -> LRScheduler:
     return LambdaLR(optimizer, lambda step: 1 / (1 + max(step - at, 0) / size))
 
 
-def look_ahead(optimizer: Any, *_: object) -> None:
+def look_ahead(optimizer: Any, *_: object, period: str = "25") -> None:
     for parameter in members(optimizer):
         slow = vars(parameter).setdefault("slow", parameter.detach().clone())
-        if optimizer.state[parameter]["step"] % 25 == 0:
+        if optimizer.state[parameter]["step"] % int(period) == 0:
             parameter.detach().copy_(slow.lerp_(parameter.detach(), 0.5))
 
 
 def hooking(hook: Callable[..., None], optimizer: Optimizer, at: int) -> LRScheduler:
     optimizer.register_step_post_hook(hook)
     return torch.optim.lr_scheduler.StepLR(optimizer, 50)
+
+
+class Shrinking(LRScheduler):
+    """Its hook counts in an attribute of the scheduler, which checkpoints hold."""
+
+    def __init__(self, optimizer: Optimizer, at: int) -> None:
+        self.updates = 0
+        optimizer.register_step_post_hook(self.shrink)
+        super().__init__(optimizer)
+
+    def get_lr(self) -> list[Any]:
+        return self.base_lrs
+
+    def shrink(self, optimizer: Any, *_: object) -> None:
+        self.updates += 1
+        for parameter in members(optimizer) if self.updates % 5 == 0 else ():
+            parameter.detach().mul_(0.9)
 
 
 def head_first(named: Named, at: int) -> Optimizer:
@@ -325,6 +349,7 @@ OPTIMIZERS: dict[str, Callable[..., Optimizer]] = {
     "counts if used, and reports": partial(reporting, Counting),
     "accumulates": Accumulating,
     "accumulates late": partial(Accumulating, first=100),
+    "accumulates signs": AccumulatingSigns,
     "has master weights": Mastered,
     "transposes in memory": partial(hooked, transpose_in_memory, once=True),
     "weights first": weights_first,
@@ -335,6 +360,8 @@ OPTIMIZERS: dict[str, Callable[..., Optimizer]] = {
 SCHEDULERS: dict[str, Callable[..., LRScheduler]] = {
     "hooks a look-ahead": partial(hooking, look_ahead),
     "hooks a log": partial(hooking, lambda optimizer, *_: [norm(members(optimizer))].clear()),
+    "hooks a later look-ahead": partial(hooking, partial(look_ahead, period="140")),
+    "shrinks": Shrinking,
     "bounces": partial(Acting, decay_at_a_bounce),
     "logs": partial(Acting, note_norm),
     "by norm": partial(Acting, lambda scheduler: setattr(scheduler, "factor", 1 / norm(members(scheduler.optimizer)))),

@@ -212,7 +212,7 @@ def _read_events(store: Store, path: str, skip: Skip | None) -> list[Event]:
     events: list[Event] = []
     for line in (store.get(path, _LARGEST_SEGMENT) or b"").splitlines():
         with suppress(Damaged), decoding(path):
-            events.append(msgspec.json.decode(_checked(line), type=Event))
+            events.append(msgspec.json.decode(line, type=Event))
     return events
 
 
@@ -328,16 +328,15 @@ def _list(store: Store, folder: str) -> list[str]:
 
 def _read(store: Store, path: str, kind: Any) -> list[Any]:
     with decoding(path):
-        return msgspec.json.Decoder(kind).decode_lines(_checked(store.get(path, _LARGEST_SEGMENT) or b""))
+        return msgspec.json.Decoder(kind).decode_lines(store.get(path, _LARGEST_SEGMENT) or b"")
 
 
-def _checked(lines: bytes) -> bytes:
-    """Raises `ValueError` if a line does not match its checksum. Only results have one, and not those of old runs."""
-    for line in lines.splitlines():
-        content, found, rest = line.rpartition(b',"sum":"')
-        if found and rest != _checksum(content) + b'"}':
-            raise ValueError("a result does not match its checksum")
-    return lines
+def changed_results(store: Store) -> Iterator[str]:
+    """Names the segments of the history in which a line does not match its checksum. Those of old runs have none."""
+    for path in _list(store, "history"):
+        lines = (line.rpartition(b',"sum":"') for line in (store.get(path, _LARGEST_SEGMENT) or b"").splitlines())
+        if any(found and rest != _checksum(content) + b'"}' for content, found, rest in lines):
+            yield f"a result in {path} does not match its checksum"
 
 
 def _checksum(content: bytes) -> bytes:

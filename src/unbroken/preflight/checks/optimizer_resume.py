@@ -36,9 +36,7 @@ def check_miniature_resume(model: Model, state: LayerState) -> None:
     """Also adds to the model's `unsaved_attributes`, of which it then requires that they have no effect."""
     for sparse in kinds_of_gradient(state) if state.optimizer else ():
         with suppress(JobFailed):
-            with_tensors, others = (
-                _leave_out_unsavable(model, state, sparse) if state.has_own_optimizer else (set(), [])
-            )
+            with_tensors, others = _leave_out_unsavable(model, state, sparse) if state.saves_attributes else (set(), [])
             for labels in [set(), *others]:
                 model.unsaved_attributes |= labels
                 if not _has_hidden_state(model, state, sparse):

@@ -66,12 +66,12 @@ def check_optimizer(model: Model, state: LayerState) -> None:
                     f"{problem}: its update of one parameter depends on the others, which may be on other workers. "
                     "Use a per-parameter optimizer, and clip_norm for clipping."
                 )
-    with suppress(JobFailed):
-        if _zero_grad_acts(model, state):
-            raise Refused(
-                f"{problem}: its zero_grad keeps gradients or changes the next update, and a run only drops the "
-                "gradients. To accumulate, raise global_batch. Do anything else in `step`."
-            )
+        with suppress(JobFailed):
+            if _zero_grad_acts(model, state, sparse):
+                raise Refused(
+                    f"{problem}: its zero_grad keeps gradients or changes the next update, and a run only drops the "
+                    "gradients. To accumulate, raise global_batch. Do anything else in `step`."
+                )
 
 
 def kinds_of_gradient(state: LayerState) -> tuple[bool, ...]:
@@ -98,7 +98,7 @@ def miniature(model: Model, state: LayerState, twins: bool = False, scheduled: b
     trainables = corners(state) + (corners(state, ".twin.") if twins else [])
     trial = with_new_optimizer(model, state.name, trainables, scheduled)
     if not scheduled and state.has_own_optimizer and not trial.has_own_optimizer:
-        model.make_scheduler(trial.name, trial.optimizer)  # For the hooks that it registers.
+        return miniature(model, state, twins, scheduled=True)  # The scheduler registers the hooks.
     return trial if scheduled else with_trial_rates(trial)
 
 
@@ -142,7 +142,7 @@ def _couples_parameters(model: Model, state: LayerState, sparse: bool) -> bool:
     return len({tuple(tensor_digest(t.parameter) for t in trial.trainables[:count]) for trial in trials.values()}) > 1
 
 
-def _zero_grad_acts(model: Model, state: LayerState) -> bool:
+def _zero_grad_acts(model: Model, state: LayerState, sparse: bool) -> bool:
     """Whether the optimizer's own `zero_grad` gives other weights than dropping the gradients does, as a run would."""
 
     def weights(steps: int, calls_it: bool) -> list[list[str]]:
@@ -150,9 +150,11 @@ def _zero_grad_acts(model: Model, state: LayerState) -> bool:
         assert trial.optimizer is not None
         for step in (step for step in range(steps) if step < 3 or time.process_time() < end):
             with model.calls(f"the update of {describe_state(state.name)}", "at step 1", "check", step):
-                for parameter in (one.parameter for one in trial.trainables):
-                    values, kept = torch.rand_like(parameter), parameter.grad if calls_it else None
-                    parameter.grad = values if kept is None else kept.add_(values)  # As autograd does.
+                for trainable in trial.trainables:
+                    kept = (parameter := trainable.parameter).grad
+                    set_gradient(trainable, torch.randn_like(parameter), 1.0, sparse)
+                    if calls_it and kept is not None and parameter.grad is not None:
+                        parameter.grad = kept.add_(parameter.grad)  # In place, as autograd does.
                 trial.optimizer.step()
                 if calls_it:
                     trial.optimizer.zero_grad()
