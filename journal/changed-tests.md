@@ -1219,6 +1219,7 @@ rewritten status says that one more step is to come. `test_a_pause_before_a_layo
 An independent tester read these changes, and those that came with [the links between checkpoints](bugs/late-hint-and-a-stale-listing.md). The three tests of `status` are as strict, and so is
 `test_a_host_that_measures_a_little_more_leads_and_joins_full_workers`, which now reads its file through the project's reader. The test of the pause is stricter, but does not cover the worker's own count of its loads.
 The seven tests that replace the late hint's expected failure are as strict: all fail on the earlier code, and the deleted one passes now.
+
 ## After the links between checkpoints
 
 [That fix](bugs/late-hint-and-a-stale-listing.md) moved the simulation's draws. No seed or limit was changed. [Checked below](#a-reading-of-the-changes-to-the-simulation).
@@ -1232,6 +1233,7 @@ The seven tests that replace the late hint's expected failure are as strict: all
 | `PromiseCheck`, for seed 742 | **Slightly eased.** A host was cut off from etcd, the store and all older hosts, and so never found a newcomer that had won. The winner had etcd for 2.9 s, lost it, and then evicted that host's workers, which is right. The check counted a host's cut from etcd only if the winner had etcd at that very moment. For a worker that never reported, it now also counts it if the winner had etcd during that cut for a quarter of a deadline. `test_a_host_that_lacks_etcd_is_reported_by_a_winner_that_has_lost_etcd_since` fails with the old check. |
 | `test_runs_with_wrong_hosts_end_and_report_no_wrong_bit` | It runs 20 more seeds, since none of the first 40 reached one of the required paths. |
 | `test_a_report_that_comes_late_does_not_put_off_an_eviction` | Its search now ends at a late eviction that either `unreported` or `deadline` catches. In 1,150 seeds, `deadline` caught four and `unreported` none. That seed must still pass with the stamps. The seeds that this search and two others try first were updated. |
+
 ## Copies, backups and older hosts
 
 An independent tester read these, and found four as strict or stricter. The one for a backup is narrower, but its old form stays as an expected failure. Five expected failures described a fix that was left to try, and not the bug. Each now tests the bug, with the fix that was made.
@@ -1256,12 +1258,14 @@ once at 12372a0, where it **passed**. So the five bugs are gone, and not only hi
 | `newcomer_unseats_a_living_coordinator` | It no longer waits for one more layout after the cut heals. | `test_a_newcomer_joins_a_live_coordinator_whose_lease_has_lapsed`. As strict: no restore, no eviction, and the newcomer's first layout has the run's worker. |
 | `halt_during_a_move_loses_the_state` | 790 MiB for a plan of 764, as fae5830 has 710 for 684. | `test_the_coordinator_may_die_while_full_workers_trade_layers`. Stricter: it also limits the peak of memory. |
 | `no_alert_if_the_first_save_never_ends` | It waits for the warning's new wording. | `test_until_the_first_checkpoint_the_age_counts_from_the_start` was **weaker**, since it scrapes no run. The new `test_a_live_run_that_has_never_saved_has_an_age_for_the_alert` does, and fails without the fix. Its run has no checkpoint because none is due, where the script's store refused them. |
+
 ## Optimizers that look across layers late
 
 An independent tester read this, and found it as strict.
 
 The job "common norm" of `test_a_job_that_becomes_inexact_is_stopped_within_100_steps` counted in a number, so [the preflight now refuses it](bugs/late-coupling-accepted.md).
 It counts by the length of a text instead, and so still reaches the spot check. The step and all assertions are the same.
+
 ## Checksums by link, and a host's NaN
 
 [Checked below](#a-reading-of-the-changes-to-the-simulation). The planted bugs `_ignore_checksum` and `_forget_checksum`, and the simulation's check of the checksum, follow the new fields, and do what they did.
@@ -1293,9 +1297,10 @@ The verdicts rest on reading, except where a row names a run. One test had lost 
 
 `test_a_host_with_an_old_copy_trains_on_it_only_if_told_to` waited for any checkpoint in etcd. Since etcd also has the history's end, that could be step 2, which the copy has.
 The host was then refused for its missing steps, in other words than the test requires. It now waits for a later checkpoint, and asserts the same. An independent tester found it as strict.
+
 ## Mixed groups
 
-Someone else has read the changes to the two tests, and found them as strict. The change to `PromiseCheck` is not yet checked by someone else.
+Someone else has read the changes to the two tests, and found them as strict. So did a later reader of the change to `PromiseCheck`: a worker takes a `Shutdown` only while it runs.
 The expected failure for a group's shared mistake now has machines of three workers and one, where no mixing is possible. Its old case is an ordinary test.
 
 `test_an_outvoted_host_keeps_no_update_of_that_step_in_another_stage` needs a group on one host, so it now turns the planner's mixing off. Its layout and assertions are the same.
@@ -1314,25 +1319,25 @@ The expected failure for a group's shared mistake now has machines of three work
 An independent auditor read these, and the changes of 3891788, 12aa9c2 and 769201c. Each old test was wrong or outdated, and each new one is as strict, with two exceptions.
 The longer guard against hangs was a looser limit, and has been undone. And the two fixes that 0f5f2bd undid have turned two tests into expected failures.
 
-## Dead workers in `chaos`, and late evictions
+## Dead workers in `chaos`, late evictions, and a closure
 
-Nobody else has checked these changes yet.
+[Checked below](#a-reading-of-the-last-changes).
 
 | Test | Change |
 |---|---|
 | `of_the_healthy` in `chaos` | It called a killed worker healthy a deadline after its host had been restarted. Killed workers now go to `of_the_dead`. That still fails a first report after that time, unless the obstacles that `waits` allows for explain it. It passes a second report only from a host that has not shown the first, and now also fails a repeat before that time. Restarted workers are judged as before. |
 | `test_a_dead_worker_is_reported_once_although_a_later_coordinator_had_missed_that` | The expected failure asked for one key. It now asks for what keys are for: one event for a reader of all events, and one in the history, whether or not the first was written. |
 | `test_a_hiccup_that_begins_at_the_end_of_an_election_evicts_nobody` | The expected failure held the election back until 0.35 deadlines, and now passes with two jitters of three. It holds it back until 0.45, under a new name. The passing test has an unhindered election, as its seed had. |
-The longer guard against hangs is a looser limit, although that test had not failed and no assertion changed. And the two fixes that 0f5f2bd undid have turned two tests into expected failures.
+| `test_a_closure_that_changes_at_a_step_that_no_number_tells_is_refused` | This expected failure asked the preflight alone. The run now stops that job, and a test of the same job asserts the step. The bug's expected failure is now `test_a_global_that_first_matters_beyond_the_table_is_refused`. |
 
-`test_a_closure_that_changes_at_a_step_that_no_number_tells_is_refused` was an expected failure that asked the preflight alone. The run now stops that job, and a test of the same job asserts the step.
-The bug's expected failure is now `test_a_global_that_first_matters_beyond_the_table_is_refused`.
-| `PromiseCheck` (seed 30000001672) | Two hosts were cut off from each other, and both from etcd. It asked for the eviction of a running worker on the coordinator's host, which trained on, although no other coordinator could be elected. Such a worker's deadline now begins when it stops, or when some host reaches etcd. |
-## Bars in the roster
+## Bars in the roster, and four seeds
+
+[Checked below](#a-reading-of-the-last-changes).
 
 | Test | Change |
 |---|---|
 | `test_a_barred_host_that_no_coordinator_has_reached_since_does_not_train_alone` | Its scenario now passes, as `test_a_barred_host_does_not_train_alone_although_all_workers_have_died`. The expected failure now cuts the host off before its bar, which is what remains. |
+| `PromiseCheck` (seed 30000001672) | Two hosts were cut off from each other, and both from etcd. It asked for the eviction of a running worker on the coordinator's host, which trained on, although no other coordinator could be elected. Such a worker's deadline now begins when it stops, or when some host reaches etcd. |
 | `PromiseCheck` (seed 30000003588) | A worker had been cut off from its coordinator for 4.5 s, while its host still heard that one. The check called it untouched when a rival evicted it, half a second after the first had. That cut now counts too, but only while the worker follows that coordinator and its host reaches it. |
 | `PromiseCheck` (seed 30000004636) | A worker woke, was heard, and was struck again, all between two looks. The check began a new deadline only if the report arrived after the second fault. It now does so too if it arrived before. |
 | `EvictionCheck` (seed 10000001999) | In a large run it asked a successor to evict a dead worker that an earlier coordinator had reported, but that was still in the last layout. It no longer asks for that second report. |
@@ -1343,3 +1348,21 @@ The bug's expected failure is now `test_a_global_that_first_matters_beyond_the_t
 |---|---|---|
 | `of_the_dead` in `chaos` | It passed another host's second report however late that came. | That must come when an eviction would be due after the return of a host that was away for the first. Its test's passing case now has that absence. |
 | The hiccup at the end of an election | The case of 0.35 deadlines still failed with one jitter, and had been dropped. | It is back, as `test_nor_does_it_if_the_election_is_held_back_a_little`, with that jitter expected to fail. |
+
+## A reading of the last changes
+
+By a reader who wrote none of them. It covers every change to an existing test or checker from e7dbdb3 to b1e2ae6. We ran the four seeds with the old checks, and read their transcripts.
+In each the old check was wrong, and the failure was no broken promise. But four of the new checks excused more than their cases needed, and have been narrowed.
+The faults that we planted are in `tests/simulation/test_eviction_checks.py` and `tests/chaos/test_chaos.py`. The old checks of the simulation catch all four of theirs. Nobody else has read the narrowing.
+
+| Test | Was the old one wrong? | Was the new one as strict? |
+|---|---|---|
+| `PromiseCheck` (seed 30000001672) | Yes. The worker had woken, and took part in the only layout that there could be. | **No.** It also excused a worker that was cut off from that coordinator, and missed that it was never evicted. The worker must now reach it. |
+| `PromiseCheck` (seed 30000003588) | Yes. No coordinator had heard the worker for 4.5 s, so its eviction was owed. Both reports have one key. | **No.** A healed cut of 0.25 s excused a rival's false eviction. Such cuts must now have lasted a third of a deadline in all. |
+| `PromiseCheck` (seed 30000004636) | Yes. The worker loaded its layers and answered between two stops. | Yes. It concludes what a look at that moment would. A planted failure to evict after the second stop is caught in time. |
+| `EvictionCheck` (seed 10000001999) | Yes. The worker was reported 12 ms after its death, and the history has that. | **No.** It also counted a report that reached neither a host nor the store, and missed a successor that forgot the worker. The report must now be in the history, or in the successor's roster. |
+| `of_the_healthy` and `of_the_dead` | Yes. A killed worker is not healthy, and a host that missed a report may make its own. | **Not quite.** A freeze or cut that never ended excused a second report at any time. Only a return does so now. A late first report has the allowance of `waits`, and none at a deadline of 5 s. |
+| `test_a_dead_worker_is_reported_once_although_a_later_coordinator_had_missed_that` | Yes. Readers are promised one event, and not one key. | Yes, and it checks the history too. [The other order](bugs/dead-worker-twice-in-the-history.md) is expected to fail. |
+| The hiccup at the end of an election | No, the bug is partly fixed. | Yes, since the case of 0.35 deadlines is back. |
+| The expected failures for a closure and for a barred host | No, their cases are fixed. | Yes. Each old case is an ordinary test, and a harder one has the mark. |
+| `_evictions_in_the_history`, `watched`, and the simulated coordinator's look after a pause (no note) | Outdated. | Yes. Each follows the real code, with the same assertions. |

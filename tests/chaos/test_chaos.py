@@ -213,7 +213,7 @@ def test_the_eviction_of_a_dead_worker_is_found_if_it_is_late_or_repeated(
     restarted = events.Evicted(14, "host0-new-0-0", "silent")
     log = [events.LaidOut(1, 1, events.Process("host1", 2), workers, "1f1b"), *(e for own in evicted for e in own)]
     faults = [InjectedFault(10, "crash", (0,), 12)]
-    faults += [InjectedFault(9, "cut", (2,), 13)] * (len(shown) > 1)
+    faults += [InjectedFault(9, "cut", (2,), 13), InjectedFault(9, "freeze", (3,), None)] * (len(shown) > 1)
     faults += [InjectedFault(time, "crash", (host,), 30, coordinator=True) for host, time in enumerate(elections, 1)]
     assert of_the_healthy([*log, restarted], faults, 1, named=True) == [restarted]
     assert [found in finding for finding in of_the_dead(log, evicted, faults, 1, named=True)] == [True] * bool(found)

@@ -126,7 +126,7 @@ def of_the_dead(
         elections = _elections([f for f in faults if laid_out <= f.time < event.time], layouts)
         if earlier := [e.time for e in told if e.worker == event.worker and fault.time - _GRACE <= e.time < event.time]:
             away = (f for f in faults if f.kind not in (*FATAL, "slow", "join") and f.time < min(earlier) + deadline)
-            returns = (f.until or math.inf for f in away if (f.until or math.inf) > min(earlier))
+            returns = (f.until for f in away if f.until and f.until > min(earlier))
             due = max((obstacles.due(back, [back, *elections]) for back in returns), default=0)
             if event.worker not in repeated and event.time > due + _GRACE:
                 yield f"the dead worker {event.worker} was evicted again, after {event.time - fault.time:.2f} s"

@@ -3,9 +3,11 @@
 Time here is the true time for which the coordinator ran, whatever its own clock says.
 """
 
+from itertools import chain
 from typing import TYPE_CHECKING
 
 from tests.simulation.world import DEADLINE, Violation
+from unbroken.checkpoint.records.logs import read_terms
 from unbroken.comm import messages as m
 from unbroken.coordinator.effects import Send
 from unbroken.coordinator.liveness import Reason
@@ -132,12 +134,21 @@ class EvictionCheck:
         if not self._inherited or not machine.membership.is_large_run or now - self._inherited_at < DEADLINE / 15:
             return
         self._inherited -= {*self._heard, *self._evicted, *machine.membership.departed}
-        self._inherited -= self._leader.run.checks.unreported.reported_dead.keys()
         vacant = self._elected - (machine.config.vacancy if machine.config.vacancy < DEADLINE else 0)
         for worker in map(self._leader.run.workers.__getitem__, sorted(self._inherited)):
             since = self._elected if worker.running else min(max(worker.stopped_at, vacant), self._elected)
             if now - since > DEADLINE:
-                raise Violation("deadline", f"{worker.name} has not found the new coordinator, and is not evicted")
+                if not self._death_is_on_record(worker.name):
+                    raise Violation("deadline", f"{worker.name} has not found the new coordinator, and is not evicted")
+                self._inherited.remove(worker.name)
+
+    def _death_is_on_record(self, worker: str) -> bool:
+        """A report that was lost with its coordinator does not count."""
+        run = self._leader.run
+        if worker not in run.checks.unreported.reported_dead:
+            return False
+        recorded = chain(*read_terms(run.storage.files), self._leader.machine.roster.unwritten)
+        return any(isinstance(e, Evicted) and e.worker == worker for e in recorded)
 
     def _check_deaf(self) -> None:
         machine, now = self._leader.machine, self._leader.awake - self.lost_time

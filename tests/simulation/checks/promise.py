@@ -46,6 +46,7 @@ class PromiseCheck:
         self._touched_at: dict[str, float] = {}
         self._cuts: dict[Cut, float] = {}
         """When each cut was last in force."""
+        self._cut_looks: Counter[Cut] = Counter()
         self._lossy_at = self._obstructed_at = self._failed_at = -math.inf
         self._hidden_at = self._long_vacancy_at = -math.inf
         self.findable: Leader | None = None
@@ -76,9 +77,11 @@ class PromiseCheck:
             others = list(self._run.workers.values())
         elif self._run.network.connects(leader, self._run.etcd) or self._could_not_find(leader, event):
             others.append(self._run.etcd)  # Its host needs etcd to find this coordinator.
-        if (line := worker.line) and line in self._run.leaders.values() and self._host_hears(worker, line):
-            others.append(line)  # Its host sees no reason to look for another, so a cut from this one keeps it silent.
         cuts = [cut for cut, time in self._cuts.items() if time > recent]
+        if (line := worker.line) and line in self._run.leaders.values() and self._host_hears(worker, line):
+            # Its host sees no reason to look for another, so a long cut from this one keeps it silent.
+            looks = sum(self._cut_looks[cut] for cut in cuts if _separates(cut, worker, line))
+            others += [line] * (looks * _LOOK > DEADLINE / 3)
         if not any(_separates(cut, worker, other) for cut in cuts for other in others):
             raise Violation("healthy", f"no fault touched {worker.name}, which was evicted: {event.reason}")
 
@@ -92,6 +95,7 @@ class PromiseCheck:
         run, now, network = self._run, self._world.now, self._run.network
         self._world.after(_LOOK, None, self._look)
         self._cuts |= dict.fromkeys(network.cuts, now)
+        self._cut_looks.update(set(network.cuts))
         if network.loss or network.lateness or network.delays:
             self._lossy_at = self._obstructed_at = now
         self._touched_at |= {name: now for name, worker in run.workers.items() if self._is_touched(worker)}
@@ -156,7 +160,13 @@ class PromiseCheck:
             if is_beside and now - worker.stopped_at <= _LOOK and not self._is_cut_off(worker):
                 owed.since = worker.stopped_at  # It trained on through a cut, and stopped just as that healed.
             can_elect = any(host.running and run.network.connects(host, run.etcd) for host in run.hosts)
-            if is_beside and worker.running and leader.running and not can_elect:
+            if (
+                is_beside
+                and worker.running
+                and leader.running
+                and run.network.connects(worker, leader)
+                and not can_elect
+            ):
                 owed.since = now  # It works with the only coordinator that there can be.
             owed.witnesses = [h for h in owed.witnesses if h.running and run.network.connects(h, leader)]
             worker = run.workers[name]
