@@ -10,7 +10,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 | bug | status |
 |---|---|
 | [A copy that lacks nothing yet can still join the original, or take it back](fresh-copy-of-a-live-run.md) | **open** |
+| [A firewall that rejects connections for a moment costs the unsaved steps](brief-reject-loses-a-live-holder.md) | **open** |
 | [A hook can still delete or add files in the preflight's trials](trials-delete-a-hook-s-files.md) | **open** |
+| [A run that a cut has paused is not saved if its coordinator's host is stopped first](paused-coordinator-stops-first.md) | **open** |
 | [A spot check that fails on a host that was long silent may find no checkpoint to go back to](finding-of-a-long-silent-host.md) | **open** |
 | [A stop saves nothing if one optimizer update outlasts --stop-timeout](stop-in-a-long-update-saves-nothing.md) | **open** |
 | [A stop that comes during a checkpoint needs time for two](stop-during-a-checkpoint.md) | **open** |
@@ -25,6 +27,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A copy of a run's directory that used the same etcd took the live original down](copy-takes-the-original-down.md) | fixed |
 | [A copy that had slipped in trained along for a minute, and ended the original](copy-gets-in-for-a-minute.md) | fixed |
 | [A copy that was mounted at the original's path took the live original down](copy-at-the-same-path.md) | fixed |
+| [A cut evicted a stalling worker that held the last copy of its layers](stuttering-holder-is-evicted.md) | fixed |
 | [A frozen coordinator could commit or prune checkpoints after --from-save](old-coordinator-commits-after-from-save.md) | fixed |
 | [A frozen host that is stopped as it wakes is dismissed with the last copy of its layers](woken-holder-is-dismissed.md) | fixed |
 | [A host of fae5830 that was frozen during the upgrade undid --from-save](older-host-undoes-from-save.md) | fixed |
@@ -41,6 +44,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A run that a cut between two workers has paused is stopped without a checkpoint](stop-after-a-cut-saves-nothing.md) | fixed |
 | [A run that failed on a bad example could not go on, if the fingerprint had sampled that example](mended-example-is-refused.md) | fixed |
 | [A scheduler with hidden state that added a parameter group could not be restored](replay-adds-a-group-again.md) | fixed |
+| [A short stop gave up the load that would have let it save](stop-gives-up-the-load-that-would-save.md) | fixed |
 | [A spent --retract was obeyed again after a refused going back](spent-retract-acts-again.md) | fixed |
 | [A spot check overwrote the weights that a hook had saved](spot-check-overwrites-saved-weights.md) | fixed |
 | [A spot check that failed late left no checkpoint to go back to, or named one that was in doubt](late-finding-has-no-checkpoint.md) | fixed |
@@ -48,6 +52,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A stop saved nothing if the coordinator was gone and etcd was away](stop-with-no-coordinator-saves-nothing.md) | fixed |
 | [A stop saved nothing if the step under way outlasted --stop-timeout](stop-in-a-long-step-saves-nothing.md) | fixed |
 | [A stop saves nothing while a layout is being loaded](stop-during-a-load-saves-nothing.md) | fixed |
+| [A stop that had given up a load never handed over while the store was away](given-up-load-blocks-a-hand-over.md) | fixed |
 | [A worker that gave its state to many newcomers over a slow link was evicted as cut off](giver-of-state-evicted-as-cut-off.md) | fixed |
 | [A worker that received frozen layers held them twice, and ran out of memory](frozen-layers-held-twice.md) | fixed |
 | [A write to S3 that arrived late took steps out of the history](late-s3-write-shortens-the-history.md) | fixed |
@@ -271,6 +276,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A new host that nobody could reach won an election and kept the leadership](unreachable-newcomer-keeps-the-leadership.md) | fixed |
 | [A new host with other flags won an election, and all other hosts exited without a checkpoint](newcomer-with-other-flags-ends-the-run.md) | fixed |
 | [A parameter with a `grad_dtype` of its own crashed the preflight](grad-dtype-crashes.md) | fixed |
+| [A pool's task that nobody waited for delayed every start by minutes](pool-s-task-runs-in-the-trial.md) | fixed |
 | [A read error under a large spilled shard killed the worker](disk-error-under-a-large-spill.md) | fixed |
 | [A restarted host could not rejoin once the checkpoint of its --from-save had been pruned](from-save-locks-a-restarted-host-out.md) | fixed |
 | [A run never ends if only workers that were left out as slow can write its last checkpoint](slow-worker-is-not-called-in-to-write.md) | fixed |

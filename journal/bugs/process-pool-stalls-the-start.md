@@ -8,7 +8,7 @@ Severity: crash or hang. Status: fixed.
 
 **Cause.** The confined trials are [cut off from other processes](late-trials-reach-a-helper.md), so each waited until its timeout.
 
-**Fix.** There, such a pool calls the function in the confined process itself. A hook that waits for another process in some other way still costs each trial its 20 s.
+**Fix.** There, such a pool calls the function in the confined process itself, when the result is asked for. A hook that waits for another process in some other way still costs each trial its 20 s.
 
 **Test.** `tests/preflight/test_other_layers.py::test_a_confined_trial_does_not_wait_for_a_pool_of_processes`.
 

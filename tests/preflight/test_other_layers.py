@@ -295,3 +295,8 @@ def test_so_it_does_if_they_differ_only_in_dimensions_of_one_element() -> None:
         state.trainables[0].parameter.data = torch.ones(4, 4, 1, 1).to(memory_format=torch.channels_last)
     (resumed := built()).load(state.state())
     assert resumed.trainables[0].parameter.stride() == (4, 1, 4, 4) and resumed.digests() == state.digests()
+
+
+def test_a_confined_trial_runs_no_task_that_nobody_waits_for() -> None:
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
+        assert ConfinedTrials()(lambda: bool(pool.submit(Event().wait)))

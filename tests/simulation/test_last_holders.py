@@ -99,3 +99,41 @@ def test_a_frozen_worker_that_is_stopped_as_it_wakes_saves(seed: int) -> None:
     lone.protocol.leaving = True
     lone.thaw()
     _expect_a_saved_stop(script, [lone])
+
+
+def test_a_cut_spares_a_last_holder_that_keeps_stalling(seed: int) -> None:
+    script, lone = _unsaved(seed, (0, 1, 1, 1))
+    script.declare("freeze_worker", "partition")
+    other = max(script.dp_groups(), key=len)[0]
+    for stall in range(8):
+        if stall == 1:
+            script.cut([lone.host], [other.host])
+        lone.freeze()
+        script.wait(0.3 * DEADLINE)
+        lone.thaw()
+        script.wait(0.07 * DEADLINE)
+    assert script.evicted() == {other.name} and not script.events(events.Restored)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/brief-reject-loses-a-live-holder.md")
+def test_a_reset_causes_no_restore_although_the_worker_s_port_is_closed_for_a_moment(seed: int) -> None:
+    script, lone = _unsaved(seed, (0, 1, 1, 1))
+    script.declare("cut_coordinator")
+    _reset(script, lone)
+    script.world.after(0.6, None, script.cut([script.leader.name], [lone.name]))
+    script.finish()
+    if script.events(events.Restored):
+        pytest.fail("the run went back")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/paused-coordinator-stops-first.md")
+def test_a_coordinator_that_is_stopped_first_saves_a_run_that_a_cut_has_paused(seed: int) -> None:
+    script, _ = _unsaved(seed, (0, 1, 1))
+    script.declare("cut_pair")
+    script.cut(*([name] for name in script.run.workers))
+    script.until_event(events.Paused)
+    script.wait(2 * DEADLINE)
+    script.leader.machine.commit.closing = True
+    script.until(lambda: not script.leader.machine.owes_checkpoint())
+    if not script.events(events.Saved):
+        pytest.fail("it leaves with the steps unsaved")

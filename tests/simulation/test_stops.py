@@ -1,5 +1,6 @@
 """What the coordinator does when the run is told to stop, as the exact messages that show it."""
 
+import dataclasses
 from types import SimpleNamespace
 from typing import Any
 from unittest.mock import Mock
@@ -197,3 +198,36 @@ def test_a_stop_goes_back_to_its_load_if_only_the_newcomers_can_write(
     script.until_command(m.Assign)
     script.leader.machine.commit.closing = True
     script.until(lambda: _last_step_is_saved(script), within=40.0)
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_it_does_so_sooner_if_the_stop_has_little_time(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    script = _unsaved(seed, (0, 1), 1)
+    script.declare("partition")
+    build_slowly(monkeypatch, 1.0)
+    script.cut(["h1"], ["store"])
+    script.run.add_host(2)
+    script.until_command(m.Assign)
+    commit = script.leader.machine.commit
+    commit.config, commit.closing = dataclasses.replace(commit.config, stop_timeout=15.0), True
+    script.until(lambda: _last_step_is_saved(script), within=15.0)
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_a_hand_over_follows_a_load_that_was_given_up_once_enough_workers_stay(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = _unsaved(seed, (0, 1, 1, 1), 2)
+    script.declare("partition")
+    build_slowly(monkeypatch, 1.0)
+    script.cut(["store"], [f"h{host}" for host in range(5)])
+    (lone,), (first, _) = sorted(script.dp_groups(), key=len)
+    lone.leave()
+    script.until_command(m.Assign)
+    first.leave()
+    script.until(lambda: script.leader.machine.commit.stops_without_layout)
+    script.wait(1.0)
+    script.run.add_host(1)
+    script.until(lambda: lone.dismissed and first.dismissed, within=30.0)
+    script.until_event(events.Stepped)
+    assert not script.events(events.Restored)

@@ -290,9 +290,10 @@ class Checkpointing:
     def unable(self) -> set[str]:
         return _unable(self._membership.live)
 
-    def blocking(self) -> set[str]:
+    def blocking(self, most_seconds: float = math.inf) -> set[str]:
         """The last writers of an attempt that has long been open, if all of them have trouble with the store."""
-        attempt, patience = self.checkpoint, _WRITER_PATIENCE * 2**self._replacements * self._deadline
+        attempt = self.checkpoint
+        patience = min(_WRITER_PATIENCE * 2**self._replacements * self._deadline, most_seconds)
         if attempt is None or attempt.opened_at is None or self._membership.now - attempt.progress_at < patience:
             return set()
         return set(attempt.writers) if attempt.writers <= self.unable else set()

@@ -431,11 +431,11 @@ class CommitProtocol:
         """Abandons a step, an evaluation or a load that keeps a stop waiting. The last step is whole, and is saved."""
         asked, command = self._stop_is_asked(), self.round.command
         self._stop_asked_at = min(self._stop_asked_at, self.membership.now) if asked else math.inf
-        self._gave_up_load &= asked
+        self._gave_up_load = self._gave_up_load and asked and self.stopping()
         if not asked or self.out.ended or self._final_checkpoint:
             return
-        if self._gave_up_load and self.checkpointing.blocking():  # The load may get the state to those who can write.
-            self._gave_up_load = False
+        if self._gave_up_load and self.checkpointing.blocking(self.config.stop_timeout / 5):
+            self._gave_up_load = False  # The load may get the state to those who can write.
             self.checkpointing.abandon()
         if isinstance(command, m.Assign) and self._load_delays_saving(command):
             self._gave_up_load = True

@@ -337,7 +337,8 @@ class Membership:
         while pairs:
             counts = Counter(worker for pair in pairs for worker in pair)
             counts.update(w for w in list(counts) for peer in self.live[w].peer_silences if peer in self.awaited)
-            worst = max(counts, key=lambda worker: (counts[worker], worker in stutterers, rank(worker), worker))
+            spare = {worker for worker in stutterers if rank(worker)[-1] > 1}  # Each has a replica.
+            worst = max(counts, key=lambda worker: (counts[worker], worker in spare, rank(worker), worker))
             others = sorted(a if b == worst else b for a, b in pairs if worst in (a, b))
             found[worst] = Eviction(Reason.CUT_OFF, ", ".join(others[:3]))
             pairs = {pair for pair in pairs if worst not in pair}

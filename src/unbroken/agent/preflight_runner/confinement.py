@@ -107,7 +107,7 @@ def disconnect() -> None:
         for kind in (queues.Queue, queues.JoinableQueue):  # Nobody would free the place that an item takes.
             kind.put = lambda *_, **__: None
     if pools := sys.modules.get("concurrent.futures.process"):  # A hook would wait for their results in vain.
-        pools.ProcessPoolExecutor.submit = _call_here
+        pools.ProcessPoolExecutor.submit = _submit
     null = os.open(os.devnull, os.O_RDWR)
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with suppress(OSError):
@@ -119,13 +119,19 @@ def disconnect() -> None:
             deny_system_calls([_SOCKET], {}, 0)
 
 
-def _call_here(_: object, function: Callable[..., Any], /, *arguments: Any, **options: Any) -> Future[Any]:
-    future = Future[Any]()
-    try:
-        future.set_result(function(*arguments, **options))
-    except Exception as error:
-        future.set_exception(error)
-    return future
+class _OnDemand(Future[Any]):
+    """Makes its call in this process, but only if something asks for the result."""
+
+    def __init__(self, call: Callable[[], Any]) -> None:
+        super().__init__()
+        self._call = cache(call)
+
+    def result(self, timeout: float | None = None) -> Any:
+        return self._call()
+
+
+def _submit(_: object, function: Callable[..., Any], /, *arguments: Any, **options: Any) -> Future[Any]:
+    return _OnDemand(partial(function, *arguments, **options))
 
 
 def _deny_changes(event: str, _: object) -> None:
