@@ -38,6 +38,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A paused run that held every layer was stopped without a checkpoint](stop-in-a-pause-saves-nothing.md) | fixed |
 | [A quiesce while full workers traded layers sent the run back to its checkpoint, though no worker had died](quiesce-in-a-move-loses-the-state.md) | fixed |
 | [A requeued job of Slurm did not wait for a late mount, or was locked out](slurm-token-changes-at-each-requeue.md) | fixed |
+| [A restart within a minute replaced a hook's newest snapshot with a miniature](rotation-loses-a-snapshot.md) | fixed |
 | [A restore replayed the scheduler on the restored state, and so never had the agreed hash](scheduler-replay-ruins-the-restore.md) | fixed |
 | [A resume believed a listing that lacked the newest checkpoint](short-listing-restores-an-older-save.md) | fixed |
 | [A run from before commit eed2d49 was refused by later versions](runs-of-early-commits.md) | fixed |
@@ -261,6 +262,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A deposed coordinator overwrote the status, even after the run had finished](deposed-coordinator-overwrites-the-status.md) | fixed |
 | [A firewall that rejects connections caused two elections a second](rejecting-firewall-makes-elections-endless.md) | fixed |
 | [A healthy worker crashed as it looked at its training thread's frames](stall-timer-reads-a-freed-frame.md) | fixed |
+| [A hook that collects a pool's tasks with `as_completed` stalled the start](as-completed-stalls-the-start.md) | fixed |
 | [A hook that logged through a bounded queue delayed a start by 100 s](bounded-queue-stalls-trials.md) | fixed |
 | [A hook that waits for a pool of processes delays every start by minutes](process-pool-stalls-the-start.md) | fixed |
 | [A host of another version was not refused](host-of-another-version-waits-in-silence.md) | fixed |

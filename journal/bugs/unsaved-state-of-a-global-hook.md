@@ -8,7 +8,7 @@ Severity: wrong answer. Status: open.
 
 **Cause.** That state is not saved, and no number in the code told the period. The trial of a resume was also skipped by mistake.
 
-**Fix.** In part: that trial is made, for about a hundred updates. Left to try: saving the state. That changes the hashes of runs with harmless hooks, so it needs a new revision.
+**Fix.** In part: that trial is made, for about a hundred updates. Another tester showed that it sees nothing of a scheduler's hook if the schedule begins with a rate of 0. Left to try: saving the state. That changes the hashes of runs with harmless hooks, so it needs a new revision.
 
 **Test.** `tests/preflight/test_other_layers.py::test_so_is_one_whose_state_first_acts_beyond_the_trials` is expected to fail.
 

@@ -3,7 +3,7 @@
 import multiprocessing
 import os
 import re
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, as_completed
 from contextlib import nullcontext
 from dataclasses import replace
 from itertools import islice
@@ -300,3 +300,8 @@ def test_so_it_does_if_they_differ_only_in_dimensions_of_one_element() -> None:
 def test_a_confined_trial_runs_no_task_that_nobody_waits_for() -> None:
     with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
         assert ConfinedTrials()(lambda: bool(pool.submit(Event().wait)))
+
+
+def test_a_confined_trial_may_collect_a_pool_s_tasks_as_they_complete() -> None:
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
+        assert ConfinedTrials()(lambda: [task.result() for task in as_completed([pool.submit(abs, -1)])] == [1])

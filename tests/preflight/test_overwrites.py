@@ -1,6 +1,7 @@
 """The preflight's trial updates leave the files alone that a run's hooks have saved."""
 
 import os
+import time
 from pathlib import Path
 
 import pytest
@@ -12,7 +13,7 @@ from tests.support.preflight import outcomes
 def after_a_preflight(folder: Path, ways: list[str], more: list[str]) -> dict[str, bytes]:
     for name in ways + more:
         (folder / name).write_bytes(b"saved")
-        os.utime(folder / name, (0, 0))
+        os.utime(folder / name, (time.time() - 10,) * 2)
     found = outcomes(path("snapshots"), {way: {"way": way, "folder": str(folder)} for way in ways})
     assert found == dict.fromkeys(ways, (0, ""))
     return {file.name: file.read_bytes() for file in folder.iterdir()}

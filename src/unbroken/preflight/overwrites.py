@@ -19,8 +19,8 @@ import torch
 
 _UPDATES = ("the update of", "the lr_scheduler of", "the trial of lr_scheduler")
 _MOST_COPIES = 64
-_DRAFT_SECONDS = 60.0
-"""A file that is renamed so soon after it was written is the trial's own. A file server's clock may be off."""
+_DRAFT_SECONDS = 2.0
+"""A file that is renamed so soon after it was written is the trial's own."""
 
 _copies: dict[str, int] = {}
 _new: set[str] = set()
@@ -65,7 +65,7 @@ def _in_updates(instead: Callable[..., Any], usual: Callable[..., Any]) -> Any:
 
 def _open(usual: Callable[..., Any], file: Any, mode: str = "r", *more: Any, **options: Any) -> Any:
     if not options.get("opener"):
-        file = _to_write(file) if "w" in mode else _to_read(file)
+        file = _to_write(file) if "w" in mode or "x" in mode else _to_read(file)
     return usual(file, mode, *more, **options)
 
 

@@ -125,6 +125,7 @@ class _OnDemand(Future[Any]):
     def __init__(self, call: Callable[[], Any]) -> None:
         super().__init__()
         self._call = cache(call)
+        self.set_result(None)  # So that nothing waits for it.
 
     def result(self, timeout: float | None = None) -> Any:
         return self._call()
