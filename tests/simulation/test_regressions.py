@@ -13,6 +13,7 @@ import pytest
 from tests.simulation.arithmetic import Shape
 from tests.simulation.checks.promise import PromiseCheck
 from tests.simulation.planted import BUGS, Bug
+from tests.simulation.run import simulate
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.world import DEADLINE
 from unbroken import events
@@ -274,3 +275,9 @@ def test_a_dead_worker_is_reported_although_only_a_frozen_one_knew_of_it(checkpo
     script.elect(script.run.hosts[1])
     script.finish()
     assert {"h0-0-0", "h0-1-0"} <= script.evicted()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/three-seeds-with-wrong-evictions.md")
+@pytest.mark.parametrize("seed", [8000000583, 8000002322, 10000001634])
+def test_a_seed_with_quick_failovers_has_only_the_evictions_that_are_owed(seed: int) -> None:
+    assert not (result := simulate(seed)).check, str(result)
