@@ -1353,7 +1353,7 @@ The longer guard against hangs was a looser limit, and has been undone. And the 
 
 By a reader who wrote none of them. It covers every change to an existing test or checker from e7dbdb3 to b1e2ae6. We ran the four seeds with the old checks, and read their transcripts.
 In each the old check was wrong, and the failure was no broken promise. But four of the new checks excused more than their cases needed, and have been narrowed.
-The faults that we planted are in `tests/simulation/test_eviction_checks.py` and `tests/chaos/test_chaos.py`. The old checks of the simulation catch all four of theirs. Nobody else has read the narrowing.
+The faults that we planted are in `tests/simulation/test_eviction_checks.py` and `tests/chaos/test_chaos.py`. The old checks of the simulation catch all four of theirs. Another reader found each narrowed check at least as strict.
 
 | Test | Was the old one wrong? | Was the new one as strict? |
 |---|---|---|

@@ -16,6 +16,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A spot check that fails on a host that was long silent may find no checkpoint to go back to](finding-of-a-long-silent-host.md) | **open** |
 | [A stop saves nothing if one optimizer update outlasts --stop-timeout](stop-in-a-long-update-saves-nothing.md) | **open** |
 | [A stop that comes during a checkpoint needs time for two](stop-during-a-checkpoint.md) | **open** |
+| [A stop that has gone back to a long load misses a mount that returns late](stop-goes-back-to-a-long-load.md) | **open** |
 | [New hosts that do not fit keep the run if they have more workers than it had](larger-newcomer-takes-the-run.md) | **open** |
 | [--from-save was obeyed again at each restart, also after the run had finished](from-save-obeyed-again.md) | fixed |
 | [A --forget-run that was left on the line acted again](spent-forget-run-acts-again.md) | fixed |

@@ -231,3 +231,22 @@ def test_a_hand_over_follows_a_load_that_was_given_up_once_enough_workers_stay(
     script.until(lambda: lone.dismissed and first.dismissed, within=30.0)
     script.until_event(events.Stepped)
     assert not script.events(events.Restored)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/stop-goes-back-to-a-long-load.md")
+@pytest.mark.parametrize("seed", JITTERS)
+def test_a_stop_that_went_back_to_its_load_saves_once_the_holder_can_write(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = _unsaved(seed, (0, 1), 1)
+    script.declare("partition")
+    build_slowly(monkeypatch, 8.0)
+    heal = script.cut(["h1"], ["store"])
+    script.run.add_host(2)
+    script.until_command(m.Assign)
+    commit = script.leader.machine.commit
+    commit.config, commit.closing = dataclasses.replace(commit.config, stop_timeout=15.0), True
+    script.world.after(11.0, None, heal)
+    script.wait(15.0)
+    if not _last_step_is_saved(script):
+        pytest.fail("the stop has run out of time")
