@@ -107,6 +107,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [job-fuzzer.md](job-fuzzer.md) | Generated jobs, compared across layouts, across a resume and with a plain loop. |
 | [planted-bugs.md](planted-bugs.md) | The bugs that we plant to show that each check can fail. |
 | [audit-after-the-fixes.md](audit-after-the-fixes.md) | The promises, checked before and after the fixes for lost work and wrong answers. |
+| [last-long-runs.md](last-long-runs.md) | The storm and the simulation on nearly the final code. Both fail, on evictions only. |
 | [changed-tests.md](changed-tests.md) | Whether each fault test that was changed is as strict as before. |
 
 ## Independent audits and reviews

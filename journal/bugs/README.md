@@ -343,7 +343,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An eviction is late if the coordinator fails just before it, and no election fits in the rest of the deadline](election-outlasts-the-rest-of-a-deadline.md) | **open** |
 | [An isolated host that wins a second time reports the healthy workers](isolated-host-wins-again.md) | **open** |
 | [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **open** |
-| [In three simulated runs with quick failovers, an eviction is needless or late](three-seeds-with-wrong-evictions.md) | **open** |
+| [In four simulated runs, an eviction is needless or late](seeds-with-wrong-evictions.md) | **open** |
 | [The history has a gap if the run returns to steps whose mark was deleted](gap-after-deleted-marks.md) | **open** |
 | [The logs grow until a small store takes no checkpoint](logs-fill-the-store.md) | **open** |
 | [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | **cannot be fixed** |

@@ -1,0 +1,17 @@
+# In four simulated runs, an eviction is needless or late
+
+Severity: broken promise. Status: open.
+
+**How it showed.** With seeds 8000000583 and 8000002322, a new coordinator was cut off from etcd at once, and a rival won the same term. The rival reported a healthy worker of the first one's side.
+With seed 10000001634, a frozen worker was not evicted within the deadline, after a failover and a pause of the successor.
+With seed 6000000764, four relays were lost within 5 s, and a worker of one got no `evicted` event in time.
+
+**Found by.** The simulation.
+
+**Cause.** Not traced. The first three may be cases of [evictions without etcd](evictions-need-etcd-in-a-failover.md) and of [the late election](election-outlasts-the-rest-of-a-deadline.md). All four also fail at e7dbdb3.
+
+**Fix.** None was attempted.
+
+**Test.** `tests/simulation/test_regressions.py::test_a_seed_with_many_quick_faults_has_only_the_evictions_that_are_owed` is expected to fail.
+
+**Cost.** `make simulate` fails at those seeds.
