@@ -137,3 +137,27 @@ These held, by other means:
 
 The first runs for power and for the full store failed the auditor's own checker, whose longer reference had no evaluation at their last step. Their events were not kept. With that mended, the second runs passed.
 Not checked: P20, a loss of power under S3, jumps of the clock, and the room for four checkpoints.
+
+## After the last fixes
+
+At c7966e8, another auditor ran the recorder with seeds 4401 to 4421, the odd ones on a directory and the even ones on S3. They had 154 faults, 4,256 steps and 1,026 checkpoints.
+Each had two cores of a machine with a load of 55 to 135. No bit was wrong and no checkpoint was lost, apart from planted wrong gradients, which were found. Thirteen seeds had no finding.
+Seed 4422, on S3, ended last and is not in those counts. It had no finding.
+
+| where | finding |
+|---|---|
+| 4407, 4409 | [Late evictions](bugs/election-outlasts-the-rest-of-a-deadline.md): three after 2.61 to 2.68 s at a deadline of 2 s, and one after 5.25 s at 5 s, with two coordinators frozen in turn. |
+| 100 hosts | `chaos` exited 1, for an eviction after 15.10 s at a deadline of 15 s. The coordinator's host was lost while most hosts were starting, on six busy cores. The known issue does not list that case. It was not repeated or traced. |
+| 4404, 4406, 4408, 4414, 4415 | No new step within 60 s of starting all six hosts, which ended those runs early, and the last two before any fault. The auditor blamed the load, but ran no control on idle cores. |
+| 4406 | A host that was frozen during `--from-save` dropped its worker when it woke. That is documented, so the auditor judged the checker wrong. |
+| 4421 | The checker read a checkpoint with planted wrong gradients up to 0.62 s after `--from-save 0` had retracted it. An `export` that began 5 s before the first new checkpoint found none. The auditor judged the checker wrong in both. |
+
+These held, by other means:
+
+- **Power.** Twelve losses of unsynced writes on ext4 lost no reported checkpoint. Without `fsync`, the first cut lost the store. The first run failed after four cuts, since the auditor's script
+  gave `--from-save` the oldest of four manifests, which seems to have been half pruned, and was refused. With the script choosing among the newest three, another seed passed all eight.
+- **A full store,** with a failover and a restart, and **a random bit in each of 25 files**.
+- **A flipped digit in the history,** which broke P46 before. `history`, `verify` and `replay` now exit 1.
+- **The bits on 100 hosts,** with five faults: all 60 steps had the reference's. At most 86 workers trained at once.
+
+Not checked: P19, P20, P35, P53, P54, P56 to P58, P60, P63 to P67, P69, a loss of power under S3, jumps of the clock, and any later commit.
