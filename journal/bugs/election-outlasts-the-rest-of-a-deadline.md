@@ -4,6 +4,7 @@ Severity: broken promise. Status: open.
 
 **How it showed.** With relays, a coordinator that froze 0.75 deadlines into a worker's silence delayed the eviction by a whole election. So it does with a deadline under 5 s, with over 250 workers, for a hung call, if the successor fails too, or if half of the hosts are lost with it.
 With a deadline of 2 s, the election alone can make the eviction of the coordinator's own workers late.
+An audit also saw one after 15.10 s at a deadline of 15 s, on an overloaded machine, when the coordinator was lost while 100 hosts were starting. That was not traced.
 
 **Found by.** Its author, while fixing the evictions in a failover.
 
