@@ -2,18 +2,17 @@
 
 from __future__ import annotations
 
-import ast
 import importlib.util
-import inspect
 import os
 import sys
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from numbers import Integral, Real
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from unbroken.errors import Refused, user_traceback
+from unbroken.job_arguments import arguments_for, split_settings
 
 if TYPE_CHECKING:
     from torch import Tensor, nn
@@ -160,15 +159,14 @@ def _invalid(problem: str) -> Refused:
 
 def load_job(path: Path, settings: Sequence[str] = ()) -> Job:
     """Imports a job file and calls its `job()`. `settings` are the NAME=VALUE strings of `--set`."""
-    arguments = dict(map(_parse_setting, settings))
+    texts = split_settings(settings)
     if not path.is_file():
         raise Refused(f"There is no job file at {path}.")
     try:
         job_function = getattr(import_job_file(path), "job", None)
         if not callable(job_function):
             raise Refused(f"{path} must define a function job() that returns an unbroken.Job.")
-        _check_arguments(job_function, arguments)
-        job = job_function(**arguments)
+        job = job_function(**arguments_for(job_function, texts))
     except Refused:
         raise
     except (Exception, SystemExit) as error:
@@ -176,16 +174,6 @@ def load_job(path: Path, settings: Sequence[str] = ()) -> Job:
     if not isinstance(job, Job):
         raise Refused(f"job() in {path} must return an unbroken.Job, not {type(job).__name__}.")
     return job
-
-
-def _parse_setting(setting: str) -> tuple[str, Any]:
-    name, equals, text = setting.partition("=")
-    if not (name and equals):
-        raise Refused(f"--set takes NAME=VALUE, not {setting!r}.")
-    try:
-        return name, ast.literal_eval(text)
-    except (ValueError, SyntaxError, TypeError):
-        return name, text
 
 
 def import_job_file(path: Path) -> object:
@@ -200,12 +188,3 @@ def import_job_file(path: Path) -> object:
     module = sys.modules[spec.name] = importlib.util.module_from_spec(spec)
     spec.loader.exec_module(module)
     return module
-
-
-def _check_arguments(job_function: Callable[..., object], arguments: Mapping[str, Any]) -> None:
-    signature = inspect.signature(job_function)
-    try:
-        signature.bind(**arguments)
-    except TypeError as error:
-        known = ", ".join(signature.parameters) or "no arguments"
-        raise Refused(f"The --set values do not match the arguments of job(): {error}. It takes {known}.") from None

@@ -14,6 +14,8 @@ from unbroken.cli.parser import (
     at_least,
     deadline,
     duration,
+    local_path,
+    location,
     port_range,
     size,
     step_list,
@@ -35,7 +37,8 @@ def add_set_flag(parser: Parser) -> None:
 
 
 def add_job_flags(parser: Parser) -> None:
-    parser.add_argument("job", metavar="JOB.py", help="a file whose function job() returns an unbroken.Job")
+    about = "a file whose function job() returns an unbroken.Job"
+    parser.add_argument("job", type=local_path, metavar="JOB.py", help=about)
     add_set_flag(parser)
     fixed = "fixed when the run first starts"
     # `portable` gives the same bits on Intel and AMD: 2 of 852 cases differed, against 70 of 161. It is off because a
@@ -46,7 +49,8 @@ def add_job_flags(parser: Parser) -> None:
 
 
 def add_output_flags(parser: Parser) -> None:
-    parser.add_argument("--dir", required=True, help="where checkpoints and logs go: a shared directory or s3:// URL")
+    about = "where checkpoints and logs go: a shared directory or s3:// URL"
+    parser.add_argument("--dir", type=location, required=True, help=about)
     # --json gives every event in a form that programs can parse. It is off because people read the display more easily.
     # Turn it on for scripts and collected logs. No gain was measured, and no journal entry covers it.
     parser.switch("--json", "print events as JSON lines", unset="a progress display")

@@ -14,7 +14,7 @@ import msgspec
 
 from unbroken.cli import flags
 from unbroken.cli.display import format_layers, format_loss
-from unbroken.cli.parser import AddCommand, Parser, at_least
+from unbroken.cli.parser import AddCommand, Parser, at_least, local_path, location
 from unbroken.cli.watched import watched
 from unbroken.device.arithmetic import REVISION, environment
 from unbroken.errors import Refused
@@ -31,7 +31,7 @@ _REPLAYED_JOB = "_UNBROKEN_REPLAYED_JOB"
 def register(add_command: AddCommand) -> None:
     def add(name: str, run: Callable[[Namespace], int], about: str) -> Parser:
         parser = add_command(name, run, about)
-        parser.add_argument("dir", metavar="DIR", help="the run's directory, or s3://bucket/prefix")
+        parser.add_argument("dir", type=location, metavar="DIR", help="the run's directory, or s3://bucket/prefix")
         return parser
 
     parser = add("status", _status, "Show a run's step, loss, last checkpoint, layout and missing workers.")
@@ -45,21 +45,21 @@ def register(add_command: AddCommand) -> None:
     parser.switch("--examples", "include the data set indices that each step used")
 
     parser = add("verify", _verify, "Check a run's history and checkpoints. Exit 1 if a promise was broken.")
-    parser.option("--against DIR", str, "another run; compare every step that both have")
+    parser.option("--against DIR", location, "another run; compare every step that both have")
 
     parser = add("export", _export, "Write the newest checkpoint as safetensors for nn.Sequential(*layers).")
-    parser.add_argument("out", metavar="OUT", help="a folder on this machine")
+    parser.add_argument("out", type=local_path, metavar="OUT", help="a folder on this machine")
     parser.option("--huggingface MODEL", str, "write for from_pretrained; MODEL is the folder of the job's config.json")
 
     parser = add("replay", _replay, "Recompute a past step from a checkpoint and compare it with the history.")
     parser.add_argument("--step", type=at_least(1), required=True, metavar="N", help="the step to recompute")
-    parser.option("--job JOB.py", str, "the job file", unset="the file and --set values that the run recorded")
+    parser.option("--job JOB.py", local_path, "the job file", unset="the file and --set values that the run recorded")
     flags.add_set_flag(parser)
     parser.option("--from-save STEP", at_least(0), "checkpoint to start from, or 0", unset="the last before step N")
 
     parser = add("trace", _trace, "Show where a step's time went, and write a timeline for ui.perfetto.dev.")
     parser.add_argument("--step", type=int, required=True, help="a step that the run recorded with --trace")
-    parser.option("--out FILE.json", str, "where to write the timeline")
+    parser.option("--out FILE.json", local_path, "where to write the timeline")
 
     parser = add("dashboard", _dashboard, "Serve a live or past run's dashboard and Prometheus metrics.")
     flags.add_dashboard_flag(parser, optional=False)

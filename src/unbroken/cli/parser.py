@@ -1,5 +1,6 @@
-"""An argument parser whose help states every default, and the types of flag values: counts, times, sizes, ports."""
+"""A parser whose help states every default, and the types of flag values: paths, counts, times, sizes, ports."""
 
+import os
 import re
 from argparse import ArgumentParser, ArgumentTypeError, Namespace
 from collections.abc import Callable, Sequence
@@ -37,6 +38,30 @@ class Parser(ArgumentParser):
 
 AddCommand = Callable[[str, Callable[[Namespace], int], str], Parser]
 """Adds a command, given its name, the function that runs it and returns the exit status, and its description."""
+
+
+def local_path(text: str) -> str:
+    """Expands a leading ~, which a shell leaves after an equals sign or in quotes. Refuses what is no local path."""
+    if text != text.strip():
+        raise ArgumentTypeError(f"{text!r} begins or ends with white space, as lines of a script from Windows do")
+    first = text.partition("/")[0]
+    literally = f"For a local folder of that name, write ./{text}"
+    if first.startswith("$"):
+        raise ArgumentTypeError(f"{text!r} has a variable that no shell has expanded. {literally}")
+    if first.endswith(":") or first.lower().startswith("s3:"):
+        raise ArgumentTypeError(f"{text!r} is not a local path, and a URL must be s3://bucket/prefix. {literally}")
+    if not first.startswith("~"):
+        return text
+    if (expanded := os.path.expanduser(text)) == text:
+        raise ArgumentTypeError(f"{text!r} is in the home of a user who does not exist. {literally}")
+    if os.path.lexists(text):
+        raise ArgumentTypeError(f"{text!r} could mean {expanded}, or ./{text}, which exists. Write one of those")
+    return expanded
+
+
+def location(text: str) -> str:
+    """Where a run is kept. A mistyped URL must not become a folder on the local disk, which may die with its host."""
+    return text if text.startswith("s3://") and text == text.strip() else local_path(text)
 
 
 def at_least(minimum: int) -> Callable[[str], int]:
