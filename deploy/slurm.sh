@@ -13,6 +13,14 @@
 #SBATCH --open-mode=append
 #SBATCH --signal=TERM@120
 
+previous=
+for word in "$@"; do
+    [[ $previous == --dir ]] && directory=$word
+    [[ $word == --dir=* ]] && directory=${word#--dir=}
+    previous=$word
+done
+[[ $directory ]] || { echo "slurm.sh: give --dir DIR, where the run is kept." >&2; exit 2; }
+
 # A job that is requeued or submitted again must have the same token, so it is kept in a file that only you can read.
 if [[ -z $UNBROKEN_TOKEN ]]; then
     file=${XDG_STATE_HOME:-$HOME/.local/state}/unbroken/slurm-token
@@ -38,9 +46,12 @@ fi
 # One job step per node, since Slurm cannot restart a single task of a job step.
 keep_host() {
     while true; do
-        srun --nodes 1 --ntasks 1 --nodelist "$1" --whole unbroken join "${@:2}" --etcd "$ETCD"
+        srun --nodes 1 --ntasks 1 --nodelist "$1" --whole --export ALL unbroken join "${@:2}" --etcd "$ETCD"
         status=$?
-        case $status in 0 | 1 | 2 | 143) return $status ;; esac
+        case $status in
+            0 | 1 | 2) return $status ;;
+            138 | 140 | 143) return 143 ;;  # Stopped by SIGUSR1, SIGUSR2 or SIGTERM.
+        esac
         sleep 1
     done
 }
@@ -55,7 +66,8 @@ for host in "${hosts[@]}"; do
     statuses+=" $? "
 done
 
-[[ $statuses == *" 0 "* ]] && exit 0
+# `srun` also exits with 0 when its node fails, so only the store can say that the run has finished.
+[[ $statuses == *" 0 "* && $(unbroken status "$directory" --json) == '{"state":"finished"'* ]] && exit 0
 # `scancel` ends this script too, so a cancelled job never reaches this line.
 [[ $statuses == *" 143 "* ]] && scontrol requeue "$SLURM_JOB_ID"
 exit 1

@@ -39,6 +39,20 @@ PartitionName=urgent Nodes=ALL PriorityTier=2
 """
 
 
+FAILS_ON_REQUEST = """
+import dataclasses, os, runpy
+
+def job():
+    sound = runpy.run_path({job!r})["job"]()
+
+    def loss(output, target):
+        assert not os.path.exists({request!r})
+        return sound.loss(output, target)
+
+    return dataclasses.replace(sound, loss=loss)
+"""
+
+
 def ask(*words: object) -> str:
     return subprocess.run(list(map(str, words)), check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
 
@@ -67,10 +81,10 @@ def slurm(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
 
 
 class Batch:
-    def __init__(self, folder: Path, *flags: str) -> None:
+    def __init__(self, folder: Path, *flags: str, job: Path = JOB) -> None:
         self.log = folder / "log"
         self.log.touch()
-        script = (ROOT / "deploy/slurm.sh", JOB, "--dir", folder / "run", "--stages", 2, "--save-every", "1h")
+        script = (ROOT / "deploy/slurm.sh", job, "--dir", folder / "run", "--stages", 2, "--save-every", "1h")
         self.id = ask("sbatch", "--parsable", "--nodes=3", f"--output={self.log}", *script, "--json", *flags)
 
     def all(self, kind: str) -> list[Event]:
@@ -126,3 +140,31 @@ def test_a_cancelled_job_checkpoints_and_stays_cancelled(tmp_path: Path) -> None
     ask("scancel", batch.id)
     batch.await_state("CANCELLED")
     assert batch.last("saved") == batch.last("step") and ask("squeue", "--noheader") == ""
+
+
+def lose_a_node(batch: Batch) -> None:
+    """Its `srun` then exits with 0. The node returns to service, but not to this job."""
+    batch.train_on_all()
+    ask("scontrol", "update", "nodename=c", "state=down", "reason=broken")
+    goal = batch.last("step") + 10
+    eventually(lambda: batch.all("evicted") and batch.last("step") >= goal, "steps without the node")
+    ask("scontrol", "update", "nodename=c", "state=resume")
+
+
+@pytest.mark.parametrize("notice", ["TERM", "USR1"])
+def test_a_job_that_lost_a_node_is_still_requeued_at_its_time_limit(notice: str, tmp_path: Path) -> None:
+    batch = Batch(tmp_path)
+    lose_a_node(batch)
+    ask("scancel", f"--signal={notice}", batch.id)  # This reaches the job steps and not the script, as --signal does.
+    batch.await_state("PENDING")
+    assert batch.last("saved") == batch.last("step")
+    ask("scancel", batch.id)
+
+
+def test_a_job_that_lost_a_node_and_then_fails_is_not_called_completed(tmp_path: Path) -> None:
+    job = tmp_path / "job.py"
+    job.write_text(FAILS_ON_REQUEST.format(job=str(JOB), request=str(tmp_path / "fail")))
+    batch = Batch(tmp_path, job=job)
+    lose_a_node(batch)
+    (tmp_path / "fail").touch()
+    batch.await_state("FAILED")

@@ -170,6 +170,15 @@ def test_a_hang_up_is_a_stop_except_under_nohup(nohup: bool, tmp_path: Path) -> 
     assert_saved_first(tmp_path, host)
 
 
+@pytest.mark.parametrize("notice", [signal.SIGUSR1, signal.SIGUSR2])
+def test_a_scheduler_s_notice_to_every_process_is_a_stop(notice: signal.Signals, tmp_path: Path) -> None:
+    with start(tmp_path / "run", "--workers", 2, "--save-every", "1h") as host:
+        step_on(host)
+        host.signal_all(notice)
+        host.wait(128 + notice)
+    assert_saved_first(tmp_path, host)
+
+
 def warnings(host: Command) -> str:
     return "\n".join(event["message"] for event in host.all("warning"))
 

@@ -22,6 +22,7 @@ from unbroken.agent.job_processes import kill_with_descendants
 from unbroken.agent.linux import die_with_parent, read_whole
 from unbroken.agent.whereabouts import explain_wait
 from unbroken.comm.settings import Credentials, Settings
+from unbroken.comm.system import STOP_SIGNALS
 from unbroken.coordinator.election import Candidacy
 from unbroken.device.arithmetic import Arithmetic, environment
 from unbroken.errors import Refused, UnbrokenError, error_for
@@ -314,5 +315,5 @@ def warm_environment(arithmetic: Arithmetic) -> dict[str, str]:
 def detach(parent: int) -> None:
     """Makes this process die with `parent`, and ignore the signals to stop: the agent decides how the run stops."""
     die_with_parent(parent)
-    for stop in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+    for stop in STOP_SIGNALS:
         signal.signal(stop, signal.SIG_IGN)

@@ -23,6 +23,7 @@ from unbroken.agent.stop_election import StopElection
 from unbroken.agent.worker_processes import WorkerProcesses
 from unbroken.comm.messages import HostChecks, HostHeartbeat, Incident
 from unbroken.comm.settings import CHECK_SECONDS, DOUBT_STEPS
+from unbroken.comm.system import STOP_SIGNALS
 from unbroken.comm.timings import Stopwatch
 from unbroken.coordinator.election import Candidacy
 from unbroken.errors import JobFailed, MustStartAgain, Refused, UnbrokenError, WentBack, error_for
@@ -40,17 +41,16 @@ _RELAY_DRAIN = 0.3  # The fraction of the deadline for which a stopping agent ke
 
 
 class StopSignals:
-    """Handles SIGINT, SIGTERM and SIGHUP. Until `graceful` is set, each exits at once. Then only a second Ctrl-C."""
+    """Handles the signals to stop. Until `graceful` is set, each exits at once. Then only a second Ctrl-C."""
 
     def __init__(self, stop_timeout: float | None = None) -> None:
         self._stop_timeout = stop_timeout
         self.received = 0  # The number of the first signal, once one has arrived.
         self.graceful = False
         self._first = 0.0
-        for number in (signal.SIGINT, signal.SIGTERM):
-            signal.signal(number, self._handle)
-        if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # Under `nohup` the host goes on.
-            signal.signal(signal.SIGHUP, self._handle)
+        for number in STOP_SIGNALS:
+            if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:  # Under `nohup` the host goes on.
+                signal.signal(number, self._handle)
         # Python drops a SystemExit raised in a finaliser or a fork hook. The main loop then acts on `received`.
         sys.unraisablehook = lambda error: None if error.exc_type is SystemExit else sys.__unraisablehook__(error)
 

@@ -8,9 +8,9 @@ import sys
 import time
 from collections.abc import Callable
 
+from unbroken.comm.system import STOP_SIGNALS
 from unbroken.errors import JobFailed
 
-_PASSED_ON = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 _ECHO_SECONDS = 1.0
 """Ctrl-C arrives twice, from the terminal and from the parent. Two interrupts within this time count as one."""
 
@@ -26,9 +26,9 @@ def watched(command: Callable[[], int]) -> int:
     earlier = psutil.Process().children()  # A shell leaves its `>(tee log)` to the command.
     adopt_orphans()
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # If a launcher left it ignored, the child's status would be lost.
-    mask = signal.pthread_sigmask(signal.SIG_BLOCK, _PASSED_ON)  # Until each process has its handlers.
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)  # Until each process has its handlers.
     if child := os.fork():
-        for number in _PASSED_ON:
+        for number in STOP_SIGNALS:
             signal.signal(number, lambda number, _: os.kill(child, number))
     else:
         die_with_parent(parent)
@@ -40,12 +40,12 @@ def watched(command: Callable[[], int]) -> int:
         returned[0] = 1
         return status
     _reap_orphans_until(child)
-    signal.pthread_sigmask(signal.SIG_BLOCK, _PASSED_ON)
+    signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
     status = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
     kill_with_descendants(orphan for orphan in psutil.Process().children() if orphan not in earlier)
     if status == 0 and not returned[0]:
         raise JobFailed("The job's code ended the process with status 0 before the end. Remove its call of exit.")
-    if status < 0 and -status not in _PASSED_ON:  # A shell says this only of its own children.
+    if status < 0 and -status not in STOP_SIGNALS:  # A shell says this only of its own children.
         print(f"unbroken: The job's process was ended by a signal: {signal.strsignal(-status)}.", file=sys.stderr)
     return status if status >= 0 else 128 - status
 
