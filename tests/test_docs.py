@@ -112,17 +112,13 @@ def test_no_command_hides_in_an_unmarked_block(page: Path) -> None:
 
 
 def test_the_readme_is_short() -> None:
-    """Apart from its last section, which must list every open bug."""
-    text, _, known_issues = README.read_text().partition("\n## Known issues\n")
-    lines = [line for line in known_issues.splitlines() if line]
-    assert len(text.split()) <= 1000 and max(len(line.split()) for line in lines) <= 40
-    assert sum(not line.startswith("- ") for line in lines) <= 4  # An introduction and three labels.
+    assert len(README.read_text().split()) <= 1000
 
 
-def test_the_readme_lists_exactly_the_open_bugs_of_the_journal() -> None:
+def test_the_known_issues_are_exactly_the_open_bugs_of_the_journal() -> None:
     entries = [path for path in ROOT.glob("journal/bugs/*.md") if path.name != "README.md"]
     still_open = {path.name for path in entries if re.search("Status: (open|cannot be fixed)", path.read_text())}
-    assert set(re.findall(r"journal/bugs/([\w-]+\.md)", README.read_text())) == still_open
+    assert set(re.findall(r"journal/bugs/([\w-]+\.md)", (ROOT / "docs/known-issues.md").read_text())) == still_open
     assert [path.name for path in entries if f"({path.name})" not in (path.parent / "README.md").read_text()] == []
 
 

@@ -3,7 +3,7 @@
 One file for each bug: how it showed, what caused it, how it was fixed and which test shows it. Most were found by
 independent reviews of commit `fae5830`, and the others by independent attempts to break the fixes.
 
-The README lists [all open bugs](../../README.md#known-issues).
+The manual lists [all open bugs](../../docs/known-issues.md).
 
 ## Lost work
 
@@ -71,6 +71,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [One miscalculated step in the history kept a run from ever resuming](wrong-history-blocks-every-resume.md) | fixed |
 | [One reset of a worker's connection to the coordinator loses all unsaved steps](reset-loses-a-live-holder.md) | fixed |
 | [SIGHUP ended a host with no checkpoint](hang-up-saves-nothing.md) | fixed |
+| [SIGUSR1 and SIGUSR2 killed a host with no checkpoint](usr1-saves-nothing.md) | fixed |
 | [The clean-up deletes an operator's copy, archive or export in `saves/`](clean-up-deletes-the-operator-s-files.md) | fixed |
 | [The flag for a change of token switched off the wait for a late mount](token-change-flag-begins-a-second-run.md) | fixed |
 | [The other side of a split trained on after a failed spot check, and deleted the checkpoint to go back to](split-deletes-the-safe-checkpoint.md) | fixed |
@@ -78,6 +79,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [The preflight's trials overwrote files that the job had open or mapped](trials-write-to-open-files.md) | fixed |
 | [With a clock that was a minute ahead, `run` trained in a live cluster's directory](clock-ahead-starts-a-second-run.md) | fixed |
 | [With a new etcd or token, an old copy beneath a late mount was resumed](old-copy-beneath-a-late-mount.md) | fixed |
+| [`--dir s3:/bucket` and `--dir=~/run` trained into local folders of those names](mistyped-dir-is-a-local-folder.md) | fixed |
 | [`--forget-run` on a host with a missing mount threw a live run out](forget-run-takes-a-live-run.md) | fixed |
 | [`--forget-run` on a snapshot of a live run threw that run out](snapshot-takes-a-live-run.md) | fixed |
 | [`export` deleted the earlier export and reported success before anything was on the disk](export-is-not-durable.md) | fixed |
@@ -110,10 +112,10 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [In a large model, an `optimizer` that reads weights and rewrites the wide ones is not compared](large-model-s-optimizer-is-not-compared.md) | **open** |
 | [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | **open** |
 | [Two clusters that start at once both train in one directory](two-clusters-start-at-once.md) | **open** |
-| [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | **cannot be fixed** |
-| [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | **cannot be fixed** |
-| [A layer that acts on the clock or on a changing file, rarely or only later, is not exact and may go unnoticed](layer-reads-the-clock.md) | **cannot be fixed** |
-| [An optimizer's count that the preflight cannot set is left to spot checks](optimizer-counts-out-of-reach.md) | **cannot be fixed** |
+| [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | cannot be fixed |
+| [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | cannot be fixed |
+| [A layer that acts on the clock or on a changing file, rarely or only later, is not exact and may go unnoticed](layer-reads-the-clock.md) | cannot be fixed |
+| [An optimizer's count that the preflight cannot set is left to spot checks](optimizer-counts-out-of-reach.md) | cannot be fixed |
 | [A `--from-save` that is refused still ends a tie](refused-going-back-ends-a-tie.md) | fixed |
 | [A `join` with another etcd trains in a live run's directory](second-cluster-in-a-live-dir.md) | fixed |
 | [A backbone that was thawed into another group trained unlike the plain loop](thaw-into-a-counted-group.md) | fixed |
@@ -181,6 +183,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [After a restore under the same coordinator, recomputed steps were not compared with what it had reported](own-steps-do-not-bind.md) | fixed |
 | [After a tie, its faulty side can compute the steps since the checkpoint alone](side-of-a-tie-alone-before-the-tie.md) | fixed |
 | [After any failure, a wrong copy of a large data set was taken for a mend](any-failure-lets-other-data-in.md) | fixed |
+| [After one lost node, Slurm reported an unfinished or failed run as completed](slurm-calls-a-lost-node-completed.md) | fixed |
 | [An `optimizer` that froze, hooked or scaled parameters by the whole model was applied layer by layer](whole-model-optimizer-missed.md) | fixed |
 | [An auxiliary loss that an autograd function injects was divided by the batch's count](injected-auxiliary-loss.md) | fixed |
 | [An earlier run could not be resumed if its scheduler had no `last_epoch`](earlier-scheduler-without-last-epoch.md) | fixed |
@@ -218,6 +221,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [What a scheduler set in an optimizer's attribute was not saved](scheduler-sets-an-attribute.md) | fixed |
 | [Whole layers were never trained if one share of their parameters was empty](layers-never-trained.md) | fixed |
 | [With many compiled layers, a run's bits depended on its layout](compiler-limit-changes-the-bits.md) | fixed |
+| [`--set shuffle=false` meant true](set-false-means-true.md) | fixed |
 | [`learning_rate` did not reach optimizers that another one held](learning-rate-misses-held-optimizers.md) | fixed |
 | [`orthogonal_` and `trunc_normal_` in `optimizer` escaped the comparison with the whole model](orthogonal-init-unseen.md) | fixed |
 | [`reference` and `replay` exited 0 in mid-run if the job's code ended its process with status 0](reference-exits-0-unfinished.md) | fixed |
@@ -231,13 +235,13 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [`verify` passed a run whose arithmetic.json was damaged or missing, which no host can resume](verify-passes-a-run-that-cannot-resume.md) | fixed |
 | [`verify` passed a run whose older checkpoint had been deleted with its folder](verify-misses-a-deleted-older-checkpoint.md) | fixed |
 | [verify failed a mended run for good, if a spot check had failed after the run's end](retracted-finish-fails-verify.md) | fixed |
-| [A state hash does not cover the shape of an optimizer's tensor](shape-of-an-optimizer-s-tensor.md) | **not a bug** |
+| [A state hash does not cover the shape of an optimizer's tensor](shape-of-an-optimizer-s-tensor.md) | not a bug |
 
 ## Security
 
 | bug | status |
 |---|---|
-| [Two copies of one run's directory have the same keys](copies-of-a-run-share-their-keys.md) | **cannot be fixed** |
+| [Two copies of one run's directory have the same keys](copies-of-a-run-share-their-keys.md) | cannot be fixed |
 | [A forged checkpoint could put a function, a library's object or a path into an optimizer](checkpoint-could-plant-a-function.md) | fixed |
 | [A host with a wrong token is not refused while the run has no coordinator](wrong-token-between-two-coordinators.md) | fixed |
 | [A writer of the store could choose the file that an optimizer's hook writes to](alias-sets-a-hook-s-path.md) | fixed |
@@ -346,12 +350,12 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [In four simulated runs, an eviction is needless or late](seeds-with-wrong-evictions.md) | **open** |
 | [The history has a gap if the run returns to steps whose mark was deleted](gap-after-deleted-marks.md) | **open** |
 | [The logs grow until a small store takes no checkpoint](logs-fill-the-store.md) | **open** |
-| [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | **cannot be fixed** |
-| [A killer that strikes only within one call is taken for a memory limit](killer-that-acts-as-a-memory-limit.md) | **cannot be fixed** |
-| [An export lacks sparse buffers, and extra state that is not one tensor](export-needs-strict-false.md) | **cannot be fixed** |
-| [An older run that multiplied its injected mean loss by a fixed count is refused](mean-weighted-on-purpose-is-refused.md) | **cannot be fixed** |
-| [If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk](late-mount-and-an-emptied-etcd.md) | **cannot be fixed** |
-| [In a large run, a failover can evict healthy workers whose first packets are slow](failover-in-a-large-run.md) | **cannot be fixed** |
+| [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | cannot be fixed |
+| [A killer that strikes only within one call is taken for a memory limit](killer-that-acts-as-a-memory-limit.md) | cannot be fixed |
+| [An export lacks sparse buffers, and extra state that is not one tensor](export-needs-strict-false.md) | cannot be fixed |
+| [An older run that multiplied its injected mean loss by a fixed count is refused](mean-weighted-on-purpose-is-refused.md) | cannot be fixed |
+| [If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk](late-mount-and-an-emptied-etcd.md) | cannot be fixed |
+| [In a large run, a failover can evict healthy workers whose first packets are slow](failover-in-a-large-run.md) | cannot be fixed |
 | [A --from-save that is still on the restart line is obeyed again if a later finding advises the same step](restart-line-lifts-a-finding.md) | fixed |
 | [A Hugging Face model from scratch left its activation's parameters uninitialised](activation-left-uninitialised.md) | fixed |
 | [A bit flip during a pause also got the workers that were given the state evicted as corrupt](flip-in-a-pause-blames-the-receiver.md) | fixed |
@@ -456,6 +460,6 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [`verify` failed a sound run that had restored one of its retracted steps](retracted-restore-fails-verify.md) | fixed |
 | [`verify` misses a changed digit in the records of the job](job-records-have-no-checksum.md) | fixed |
 | [`verify` reported a lost checkpoint if the run went back while it read](verify-during-a-going-back.md) | fixed |
-| [--forget-run uses up the timeline that --timeline names](backup-uses-up-the-named-timeline.md) | **not a bug** |
-| [--retract refuses other learning rates in the steps that it discards](retract-still-checks-rates.md) | **not a bug** |
-| [After --from-save, a JSON reader that has only doubles rounds a layout's generation](generation-beyond-a-double.md) | **not a bug** |
+| [--forget-run uses up the timeline that --timeline names](backup-uses-up-the-named-timeline.md) | not a bug |
+| [--retract refuses other learning rates in the steps that it discards](retract-still-checks-rates.md) | not a bug |
+| [After --from-save, a JSON reader that has only doubles rounds a layout's generation](generation-beyond-a-double.md) | not a bug |
