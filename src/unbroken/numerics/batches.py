@@ -1,7 +1,7 @@
 """Loads a micro-batch. The data set's random draws are seeded by position, so every process loads the same batch."""
 
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import dataclass, replace
 from functools import cache, partial
@@ -145,8 +145,13 @@ def _collate(model: Model, examples: Any, indices: list[int], when: str, as_hash
         examples = hasher.as_hashed(examples, *key)
     with model.calls(COLLATE, f"{when}, on examples {indices}", "collate", *key):
         collated = (model.job.collate or default_collate)(examples)
+    if isinstance(collated, Mapping) and "labels" in collated:  # As transformers' collators give.
+        collated = {name: value for name, value in collated.items() if name != "labels"}, collated["labels"]
     if not isinstance(collated, tuple | list) or len(collated) != 2:
-        raise Refused("Each example of the data set must be a pair (input, target), and so must a collated batch.")
+        raise Refused(
+            "Each example of the data set must be a pair (input, target), and so must a collated batch. "
+            "Or the batch may be a mapping, whose `labels` are the target."
+        )
     if as_hashed and hasher.hashed != Hashed.EXAMPLES:
         collated = hasher.as_hashed(collated, *key)
 
