@@ -48,8 +48,12 @@ class MustStartAgain(UnbrokenError):
 class WentBack(MustStartAgain):
     """The run has begun a later timeline than this process's, so nothing that this process holds may be used."""
 
-    def __init__(self) -> None:
-        super().__init__("Another host has taken the run back (--from-save, or a backup), so this one starts again.")
+    def __init__(self, cause: str = "Another host has taken the run back (--from-save, or a backup)") -> None:
+        super().__init__(f"{cause}, so this host starts again.")
+
+
+class Superseded(WentBack):
+    """The ledger has a later launch than this process's, or lacks an entry that this process has seen."""
 
 
 def error_for(status: int, message: str) -> UnbrokenError:

@@ -1,5 +1,6 @@
 """Everything that a run keeps in its store (`--dir`): its checkpoints, logs and records.
 
+ledger/    the chain of entries that says who may write, and which checkpoints count
 attempts   the commit protocol of a checkpoint: permit, claim, manifest. Start here.
 manifest   the file that commits a checkpoint, and the paths of a checkpoint's files
 catalog    lists, reads, prunes and rolls back the committed checkpoints

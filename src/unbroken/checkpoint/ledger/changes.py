@@ -1,0 +1,121 @@
+"""What a ledger entry can say. An entry holds one or more changes, which take effect together or not at all.
+
+To add a kind, define it here, add it to `Change`, and give it a case in state.py.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from unbroken.comm.messages import Scope, SequenceNumber
+from unbroken.events import Claim, Failed, Started
+
+
+class _Change(msgspec.Struct, frozen=True, tag_field="change", omit_defaults=True):
+    pass
+
+
+class Launch(_Change, frozen=True, tag="launch"):
+    """One cluster takes the right to write to the run. The writers of all earlier launches lose it for good."""
+
+    id: str
+    """A random name."""
+    time: float
+    etcd: str
+    host: str = ""
+    job: str = ""
+    steps: int = 0
+    """`job` and `steps` are as in `SharedFlags`."""
+
+
+class Save(_Change, frozen=True, tag="save"):
+    """Commits a checkpoint, whose shards and manifest are durable already."""
+
+    step: int
+    timeline: int
+    manifest: str
+    """The manifest's path."""
+    checksum: str
+    """Of the manifest's bytes. Empty if it was unreadable when a run of an older format was converted."""
+    time: float = 0.0
+
+
+class Prune(_Change, frozen=True, tag="prune"):
+    """These checkpoints no longer count and can never return, so anyone may delete their files at any later time."""
+
+    steps: tuple[int, ...]
+
+
+class Abort(_Change, frozen=True, tag="abort"):
+    """A checkpoint attempt can no longer be committed, so its shards may be deleted."""
+
+    step: int
+    seq: SequenceNumber
+
+
+class Keep(_Change, frozen=True, tag="keep"):
+    """The run remembers `--keep-saves`."""
+
+    saves: int
+
+
+class GoBack(_Change, frozen=True, tag="go back"):
+    """Begins the next timeline at a checkpoint. Later checkpoints are set aside, or dropped if they are retracted."""
+
+    start: Started
+    """The event that the history shows for it."""
+    barred: str = ""
+    """If the run went back by itself: the machine that it holds responsible."""
+    why: str = ""
+
+
+class Reinstate(_Change, frozen=True, tag="reinstate"):
+    """The run could not resume after going back, so the checkpoints that were set aside count again."""
+
+
+class Doubt(_Change, frozen=True, tag="doubt"):
+    """A finding: the steps `first` to `last`, as `timeline` had them, may be wrong."""
+
+    timeline: int
+    first: int
+    last: int
+    message: str
+    time: float
+    culprit: str = ""
+    """The machine that the finding names, if it names one."""
+
+
+class AcceptDoubt(_Change, frozen=True, tag="accept doubt"):
+    """The user goes on with the steps that are in doubt. `verify` keeps reporting them."""
+
+
+class Mismatch(_Change, frozen=True, tag="mismatch"):
+    """Workers got different results for one step. That stays open until the step is saved, or the run goes back."""
+
+    claims: tuple[Claim, ...]
+
+
+class Bar(_Change, frozen=True, tag="bar"):
+    """The workers of `scope` got a wrong result at `step`, and are left out until the Unix time `until`."""
+
+    scope: Scope
+    step: int
+    until: float
+
+
+class End(_Change, frozen=True, tag="end"):
+    """A coordinator has ended the run."""
+
+    outcome: Literal["stopped", "finished", "failed"]
+    time: float
+    generation: int
+    """The coordinator's first."""
+    step: int
+    failure: Failed | None = None
+
+
+class Resume(_Change, frozen=True, tag="resume"):
+    """A host was started after the run had ended."""
+
+
+Change = Launch | Save | Prune | Abort | Keep | GoBack | Reinstate | Doubt | AcceptDoubt | Mismatch | Bar | End | Resume

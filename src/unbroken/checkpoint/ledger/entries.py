@@ -1,0 +1,149 @@
+"""The ledger's files, and how they are read.
+
+`ledger/000000001.json` and so on are the entries. Each has the hash of the one before it, and is never changed or
+deleted. `ledger/snapshot.json` has the state after some recent entry, so a reader needs four requests however long the
+ledger is. It is written only once that entry is durable, so it also shows if the last entry has been lost. A write
+that arrives late may set the snapshot back, which costs a reader one request for each entry that follows.
+
+Entries are read by name, since a network mount may list from a stale cache.
+"""
+
+import re
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from unbroken.checkpoint.ledger.changes import Change
+from unbroken.checkpoint.ledger.state import Forbidden, Head, LedgerState, apply
+from unbroken.checkpoint.store import Store
+from unbroken.errors import Damaged, Refused
+from unbroken.numerics.digests import digest
+
+T = TypeVar("T")
+
+FOLDER, SNAPSHOT = "ledger", "ledger/snapshot.json"
+LARGEST = 64 << 20
+_SEALED = re.compile(rb'\{"hash":"([0-9a-f]{32})","body":(.*)\}\n', re.DOTALL)
+_IF_LOST = (
+    f"Put the file back. If it is lost, or this is a copy that was made while the run was writing, delete {SNAPSHOT} "
+    "and the entries from that one on: the run then forgets what they said."
+)
+
+
+class Entry(msgspec.Struct, frozen=True, omit_defaults=True):
+    number: int
+    previous: str
+    """The hash of the entry before."""
+    changes: tuple[Change, ...]
+    converted: LedgerState | None = None
+    """In entry 1 of a run that began in an older format: the state that the changes start from."""
+
+
+def entry_path(number: int) -> str:
+    return f"{FOLDER}/{number:09}.json"
+
+
+def seal(record: Entry | LedgerState) -> tuple[str, bytes]:
+    """The record's hash, and the contents of its file."""
+    body = msgspec.json.encode(record)
+    return digest(body), b'{"hash":"%s","body":%s}\n' % (digest(body).encode(), body)
+
+
+def hash_of(data: bytes | None) -> str | None:
+    """The hash of the record in a file. None if there is no file, or if it does not match its hash."""
+    found = _SEALED.fullmatch(data or b"")
+    return found[1].decode() if found and digest(found[2]) == found[1].decode() else None
+
+
+def after(state: LedgerState, entry: Entry, entry_hash: str) -> LedgerState:
+    state = entry.converted or state
+    for change in entry.changes:
+        state = apply(state, change)
+    return replace(state, head=Head(entry.number, entry_hash))
+
+
+def read(store: Store) -> LedgerState:
+    """The run's present state. Raises `Damaged` if an entry that it depends on is missing or damaged."""
+    snapshot = read_snapshot(store)
+    if snapshot and (data := store.get(entry_path(snapshot.head.number), LARGEST)) is None:
+        raise _damaged(snapshot.head.number, "is missing")
+    # The snapshot stands in for an entry that is damaged. But one that is sound and differs shows that the snapshot is
+    # a late write, from before a backup or another run took this place.
+    if snapshot and hash_of(data) in (None, snapshot.head.hash):
+        return catch_up(store, snapshot)
+    return replay(store)
+
+
+def read_snapshot(store: Store) -> LedgerState | None:
+    """None if it is missing or damaged, since the entries can replace it."""
+    with suppress(Damaged, Refused):
+        return _decode(store.get(SNAPSHOT, LARGEST), LedgerState, 0)[1]
+    return None
+
+
+def replay(store: Store) -> LedgerState:
+    """Reads every entry, from the first."""
+    last = max(_listed(store), default=0)  # Listed first, so that an entry which is appended meanwhile is no gap.
+    state = catch_up(store, LedgerState())
+    if state.head.number < last:
+        raise _damaged(state.head.number + 1, "is missing")
+    return state
+
+
+def catch_up(store: Store, state: LedgerState) -> LedgerState:
+    """Applies the entries that follow `state`."""
+    while True:
+        number = state.head.number + 1
+        if (data := store.get(entry_path(number), LARGEST)) is None:
+            if store.get(entry_path(number + 1), LARGEST) is None:
+                return state
+            if (data := store.get(entry_path(number), LARGEST)) is None:  # Both may have been appended just now.
+                raise _damaged(number, "is missing")
+        entry_hash, entry = _decode(data, Entry, number)
+        if (entry.number, entry.previous) != (number, state.head.hash):
+            raise _damaged(number, "does not follow from the entry before it, so it is of another copy of the run")
+        try:
+            state = after(state, entry, entry_hash)
+        except Forbidden as rule:
+            raise _damaged(number, f"breaks the rule that {rule}") from None
+
+
+def has_entry(store: Store, head: Head) -> bool:
+    """False if the store lacks this entry, or has another in its place: it is an older copy, or another run."""
+    if head.number == 0:
+        return True
+    if (data := store.get(entry_path(head.number), LARGEST)) is None:
+        return False
+    return hash_of(data) in (None, head.hash)
+
+
+def problems(store: Store) -> Iterator[str]:
+    """For `verify`. It also finds damage to the old entries, which no other reader needs while there is a snapshot."""
+    snapshot = read_snapshot(store)
+    if snapshot is None and store.get(SNAPSHOT, LARGEST) is not None and read_snapshot(store) is None:
+        yield f"{SNAPSHOT} does not match its checksum. The entries stand in for it"
+    try:
+        replay(store)
+    except Damaged as error:
+        yield str(error)
+
+
+def _decode(data: bytes | None, kind: type[T], number: int) -> tuple[str, T]:
+    if data is None or (found := hash_of(data)) is None:
+        raise _damaged(number, "does not match its checksum")
+    try:
+        return found, msgspec.json.decode(data[data.index(b"{", 1) : -2], type=kind)
+    except (msgspec.DecodeError, ValueError, RecursionError):
+        raise Refused(f"{entry_path(number)} was written by a later version of Unbroken. Upgrade this host.") from None
+
+
+def _listed(store: Store) -> list[int]:
+    names = (re.fullmatch(rf"{FOLDER}/(\d{{9}})\.json", path) for path in store.list(FOLDER))
+    return [int(name[1]) for name in names if name]
+
+
+def _damaged(number: int, problem: str) -> Damaged:
+    return Damaged(f"The run's ledger is damaged: {entry_path(number)} {problem}. {_IF_LOST}")

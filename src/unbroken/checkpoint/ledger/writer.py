@@ -1,0 +1,156 @@
+"""Appends to the ledger, and fences a writer that has lost its right to the run."""
+
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+
+from unbroken.checkpoint.ledger import entries
+from unbroken.checkpoint.ledger.changes import Change, Launch
+from unbroken.checkpoint.ledger.entries import LARGEST, Entry, entry_path
+from unbroken.checkpoint.ledger.state import Head, LedgerState
+from unbroken.checkpoint.store import NoRoom, Store, StoreError
+from unbroken.checkpoint.store.base import Data
+from unbroken.errors import Superseded, WentBack
+
+Decide = Callable[[LedgerState], Sequence[Change]]
+
+
+class Ledger:
+    """One process's access to the ledger. Threads may share it.
+
+    It raises `Superseded` once another `launch` has the run, or once the store lacks the last entry that this object
+    has seen. It raises `WentBack` once the run has left `timeline`, which also ends a launch. With neither argument,
+    it may append whoever has the run, as the report of a finding must.
+    """
+
+    def __init__(
+        self, store: Store, launch: str | None = None, timeline: int | None = None, known: Head | None = None
+    ) -> None:
+        """`known` is an entry that the caller has seen before."""
+        self.store = store
+        self._launch, self._timeline, self._known = launch, timeline, known or Head()
+        self._state: LedgerState | None = None
+        self._durable = Head()
+        self._is_lost = False
+
+    def read(self) -> LedgerState:
+        """The present state. That takes two small requests if nothing has changed since the last call."""
+        known, state = self._known, self._state
+        if state is None:
+            state = entries.read(self.store)
+        elif self.store.get(entry_path(state.head.number + 1), LARGEST) is not None:
+            self._require(known)  # Or the entry of another copy would be taken for damage.
+            state = entries.catch_up(self.store, state)
+        self._require(known)  # Last, in case a backup has taken the store's place during the requests above.
+        self._remember(state)
+        if self._timeline is not None and state.timeline > self._timeline:
+            raise WentBack
+        if self._launch is not None and not (state.launch and state.launch.id == self._launch):
+            raise Superseded("Other hosts have launched this run anew") if state.launch else WentBack
+        return state
+
+    def begin(self, launch: Launch, replacing: Launch | None) -> bool:
+        """Appends `launch`. False if a launch other than the one that it is `replacing` has come first."""
+        return self.update(lambda state: [launch] if state.launch in (None, replacing) else []).launch == launch
+
+    def append(self, *changes: Change) -> LedgerState:
+        """For changes that hold in any state, and that do no harm if a retry appends them twice."""
+        return self.update(lambda _: changes)
+
+    def update(self, decide: Decide) -> LedgerState:
+        """Appends what `decide` returns for the present state, and asks it again if another writer came first.
+
+        The state that this returns is durable, even if `decide` returned nothing. After a `StoreError` the entry may
+        have been appended, or may be yet. So `decide` must return nothing for a state that has its changes already.
+        """
+        while True:
+            state = self.read()
+            changes = tuple(decide(state))
+            self._make_durable(state)
+            if not changes:
+                return state
+            converted = state if state.head.number == 0 and state != LedgerState() else None
+            entry = Entry(state.head.number + 1, state.head.hash, changes, converted)
+            entry_hash, data = entries.seal(entry)
+            appended = entries.after(state, entry, entry_hash)
+            if self._create(entry, data):
+                self._remember(appended)
+                self._confirm(appended)
+                return appended
+
+    def _create(self, entry: Entry, data: bytes) -> bool:
+        """False if another writer's entry has taken that number."""
+        path = entry_path(entry.number)
+        if not self.store.create(path, data):
+            if (found := self.store.get(path, LARGEST)) is None:
+                raise StoreError(f"{path} exists, but cannot be read yet.")
+            if found != data:  # Equal bytes are this writer's own, from a request that was repeated.
+                return False
+        try:
+            self._require(Head(entry.number - 1, entry.previous))
+        except Superseded:  # This process was frozen while a backup took the store's place.
+            with suppress(StoreError):
+                self.store.delete(path)
+            raise
+        return True
+
+    def _make_durable(self, state: LedgerState) -> None:
+        """An entry can be read before it is durable, and its writer may have died in between."""
+        if state.head.number <= self._durable.number:
+            return
+        if (snapshot := entries.read_snapshot(self.store)) and snapshot.head == state.head:
+            self._durable = state.head
+            return
+        path = entry_path(state.head.number)
+        if (data := self.store.get(path, LARGEST)) is None:
+            raise StoreError(f"{path} was there a moment ago, but cannot be read now.")
+        try:
+            self.store.create(path, data)
+        except NoRoom:  # A delete syncs the folder too, and needs no room. A full store must still be pruned.
+            self.store.delete(f"{entries.FOLDER}/absent")
+        self._confirm(state)
+
+    def _confirm(self, state: LedgerState) -> None:
+        self._durable = max(self._durable, state.head)
+        with suppress(NoRoom):
+            self.store.put(entries.SNAPSHOT, entries.seal(state)[1])
+
+    def _require(self, head: Head) -> None:
+        self._is_lost = self._is_lost or not entries.has_entry(self.store, head)
+        if self._is_lost:
+            raise Superseded(f"The store has lost {entry_path(head.number)}, as if a backup had been put back")
+
+    def _remember(self, state: LedgerState) -> None:
+        """Two threads may get here in either order. The earlier state is as true, and only costs a request more."""
+        if state.head.number >= max(self._known.number, 1):
+            self._state, self._known = state, state.head
+
+
+class FencedStore:
+    """The store for a writer's other files, such as its log: every write first passes the `ledger`'s fences.
+
+    A process that freezes just after the check still makes that one write. So these files must decide nothing.
+    """
+
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger, self._store = ledger, ledger.store
+
+    def get(self, path: str, limit: int | None = None) -> bytes | None:
+        return self._store.get(path, limit)
+
+    def get_part(self, path: str, size: int, start: int, stop: int) -> bytes | None:
+        return self._store.get_part(path, size, start, stop)
+
+    def put(self, path: str, data: Data) -> bool | None:
+        self._ledger.read()
+        return self._store.put(path, data)
+
+    def create(self, path: str, data: bytes) -> bool:
+        self._ledger.read()
+        return self._store.create(path, data)
+
+    def delete(self, path: str) -> None:
+        self._ledger.read()
+        self._store.delete(path)
+
+    def list(self, prefix: str) -> list[str]:
+        return self._store.list(prefix)
