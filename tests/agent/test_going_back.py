@@ -17,7 +17,7 @@ from tests.support.harness import PATIENCE, Command
 from tests.support.servers import EtcdCluster, eventually
 from unbroken import events
 from unbroken.agent import going_back
-from unbroken.agent.main import _highest_term
+from unbroken.agent.resuming import _highest_term
 from unbroken.checkpoint import catalog, timelines
 from unbroken.checkpoint.records import in_doubt, logs
 from unbroken.checkpoint.records.results import RecordedResults

@@ -164,7 +164,7 @@ _ASKS_BY_NAME = """
 import socket
 from pathlib import Path
 from unbroken.agent.etcd_server import EtcdServer
-from unbroken.agent.startup_checks import retry_until_available
+from unbroken.agent.host import retry_until_available
 from unbroken.comm.etcd import Etcd, EtcdAway
 
 etcd = Etcd(EtcdServer().endpoint.replace("127.0.0.1", "etcd.test"))

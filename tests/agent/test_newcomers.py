@@ -23,6 +23,7 @@ from tests.support.loopback import KEYS, network_of
 from tests.support.servers import EtcdCluster, eventually
 from unbroken.agent import startup_checks as checks
 from unbroken.agent.addresses import Unreachable, check_addresses
+from unbroken.agent.host import retry_until_available
 from unbroken.checkpoint.records.run import Status, stored_run, write_status
 from unbroken.checkpoint.store import open_store
 from unbroken.cli import flags
@@ -218,7 +219,7 @@ def test_a_host_that_cannot_reach_itself_may_join_a_run_but_never_leads_one(monk
         network._settings = replace(network._settings, advertise="127.0.0.2")  # It listens on 127.0.0.1 only.
         assert not checks.can_coordinate(network, led, warnings.append) and "--advertise" in warnings[0]
         with pytest.raises(Refused, match=r"cannot reach itself at 127\.0\.0\.2"):
-            checks.retry_until_available(lambda: checks.can_coordinate(network, _election(), print), 0, print)
+            retry_until_available(lambda: checks.can_coordinate(network, _election(), print), 0, print)
         monkeypatch.setattr("socket.socket.connect", MagicMock(side_effect=socket.gaierror("unknown")))
         with pytest.raises(Unreachable, match="is unknown"):
             checks.can_coordinate(network, led, print)

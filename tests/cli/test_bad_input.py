@@ -14,7 +14,7 @@ import psutil
 import pytest
 
 from tests.support.checkpoint_runs import JOB
-from unbroken.agent import main as agent
+from unbroken.agent import host as agent
 from unbroken.agent.etcd_server import EtcdServer
 from unbroken.cli import flags, parser
 from unbroken.cli.main import command_line

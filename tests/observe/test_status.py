@@ -12,7 +12,7 @@ from tests.support.checkpoint_runs import run, start
 from tests.support.harness import PATIENCE
 from tests.support.servers import eventually
 from unbroken.agent.etcd_server import EtcdServer
-from unbroken.agent.startup_checks import retry_until_available
+from unbroken.agent.host import retry_until_available
 from unbroken.checkpoint.records.logs import evidence_log, read_evidence
 from unbroken.checkpoint.records.run import read_status, stored_run, write_status
 from unbroken.checkpoint.store import open_store

@@ -1,6 +1,8 @@
 """The agent: the process that `unbroken run` or `unbroken join` starts on each host. It never trains.
 
-main, startup_checks       start-up: checks the job, the store, etcd and the network, then builds the supervisor
+main, host                 the stages of the start, in their order, and what they all use
+job_checks, resuming       the stages that check the job against the run, and choose the step to start from
+startup_checks             the checks of the directory, the token and the network
 supervisor                 the main loop, from the first worker's start to the exit status
 worker_processes           starts, watches and restarts the workers; `core_rotation` evens out their speeds
 fork_client, fork_server   start every process by forking one that has already imported PyTorch

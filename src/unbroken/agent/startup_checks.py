@@ -1,4 +1,4 @@
-"""The checks that an agent makes before it starts any worker: the job, the run directory, the token and the ports."""
+"""The checks that an agent makes before it starts any worker: the run directory, the token and the ports."""
 
 import errno
 import fcntl
@@ -9,33 +9,27 @@ import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from typing import TypeVar
 
 import msgspec
 import psutil
 
 from unbroken.agent.addresses import Unreachable, describe_unreachable
-from unbroken.agent.fork_client import Answer, DataCheckRole, DataFinding, ForkClient, PreflightRole
 from unbroken.checkpoint.catalog import has_reached, last_confirmed, saved_steps
 from unbroken.checkpoint.notes import HostNotes, Notes
 from unbroken.checkpoint.records import unmarked
 from unbroken.checkpoint.records.run import Status, open_registered, read_run, read_status, stored_run
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.checkpoint.store.timeouts import for_host
-from unbroken.comm.etcd import Etcd, EtcdAway, EtcdDenies
+from unbroken.comm.etcd import Etcd, EtcdAway
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.shared_flags import SharedFlags
 from unbroken.comm.sockets import Keys, Network
 from unbroken.coordinator.binding import Binding, ClusterNotes, new_salt
 from unbroken.coordinator.election import Election, is_coordinated, lease_seconds
 from unbroken.coordinator.registration import Registered, Registration
-from unbroken.errors import Damaged, Refused
+from unbroken.errors import Refused
 from unbroken.numerics.digests import digest
-from unbroken.preflight.fingerprint import PreflightResult
 
-T = TypeVar("T")
-
-_STARTUP_DEADLINES = 12  # How many deadlines a starting agent waits for etcd or the store.
 _STATUS_SECONDS = 3.0  # A live coordinator rewrites its status within this time.
 _EXPIRY_SECONDS = 1.5  # How long etcd may take to remove an entry whose lease has expired.
 _FAILOVER_SECONDS = 10.0  # How long a host with other flags waits for a run that seems live to show that it is.
@@ -50,53 +44,6 @@ def memory_share(workers: int) -> int:
             total = min(total, int(Path(path).read_text()))
     limits = [resource.getrlimit(kind)[0] for kind in (resource.RLIMIT_AS, resource.RLIMIT_DATA)]
     return int(0.85 * min([total / max(workers, 1), *(limit for limit in limits if limit > 0)]))
-
-
-def preflight_job(fork_client: ForkClient, settings: Settings, saved_step: int = 0) -> PreflightResult:
-    """Runs the preflight in a child process, and raises the error that stopped it, if any."""
-    if not (data := fork_client.run(PreflightRole(settings, saved_step))):
-        raise Refused(f"The job file {settings.job.path} ended its process while it was loaded.")
-    return msgspec.msgpack.decode(data, type=Answer[PreflightResult]).result()
-
-
-def changed_inputs(
-    fork_client: ForkClient, store: Store, role: DataCheckRole, warn: Callable[[str], None], is_new: bool
-) -> str:
-    """How this host's data or learning rates differ from the run's, or ""."""
-    role = msgspec.structs.replace(role, is_new=is_new, live=role.live and _is_recent(read_status(store)))
-    findings = msgspec.json.Decoder(DataFinding).decode_lines(fork_client.run(role))
-    for text in dict.fromkeys(finding.text for finding in findings if finding.kind == "warning"):
-        warn(text)
-    match findings[-1] if findings else DataFinding("warning"):
-        case DataFinding("warning"):
-            warn("Not all of this host's data could be compared with the run's, since loading it hung or crashed.")
-        case DataFinding("store error", text):
-            raise StoreError(text)
-        case DataFinding("damaged", text):
-            raise Damaged(text)
-        case DataFinding("differs", text):
-            return text
-    return ""
-
-
-def _is_recent(status: Status | None) -> bool:
-    """Whether the status is so recent that its coordinator may still be running."""
-    return status is not None and status.live and time.time() - status.time <= 10 * _STATUS_SECONDS
-
-
-def retry_until_available(attempt: Callable[[], T], deadline: float, warn: Callable[[str], None]) -> T:
-    """Retries `attempt` while etcd or the store is unreachable. Hosts and services may start in any order."""
-    end, warned = time.monotonic() + _STARTUP_DEADLINES * deadline, False
-    while True:
-        try:
-            return attempt()
-        except (EtcdAway, StoreError, Unreachable) as error:
-            if time.monotonic() > end or isinstance(error, EtcdDenies):
-                raise Refused(str(error)) from None
-            if not warned:
-                warn(f"Waiting to start. {error}")
-            warned = True
-            time.sleep(0.2)
 
 
 def claim_directory(store: Store, directory: str, stack: ExitStack, alone: bool) -> None:

@@ -63,8 +63,8 @@ def _plan(args: Namespace) -> int:
 
 def _profile_job(settings: Settings) -> JobProfile:
     from unbroken.agent.fork_client import ForkClient
+    from unbroken.agent.job_checks import preflight_job
     from unbroken.agent.linux import adopt_orphans
-    from unbroken.agent.startup_checks import preflight_job
 
     adopt_orphans()
     with closing(ForkClient(settings.job.arithmetic)) as fork_client:

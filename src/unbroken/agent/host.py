@@ -1,0 +1,106 @@
+"""What every stage of an agent's start needs: the flags, the store, etcd, the fork server and the output."""
+
+import tempfile
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+from functools import partial
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from unbroken import events
+from unbroken.agent.addresses import Unreachable, check_addresses
+from unbroken.agent.etcd_server import EtcdServer
+from unbroken.agent.event_feed import EventFeed
+from unbroken.agent.fork_client import ForkClient
+from unbroken.agent.linux import adopt_orphans, allow_many_descriptors
+from unbroken.checkpoint.records.run import open_registered
+from unbroken.checkpoint.store import Store, StoreError, open_store
+from unbroken.checkpoint.store.timeouts import for_host
+from unbroken.comm.etcd import Etcd, EtcdAway, EtcdDenies
+from unbroken.comm.settings import Settings
+from unbroken.errors import Refused
+
+T = TypeVar("T")
+
+_STARTUP_DEADLINES = 12  # How many deadlines a starting agent waits for etcd or the store.
+
+
+@dataclass
+class Host:
+    """The stages of the start complete `settings` and narrow `store`, so keep no copy of either."""
+
+    settings: Settings
+    token: str = field(repr=False)
+    store: Store
+    etcd: Etcd
+    etcd_server: EtcdServer | None
+    """The private etcd of `unbroken run`."""
+    fork_client: ForkClient
+    feed: EventFeed
+    stack: ExitStack
+    """Closes when the agent exits."""
+    held_warnings: list[str] = field(default_factory=list)
+    """These are shown after `started`, since a host that is refused prints no event."""
+
+    @property
+    def is_local(self) -> bool:
+        """True for `unbroken run`, whose etcd ends with this host."""
+        return self.etcd_server is not None
+
+    def retry(self, attempt: Callable[[], T]) -> T:
+        """Repeats all of `attempt` while etcd or the store is away."""
+        return retry_until_available(attempt, self.settings.deadline, self.feed.warn)
+
+    def use_only_run(self, run: str) -> None:
+        """From now on the store counts as away unless it holds this run."""
+        self.store = self.feed.store = for_host(open_registered(self.settings.directory, run), self.settings.deadline)
+
+
+def open_host(
+    settings: Settings,
+    token: str,
+    show: Callable[[events.Event], None],
+    fork_client_type: type[ForkClient],
+    stack: ExitStack,
+    is_out_of_time: Callable[[], bool],
+) -> Host:
+    """Starts the host's helpers. With no `settings.etcd`, these include an etcd on loopback."""
+    settings = replace(check_addresses(settings), folder=_socket_folder(stack))
+    adopt_orphans()
+    allow_many_descriptors()
+    fork_client = fork_client_type(settings.job.arithmetic)
+    stack.callback(fork_client.close)
+    server = None if settings.etcd else EtcdServer()
+    if server:
+        stack.callback(server.stop)
+        settings = replace(settings, etcd=server.endpoint, bind="127.0.0.1", advertise="127.0.0.1")
+    etcd = Etcd(settings.etcd, timeout=max(0.5, settings.deadline / 5))
+    store = for_host(open_store(settings.directory), settings.deadline)
+    feed = EventFeed(store, show)
+    stack.callback(partial(feed.close, is_out_of_time))
+    return Host(settings, token, store, etcd, server, fork_client, feed, stack)
+
+
+def retry_until_available(attempt: Callable[[], T], deadline: float, warn: Callable[[str], None]) -> T:
+    """Retries `attempt` while etcd or the store is unreachable. Hosts and services may start in any order."""
+    end, warned = time.monotonic() + _STARTUP_DEADLINES * deadline, False
+    while True:
+        try:
+            return attempt()
+        except (EtcdAway, StoreError, Unreachable) as error:
+            if time.monotonic() > end or isinstance(error, EtcdDenies):
+                raise Refused(str(error)) from None
+            if not warned:
+                warn(f"Waiting to start. {error}")
+            warned = True
+            time.sleep(0.2)
+
+
+def _socket_folder(stack: ExitStack) -> str:
+    try:  # If the disk turns read-only later, the folder stays. That is no failure of the run.
+        return stack.enter_context(tempfile.TemporaryDirectory(prefix="unbroken-", ignore_cleanup_errors=True))
+    except OSError as error:
+        raise Refused(f"Cannot make a temporary folder: set TMPDIR to one that can be written. {error}") from None

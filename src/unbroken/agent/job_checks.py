@@ -1,0 +1,137 @@
+"""The stages of an agent's start that concern the job: the preflight, and the comparison with the run in --dir."""
+
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+
+import msgspec
+from msgspec.structs import replace
+
+from unbroken.agent.fork_client import Answer, CheckerRole, DataCheckRole, DataFinding, ForkClient, PreflightRole
+from unbroken.agent.host import Host
+from unbroken.agent.spot_checks.source_snapshot import read_sources
+from unbroken.checkpoint import catalog
+from unbroken.checkpoint.records.fingerprints import read_hashing
+from unbroken.checkpoint.records.footprints import agree_on_footprint, like_footprint, read_footprints
+from unbroken.checkpoint.records.run import (
+    RunRecord,
+    Status,
+    read_bits,
+    read_status,
+    register_run,
+    with_early_revision,
+    with_run_revision,
+)
+from unbroken.checkpoint.store import Store, StoreError
+from unbroken.comm.settings import Settings
+from unbroken.errors import Damaged, Refused
+from unbroken.numerics.job_file import JobFile
+from unbroken.plan.planner import Planner
+from unbroken.preflight.fingerprint import PreflightResult
+from unbroken.preflight.profile import JobProfile
+
+_RECENT_SECONDS = 30.0
+
+
+@dataclass(frozen=True)
+class CheckedJob:
+    preflight: PreflightResult
+    saved: int
+    """The step of the newest checkpoint that the preflight knew of."""
+    checker: CheckerRole
+    """Has the job's source files as the preflight found them."""
+
+
+def check_job(host: Host) -> CheckedJob:
+    """Runs the preflight. That takes long, so it does not wait for a store that is late."""
+    saved, footprints = 0, list[int]()
+    with suppress(StoreError):
+        host.settings = replace(host.settings, job=with_run_revision(host.settings.job, host.store))
+        saved, footprints = _saved_step(host.store), read_footprints(host.store)
+    preflight = preflight_job(host.fork_client, host.settings, saved)
+    checker = CheckerRole(host.settings, preflight, read_sources(preflight))
+    _fitting_profile(preflight, like_footprint(footprints, preflight.profile.footprint), host.settings)
+    return CheckedJob(preflight, saved, checker)
+
+
+def recheck_job(host: Host, job: CheckedJob) -> CheckedJob:
+    """Runs the preflight again if the store, which may have come late, holds a run that needs another one."""
+    preflight, saved, lacks_rates = job.preflight, job.saved, False
+    file = host.retry(lambda: with_run_revision(host.settings.job, host.store))
+    if not saved and (saved := host.retry(lambda: _saved_step(host.store))):
+        lacks_rates = not preflight.rates.after(min(saved, preflight.profile.steps))
+
+    def again(file: JobFile) -> PreflightResult:
+        return preflight_job(host.fork_client, replace(host.settings, job=file), saved)
+
+    if file != host.settings.job or lacks_rates:
+        preflight = again(file)
+    file, preflight = with_early_revision(file, preflight, host.retry(lambda: read_bits(host.store)), again)
+    host.settings = replace(host.settings, job=file)
+    return CheckedJob(preflight, saved, replace(job.checker, settings=host.settings, preflight=preflight))
+
+
+def match_run(host: Host, preflight: PreflightResult) -> RunRecord:
+    """Records a new run in --dir, or refuses a job or data that differ from those of the run there."""
+    data_check = DataCheckRole(host.settings, preflight.rates, live=not host.is_local)
+    changed = partial(changed_inputs, host.fork_client, host.store, data_check, host.held_warnings.append)
+    run = register_run(host.store, preflight, host.settings.workers > 0, changed)
+    host.use_only_run(run.id)
+    return run
+
+
+def agree_with_other_hosts(host: Host, preflight: PreflightResult) -> PreflightResult:
+    """The preflight's result, with the run's values in place of those measurements that all hosts must share."""
+    footprint = agree_on_footprint(host.store, preflight.profile.footprint)
+    preflight = replace(preflight, profile=_fitting_profile(preflight, footprint, host.settings))
+    if hashing := read_hashing(host.store):
+        preflight = replace(preflight, hashed=hashing.hashed, notes=hashing.notes, constants=hashing.constants)
+        preflight = replace(preflight, profile=replace(preflight.profile, hashing_is_agreed=True))
+    return preflight
+
+
+def preflight_job(fork_client: ForkClient, settings: Settings, saved_step: int = 0) -> PreflightResult:
+    """Runs the preflight in a child process, and raises the error that stopped it, if any."""
+    if not (data := fork_client.run(PreflightRole(settings, saved_step))):
+        raise Refused(f"The job file {settings.job.path} ended its process while it was loaded.")
+    return msgspec.msgpack.decode(data, type=Answer[PreflightResult]).result()
+
+
+def changed_inputs(
+    fork_client: ForkClient, store: Store, role: DataCheckRole, warn: Callable[[str], None], is_new: bool
+) -> str:
+    """How this host's data or learning rates differ from the run's, or ""."""
+    role = replace(role, is_new=is_new, live=role.live and _is_recent(read_status(store)))
+    findings = msgspec.json.Decoder(DataFinding).decode_lines(fork_client.run(role))
+    for text in dict.fromkeys(finding.text for finding in findings if finding.kind == "warning"):
+        warn(text)
+    match findings[-1] if findings else DataFinding("warning"):
+        case DataFinding("warning"):
+            warn("Not all of this host's data could be compared with the run's, since loading it hung or crashed.")
+        case DataFinding("store error", text):
+            raise StoreError(text)
+        case DataFinding("damaged", text):
+            raise Damaged(text)
+        case DataFinding("differs", text):
+            return text
+    return ""
+
+
+def _is_recent(status: Status | None) -> bool:
+    """Whether the status is so recent that its coordinator may still be running."""
+    return status is not None and status.live and time.time() - status.time <= _RECENT_SECONDS
+
+
+def _saved_step(store: Store) -> int:
+    with suppress(Damaged):  # The checks that follow the preflight report that.
+        return max(catalog.saved_steps(store), default=0)
+    return 0
+
+
+def _fitting_profile(preflight: PreflightResult, footprint: int, settings: Settings) -> JobProfile:
+    """The job's profile with this footprint. Raises `Refused` if the job then does not fit this host's workers."""
+    profile = replace(preflight.profile, footprint=footprint)
+    Planner(profile, settings.layout_config).check(settings.memory)
+    return profile

@@ -1,0 +1,96 @@
+"""The stages of an agent's start that decide from which step the run goes on, and show that in `started`."""
+
+import time
+from contextlib import suppress
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from unbroken import events
+from unbroken.agent import going_back, last_failure
+from unbroken.agent.host import Host
+from unbroken.checkpoint import catalog, timelines
+from unbroken.checkpoint.manifest import describe_beyond_the_end
+from unbroken.checkpoint.records import in_doubt
+from unbroken.checkpoint.records.logs import coordinators, highest_term
+from unbroken.checkpoint.records.run import read_status
+from unbroken.checkpoint.store import Store
+from unbroken.comm.messages import first_term, term_of
+from unbroken.errors import Refused, WentBack, error_for
+
+
+@dataclass(frozen=True)
+class Start:
+    """Where the run stands as this host begins to take part."""
+
+    event: events.Started
+    timeline: int
+    term: int
+    """The highest term that the store shows."""
+    coordinators: list[int]
+    """The first generations of the run's coordinators so far."""
+    resumes: events.Failed | None
+    """The failure after which this host was started."""
+
+
+def check_from_save(host: Host) -> None:
+    """Takes a spent --from-save out of the settings, and refuses to resume from steps that are in doubt."""
+    settings = host.settings
+    step = settings.from_save
+    if step is not None and not going_back.is_due(host.store, step, settings.timeline, settings.retract):
+        going_back.refuse_if_spent_and_advised(host.store, step)
+        host.settings = replace(settings, from_save=None)
+    in_doubt.refuse_if_in_doubt(host.store, host.settings.from_save)
+
+
+def started_event(host: Host, steps: int, dashboard: str | None) -> events.Started:
+    """The `started` event. Refuses a starting step that is beyond the job's end."""
+    with suppress(WentBack):  # Then the host that has just gone back does this.
+        catalog.settle(host.store)
+    now = time.time()  # Before the store is read, or a checkpoint that is reported meanwhile would seem to be skipped.
+    from_step = catalog.newest_step(host.store) if host.settings.from_save is None else host.settings.from_save
+    if from_step > steps:
+        raise Refused(describe_beyond_the_end(from_step, steps))
+    return events.Started(now, host.settings.etcd, from_step, dashboard, steps)
+
+
+def go_back_if_due(host: Host, started: events.Started) -> events.Started | None:
+    """Obeys --from-save, and returns the event that records it. None if it is not due, or another host was first."""
+    settings = host.settings
+    if settings.from_save is None:
+        return None
+    went_back = going_back.go_back(host.store, replace(started, retract=settings.retract), settings.timeline)
+    host.settings = replace(settings, from_save=None)
+    return went_back
+
+
+def announce(host: Host, started: events.Started, from_save: int | None) -> None:
+    """Shows `started`, and says so if it does not start where the flag `from_save` asks."""
+    is_spent = from_save not in (None, started.from_step)
+    warning = going_back.describe_spent(host.store, from_save or 0, host.settings.retract) if is_spent else ""
+    host.feed.put(replace(started, from_save=from_save == started.from_step))
+    if warning:
+        host.feed.warn(warning)
+
+
+def exit_with_shared_failure(host: Host, launched: float) -> None:
+    """A host whose command began at the Unix time `launched`, before the run failed, ends as the other hosts did."""
+    if failure := last_failure.shared_failure(host.store, launched):
+        host.feed.put(failure)
+        raise error_for(failure.status, failure.message)
+
+
+def take_up_the_run(host: Host, started: events.Started, timeline: int) -> Start:
+    """The last stage before the workers start. It makes a recorded failure a thing of the past."""
+    term, earlier = _highest_term(host.store, timeline), coordinators(host.store)
+    return Start(started, timeline, term, earlier, last_failure.resume_after_failure(host.store))
+
+
+def _highest_term(store: Store, timeline: int) -> int:
+    status = read_status(store)  # A coordinator that had no event to record has still written this.
+    term = max(highest_term(store), first_term(timeline), term_of(status.generation) if status else 0)
+    if term + 1 >= first_term(timelines.current(store) + 1):
+        timelines.require_records(store, term)
+        again = f"--from-save {max(catalog.saved_steps(store), default=0)} --timeline {timeline + 1}"
+        raise Refused(f"The run has had too many elections. Resume it from its newest checkpoint with {again}.")
+    return term
