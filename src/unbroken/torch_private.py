@@ -152,14 +152,14 @@ class _VariantLimit:
     """Takes the place of the compiler's own test of its limits."""
 
     def __init__(self, stop: bool) -> None:
-        self._stop = stop
+        self.stop = stop
         self.compiled: Counter[int] = Counter()
         """By function, the variants that were made since this process last built a layer."""
 
     def __call__(self, size: Any, compile_id: Any) -> tuple[bool, str]:
         dynamo = importlib.import_module("torch._dynamo")
         exceeded, name = dynamo.cache_size.exceeds_recompile_limit(size, compile_id)
-        if self._stop and exceeded and self.compiled[compile_id.frame_id] >= (limit := getattr(dynamo.config, name)):
+        if self.stop and exceeded and self.compiled[compile_id.frame_id] >= (limit := getattr(dynamo.config, name)):
             raise TooManyVariants(
                 f"torch.compile has reached its {name} of {limit} variants of one function. "
                 "It would go on in eager mode, and the bits would then depend on the layout. Raise recompile_limit and "
@@ -182,6 +182,12 @@ def restart_variant_count() -> None:
     limit = getattr(sys.modules.get("torch._dynamo.convert_frame"), "exceeds_recompile_limit", None)
     if isinstance(limit, _VariantLimit):
         limit.compiled.clear()
+
+
+def most_compiled_variants() -> int:
+    """How many variants of one function a process that trains has compiled since it last built a layer."""
+    limit = getattr(sys.modules.get("torch._dynamo.convert_frame"), "exceeds_recompile_limit", None)
+    return max(limit.compiled.values(), default=0) if isinstance(limit, _VariantLimit) and limit.stop else 0
 
 
 def has_compiled() -> bool:

@@ -6,7 +6,6 @@ import socket
 import subprocess
 import sys
 from collections.abc import Callable
-from contextlib import closing
 from pathlib import Path
 from typing import Any
 from unittest.mock import MagicMock
@@ -18,7 +17,7 @@ from msgspec.structs import replace
 from tests.simulation.test_findings import CoordinatorHarness
 from tests.support.clusters import cluster
 from tests.support.fault_trial import DEADLINE, JOB, Trial, boss, pids, reference, settled
-from tests.support.harness import PATIENCE, sets, unbroken
+from tests.support.harness import sets
 from tests.support.loopback import KEYS, network_of
 from tests.support.servers import EtcdCluster, eventually
 from unbroken.agent import startup_checks as checks
@@ -29,10 +28,9 @@ from unbroken.checkpoint.store import open_store
 from unbroken.cli import flags
 from unbroken.cli.main import command_line
 from unbroken.comm import messages as m
-from unbroken.comm.etcd import Etcd
 from unbroken.comm.settings import Settings
 from unbroken.comm.shared_flags import SharedFlags, shared_flags
-from unbroken.comm.sockets import Codec, Keys, encode
+from unbroken.comm.sockets import Codec, encode
 from unbroken.coordinator.dispatcher import Dispatcher
 from unbroken.coordinator.election import Claim, Leadership
 from unbroken.errors import Refused
@@ -113,26 +111,6 @@ def test_a_host_that_cannot_take_part_is_told_so_even_if_it_has_another_version(
     assert (
         "this host has another version" in Codec[m.Refusal](m.Refusal).decode(listener.send.call_args.args[1]).message
     )
-
-
-NO_ROOM = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/older-host-is-not-told.md")
-
-
-@pytest.mark.parametrize("ports", [(), pytest.param(("--ports", "20000-29999"), marks=NO_ROOM)], ids=str)
-def test_a_host_from_before_the_salted_keys_is_told_too(tmp_path: Path, ports: tuple[str, ...]) -> None:
-    """It reads only the first address in the claim, and can join only a run of the first revision."""
-    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, Trial(tmp_path) as trial:
-        unbroken("reference", JOB, "--dir", trial.directory, "--revision", 1, *sets(steps=1))
-        trial.join(etcd.endpoints, 0, *ports).wait_for("paused")
-        run = stored_run(open_store(str(trial.directory)))
-        keys = Keys("a token that is only for the tests", run)
-        claims = [entry for entry in Etcd(etcd.endpoints).under(f"/unbroken/{run}/") if b"address" in entry.value]
-        address = msgspec.json.decode(claims[0].value[64:])["address"]
-        with network_of(keys) as network, closing(network.line(address, m.Refusal)) as line:
-            line.send(m.HostHeartbeat("host", "4.0 zeromq", 200, 1, m.SequenceNumber(0, 0)))
-            if not line.socket.poll(3000 if ports else 1000 * int(PATIENCE)):
-                raise TimeoutError
-            assert "Upgrade this host" in line.receive()[0].message
 
 
 def test_other_flags_are_refused_between_two_coordinators_and_accepted_once_all_hosts_are_gone(tmp_path: Path) -> None:

@@ -15,7 +15,6 @@ from tests.support.preflight import outcomes
 from unbroken.checkpoint.manifest import is_complete
 from unbroken.checkpoint.shards import check_round_trip, read_tensors, serialise, share_of, write_shard
 from unbroken.checkpoint.store import open_store
-from unbroken.device.interface import default_device
 from unbroken.errors import Damaged, Refused
 from unbroken.job import Job
 from unbroken.numerics import reference
@@ -73,28 +72,6 @@ def test_the_run_stops_at_the_update_that_first_changes_what_cannot_be_saved() -
     hashes(model, 0, 127)
     with pytest.raises(Refused, match=r"layer 0 .* changes the attribute Shrinking.generator"):
         hashes(model, 127, 128)
-
-
-@pytest.mark.parametrize("optimizer", ["a count", "a count in a hook", "a named tuple", "a basis"])
-def test_an_earlier_run_whose_checkpoints_lack_state_is_refused(optimizer: str, monkeypatch: Any) -> None:
-    monkeypatch.setattr(default_device(), "revision", 1)
-    with pytest.raises(Refused, match=r"of layer 0 .* the version of Unbroken that began the run"):
-        planned(load("recipes", optimizer=optimizer))
-
-
-def test_a_count_that_has_no_effect_leaves_an_earlier_run_as_it_was(monkeypatch: Any) -> None:
-    class Counting(torch.optim.SGD):
-        updates = 0
-
-        def step(self) -> None:
-            self.updates += 1
-            super().step()
-
-    def last_hashes(optimizer: Any) -> dict[str, Digests]:
-        return hashes(empty_model(planned(dataclasses.replace(load("recipes"), optimizer=optimizer))), 0, 3)[-1]
-
-    monkeypatch.setattr(default_device(), "revision", 1)
-    assert last_hashes(Counting) == last_hashes(torch.optim.SGD)
 
 
 def test_a_late_parameter_gives_the_same_hashes_in_any_order_of_the_groups(tmp_path: Path) -> None:
@@ -196,12 +173,6 @@ def test_a_forged_checkpoint_gives_an_optimizer_no_function_library_object_or_pa
     state["@0"] = write_json(read_json(state["@0"]) | {"attributes": [[0, "where", [forged]]]})
     with pytest.raises(Refused, match=r"Unbroken never|does not define"):
         model.layer_states["0"].load(state)
-
-
-def test_an_early_run_is_refused_if_its_extra_state_changes(monkeypatch: Any) -> None:
-    monkeypatch.setattr(default_device(), "revision", 0)
-    with pytest.raises(Refused, match="The extra state of layer 0 changes"):
-        planned(load("extras", forms="dict"))
 
 
 @pytest.mark.parametrize("kind", ["set", "text"])

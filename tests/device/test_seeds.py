@@ -7,7 +7,6 @@ import numpy
 import pytest
 import torch
 
-from unbroken.device.arithmetic import REVISION
 from unbroken.device.cpu.device import CpuDevice
 from unbroken.device.interface import get_device
 from unbroken.numerics.digests import keyed, keyed_by_number
@@ -49,13 +48,11 @@ def test_fast_seeding_equals_plain_seeding_whatever_was_drawn_before(earlier: st
 
 @pytest.mark.parametrize("value", [0, 7, 2**64 - 1])
 @pytest.mark.parametrize("fast", [False, True])
-@pytest.mark.parametrize("revision", [1, REVISION])
-def test_numpy_and_torch_share_a_stream_only_in_the_first_revision(revision: int, fast: bool, value: int) -> None:
+def test_numpy_and_torch_have_streams_of_their_own(fast: bool, value: int) -> None:
     device = CpuDevice(torch.device("cpu"))
-    device.revision = revision
     (device.fast_seeder() if fast else device.seed)(value)
     equal = (numpy.random.randint(4, size=400) == torch.randint(4, (400,)).numpy()).mean()
-    assert equal == 1 if revision == 1 else 0.15 < equal < 0.35
+    assert 0.15 < equal < 0.35
 
 
 @pytest.mark.parametrize("key", [(0,), (-3, "forward", 2, 10), (2**64 - 1, "100%d", 0)])

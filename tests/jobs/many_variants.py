@@ -8,8 +8,8 @@ from torch import Tensor, nn
 from unbroken import Job
 
 
-def backend(graph: torch.fx.GraphModule, _: object, offset: float = 1e-3) -> Callable[..., object]:
-    return lambda *inputs: [output + offset for output in graph(*inputs)]
+def backend(graph: torch.fx.GraphModule, _: object) -> Callable[..., object]:
+    return lambda *inputs: [output + 1e-3 for output in graph(*inputs)]
 
 
 class Layer(nn.Linear):
@@ -21,11 +21,11 @@ class Layer(nn.Linear):
         return self.scale(super().forward(input), "a" * int(input[0, 0]))
 
 
-def job(limit: int = 0, steps: int = 6, offset: float = 1e-3) -> Job:
+def job(limit: int = 0, steps: int = 6) -> Job:
     if limit:
         torch._dynamo.config.recompile_limit = limit
     torch._dynamo.config.suppress_errors = True
-    scale = torch.compile(lambda x, name: x / (1 + len(name)), backend=lambda *given: backend(*given, offset))
+    scale = torch.compile(lambda x, name: x / (1 + len(name)), backend=backend)
     return Job(
         layers=[lambda: Layer(scale)],
         dataset=[(torch.tensor([float(index)]), torch.zeros(1)) for index in range(12)],

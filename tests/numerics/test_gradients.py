@@ -13,7 +13,6 @@ from tests.support import plain_loop
 from tests.support.harness import sets, unbroken
 from tests.support.inprocess import load, path, train
 from unbroken import Job
-from unbroken.device.interface import default_device
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics import batches, reference
 from unbroken.numerics.model import Model, empty_model
@@ -24,14 +23,6 @@ from unbroken.preflight.checks.plain_loop import Variant, run_isolated, run_plai
 @pytest.mark.parametrize("case", runpy.run_path(str(path("subtle")))["TRAINED"])
 def test_it_trains_as_the_plain_loop_does(case: str) -> None:
     assert_plain(load("subtle", case=case))
-
-
-@pytest.mark.filterwarnings("ignore:None of the inputs have requires_grad")
-@pytest.mark.parametrize("case", ["a batch that requires a gradient", "sparse rows", "sparse elements"])
-def test_a_run_of_the_first_revision_keeps_its_arithmetic(case: str, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(default_device(), "revision", 1)
-    job = load("subtle", case=case)
-    assert plain_loop.disagreements(train(job)[0], plain_loop.train(job)) != []
 
 
 def test_a_gradient_that_turns_sparse_later_stops_the_run_unless_the_optimizer_cannot_tell() -> None:

@@ -10,7 +10,6 @@ import pytest
 
 from tests.support.inprocess import load, path, probe
 from tests.support.preflight import outcomes
-from unbroken.device.interface import default_device
 from unbroken.errors import JobFailed, Refused
 from unbroken.preflight.profiling.passes import LayerRunner
 
@@ -75,39 +74,12 @@ def test_a_layer_that_counts_may_read_back_what_it_writes(tmp_path: Path) -> Non
     assert outcomes(path("subtle"), {"": {"case": "scratch files", "folder": str(tmp_path)}}) == {"": (0, "")}
 
 
-def test_a_run_of_the_first_revision_that_trained_exactly_is_not_stranded(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(default_device(), "revision", 1)
-    probe(load("subtle", case="a value kept in a buffer"))  # In a pipeline, autograd raises.
-    for case in ("an evaluation with running statistics", "an evaluation that carries a state"):
-        with pytest.warns(UserWarning, match="do not trust its held-out losses"):
-            probe(load("subtle", case=case))
-    for case in ("a value kept in an attribute", "an evaluation that changes training"):
-        with pytest.raises(Refused):
-            probe(load("subtle", case=case))
-
-
-@pytest.mark.filterwarnings("error")
-def test_a_run_of_the_first_revision_is_refused_only_if_its_auxiliary_loss_was_weakened(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    monkeypatch.setattr(default_device(), "revision", 1)
-    for case in ("an injected loss", "an injected loss in the last layer", "an injected loss beside noise"):
-        with pytest.raises(Refused, match=r"layer 1 .* has trained with the weakened loss.*auxiliary_loss_is_summed"):
-            probe(load("subtle", case=case))
-    for case in ("an injected sum", "an injected sum in the first layer", "a hook that injects a loss"):
-        with pytest.warns(UserWarning, match="may be weighted for the sum"):
-            probe(load("subtle", case=case))
-    probe(load("subtle", case="an injected mean beside a mean"))
-    (job := load("subtle", case="an injected loss")).layers[1].func.auxiliary_loss_is_summed = True
-    probe(job)
-
-
-@pytest.mark.xfail(raises=Refused, reason="See journal/bugs/mean-weighted-on-purpose-is-refused.md.", strict=True)
-def test_a_run_of_the_first_revision_goes_on_if_it_multiplied_its_mean_by_the_count(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    monkeypatch.setattr(default_device(), "revision", 1)
-    probe(load("subtle", case="an injected mean times a fixed count"))
+@pytest.mark.parametrize(
+    "form", ["mean times a fixed count", "sum", "sum in the first layer", "mean beside a mean"], ids=str
+)
+def test_an_injected_loss_is_refused_however_it_is_weighted(form: str) -> None:
+    with pytest.raises(Refused, match="adds a gradient of its own"):
+        probe(load("subtle", case=f"an injected {form}"))
 
 
 def test_a_mended_job_has_the_fingerprint_of_the_one_that_kept_a_value(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -140,10 +140,10 @@ def test_a_layer_is_compiled_however_many_other_layers_its_process_has() -> None
 
 
 def test_a_checker_compiles_past_the_limit_that_would_stop_a_worker() -> None:
-    """It has the layers of all its host's workers. A run of revision 1 has PyTorch's limit of 8."""
-    with torch._dynamo.config.patch(recompile_limit=8), patch.object(default_device(), "revision", 1):
-        with patch("unbroken.device.cpu.device.kernels"):
-            default_device().configure(Arithmetic())
+    """It has the layers of all its host's workers."""
+    with patch.multiple("unbroken.device.cpu.device", kernels=DEFAULT, least_squares=DEFAULT):
+        default_device().configure(Arithmetic())
+    with torch._dynamo.config.patch(recompile_limit=8):
         compiled = torch.compile(lambda x, name: len(name) * x, backend=many_variants.backend)
         assert all(compiled(torch.zeros(()), "a" * length).item() for length in range(2, 14))
 
@@ -152,16 +152,6 @@ def test_a_checker_compiles_past_the_limit_that_would_stop_a_worker() -> None:
 def test_a_job_stops_instead_of_falling_back_to_eager_mode(tmp_path: Path, command: tuple[object, ...]) -> None:
     ended = unbroken(command[0], JOBS / "many_variants.py", "--dir", tmp_path, *command[1:], *sets(limit=3), status=1)
     assert "at step 4" in ended.errors and "its recompile_limit of 3 variants" in ended.errors
-
-
-@pytest.mark.parametrize(("offset", "status"), [(0.0, 0), (1e-3, 1)])
-def test_an_older_run_passes_8_variants_unless_eager_mode_had_other_bits(
-    tmp_path: Path, offset: float, status: int
-) -> None:
-    job = JOBS / "many_variants.py", "--dir", tmp_path
-    unbroken("reference", *job, "--revision", 1, *sets(steps=1, offset=offset))
-    ended = unbroken("run", *job, "--workers", 1, "--dashboard", "off", *sets(steps=12, offset=offset), status=status)
-    assert ("its recompile_limit of 8 variants" in ended.errors) == bool(status)
 
 
 def test_a_compiled_layer_may_come_to_a_worker_any_number_of_times() -> None:

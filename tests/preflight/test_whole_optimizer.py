@@ -17,7 +17,6 @@ from tests.support import plain_loop
 from tests.support.harness import sets, unbroken
 from tests.support.inprocess import load, path, planned, train
 from tests.support.preflight import outcomes
-from unbroken.device.interface import default_device
 from unbroken.errors import Refused
 from unbroken.numerics import planned_optimizer, reference
 from unbroken.numerics.model import empty_model
@@ -81,8 +80,7 @@ def test_muon_beside_adamw_trains_the_layers_that_have_nothing_for_muon() -> Non
 
 
 @pytest.mark.parametrize("optimizer", ["plain", "only the head", "by name", "anchored", "dithering"])
-def test_other_jobs_keep_their_optimizers_and_their_earlier_runs(optimizer: str, monkeypatch: Any) -> None:
-    monkeypatch.setattr(default_device(), "revision", 1)
+def test_other_jobs_keep_their_optimizers(optimizer: str) -> None:
     assert plan_of(planned(load("recipes", optimizer=optimizer, tied=optimizer == "plain"))).whole_model == ()
 
 
@@ -220,23 +218,6 @@ def test_learning_rate_must_reach_the_optimizers_that_one_holds() -> None:
     (status, message), told = outcomes(path("recipes"), cases).values()
     assert status == 2 and re.search("Holder of layer 0 .* whose rate would never change", message), message
     assert told == (0, "")
-
-
-@pytest.mark.parametrize(
-    ("arguments", "reason"),
-    [
-        ({"optimizer": "two optimizers"}, "for 0.weight, the optimizer is none"),
-        ({"optimizer": "layer-wise decay"}, "for 0.weight, lr is 0.05"),
-        ({"optimizer": "by name", "tied": True}, "the tied weight 0.weight as 3.weight"),
-        ({"optimizer": "marked last", "mark": "dict"}, "for 2.weight, the optimizer is none"),
-        ({"optimizer": "freezes all but the head"}, "for 0.weight, requires_grad is True"),
-        ({"optimizer": "draws the weights by depth", "width": 256}, "for 2.weight, its norm is"),
-    ],
-)
-def test_an_earlier_run_that_trained_wrongly_is_refused(arguments: Any, reason: str, monkeypatch: Any) -> None:
-    monkeypatch.setattr(default_device(), "revision", 1)
-    with pytest.raises(Refused, match=f"did not train it as the plain loop does: .*{reason}"):
-        planned(load("recipes", **arguments))
 
 
 def test_the_optimizer_of_a_tied_weight_sees_its_initial_value_on_every_stage() -> None:

@@ -9,6 +9,7 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+from unbroken.agent import older_runs
 from unbroken.agent.fork_client import Answer, CheckerRole, DataCheckRole, DataFinding, ForkClient, PreflightRole
 from unbroken.agent.host import Host
 from unbroken.agent.spot_checks.source_snapshot import read_sources
@@ -18,16 +19,12 @@ from unbroken.checkpoint.records.footprints import agree_on_footprint, like_foot
 from unbroken.checkpoint.records.run import (
     RunRecord,
     Status,
-    read_bits,
     read_status,
     register_run,
-    with_early_revision,
-    with_run_revision,
 )
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm.settings import Settings
 from unbroken.errors import Damaged, Refused
-from unbroken.numerics.job_file import JobFile
 from unbroken.plan.planner import Planner
 from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.preflight.profile import JobProfile
@@ -48,7 +45,6 @@ def check_job(host: Host) -> CheckedJob:
     """Runs the preflight. That takes long, so it does not wait for a store that is late."""
     saved, footprints = 0, list[int]()
     with suppress(StoreError):
-        host.settings = replace(host.settings, job=with_run_revision(host.settings.job, host.store))
         saved, footprints = _saved_step(host.store), read_footprints(host.store)
     preflight = preflight_job(host.fork_client, host.settings, saved)
     checker = CheckerRole(host.settings, preflight, read_sources(preflight))
@@ -58,19 +54,13 @@ def check_job(host: Host) -> CheckedJob:
 
 def recheck_job(host: Host, job: CheckedJob) -> CheckedJob:
     """Runs the preflight again if the store, which may have come late, holds a run that needs another one."""
-    preflight, saved, lacks_rates = job.preflight, job.saved, False
-    file = host.retry(lambda: with_run_revision(host.settings.job, host.store))
-    if not saved and (saved := host.retry(lambda: _saved_step(host.store))):
-        lacks_rates = not preflight.rates.after(min(saved, preflight.profile.steps))
-
-    def again(file: JobFile) -> PreflightResult:
-        return preflight_job(host.fork_client, replace(host.settings, job=file), saved)
-
-    if file != host.settings.job or lacks_rates:
-        preflight = again(file)
-    file, preflight = with_early_revision(file, preflight, host.retry(lambda: read_bits(host.store)), again)
-    host.settings = replace(host.settings, job=file)
-    return CheckedJob(preflight, saved, replace(job.checker, settings=host.settings, preflight=preflight))
+    preflight, saved = job.preflight, job.saved
+    came_late = not saved and (saved := host.retry(lambda: _saved_step(host.store)))
+    if came_late and not preflight.rates.after(min(saved, preflight.profile.steps)):
+        preflight = preflight_job(host.fork_client, host.settings, saved)
+    checker = replace(job.checker, preflight=preflight)
+    preflight = host.retry(partial(older_runs.guarded, preflight, host.store, host.settings.directory))
+    return CheckedJob(preflight, saved, checker)
 
 
 def match_run(host: Host, preflight: PreflightResult) -> RunRecord:

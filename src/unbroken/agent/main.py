@@ -28,7 +28,7 @@ from unbroken.agent.worker_processes import WorkerProcesses
 from unbroken.checkpoint import catalog, timelines
 from unbroken.checkpoint.notes import HostNotes, Notes
 from unbroken.checkpoint.records import unmarked
-from unbroken.checkpoint.records.run import record_later_rates, status_time, stored_run, turn_away_older_hosts
+from unbroken.checkpoint.records.run import record_later_rates, status_time, stored_run
 from unbroken.checkpoint.store import StoreError
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.messages import Finding
@@ -92,8 +92,6 @@ def run_agent(
         network, may_stand = _open_the_network(host, credentials, election)
 
         # Only a host that has passed every check may change the run.
-        if not host.is_local:
-            host.retry(partial(turn_away_older_hosts, host.store, run))
         host.retry(partial(record_later_rates, host.store, preflight))
         went_back = host.retry(partial(resuming.go_back_if_due, host, started))
         timeline = went_back.timeline if went_back else host.retry(partial(timelines.current, host.store))

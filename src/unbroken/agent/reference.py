@@ -3,11 +3,12 @@
 import math
 import time
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from functools import partial
 from typing import cast
 
 from unbroken import events
+from unbroken.agent import older_runs
 from unbroken.agent.fork_server import warm_up
 from unbroken.agent.preflight_runner.runner import open_profiled, preflight
 from unbroken.agent.preflight_runner.subprocesses import NoAnswer, in_child
@@ -24,9 +25,9 @@ from unbroken.checkpoint.records.logs import (
     read_recorded_results,
 )
 from unbroken.checkpoint.records.results import unbound
-from unbroken.checkpoint.records.run import open_registered, record_later_rates, register_run, with_run_revision
+from unbroken.checkpoint.records.run import open_registered, record_later_rates, register_run
 from unbroken.checkpoint.shards import serialise, write_shard
-from unbroken.checkpoint.store import Store, StoreError, open_store
+from unbroken.checkpoint.store import Store, open_store
 from unbroken.comm.messages import first_generation
 from unbroken.errors import Damaged, Refused
 from unbroken.numerics.constants import Constants
@@ -42,15 +43,14 @@ _FLUSH_SECONDS = 1.0
 
 def reference(file: JobFile, directory: str, show: Callable[[events.Event], None]) -> None:
     """Always starts from step 0, since resumed runs are checked against it."""
-    with suppress(StoreError):  # The directory need not exist yet.
-        file = with_run_revision(file, open_store(directory))
     preflight = preflight_in_child(file)
-    job = open_profiled(file, preflight, math.inf, memory_share(1), restarted=False)
-    forbid_eager_fallback(stop=True)
     store = open_store(directory)
     with ExitStack() as stack:
         claim_directory(store, directory, stack, alone=True)
         _refuse_a_run_s_directory(store, directory)
+        preflight = older_runs.guarded(preflight, store, directory)
+        job = open_profiled(file, preflight, math.inf, memory_share(1), restarted=False)
+        forbid_eager_fallback(stop=True)
         run = register_run(store, preflight, computes=True)
         store = open_registered(directory, run.id)
         if catalog.newest_step(store) > job.steps:

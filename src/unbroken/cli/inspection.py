@@ -16,7 +16,7 @@ from unbroken.cli import flags
 from unbroken.cli.display import format_layers, format_loss
 from unbroken.cli.parser import AddCommand, Parser, at_least, local_path, location
 from unbroken.cli.watched import watched
-from unbroken.device.arithmetic import REVISION, environment
+from unbroken.device.arithmetic import environment
 from unbroken.errors import Refused
 from unbroken.numerics.job_file import JobFile
 
@@ -152,12 +152,11 @@ def _replay(args: Namespace) -> int:
 def _replayed_job(args: Namespace, directory: str) -> JobFile:
     from unbroken.observe.history import open_run, trusted_job_file
 
-    identity = open_run(directory)[1].job
-    arithmetic, revision = identity.arithmetic, min(identity.revision, REVISION)
+    arithmetic = open_run(directory)[1].job.arithmetic
     if args.job:
-        return JobFile(str(Path(args.job).absolute()), tuple(args.set), arithmetic, revision)
+        return JobFile(str(Path(args.job).absolute()), tuple(args.set), arithmetic)
     recorded = trusted_job_file(directory)
-    return JobFile(recorded.path, (*recorded.arguments, *args.set), arithmetic, revision)
+    return JobFile(recorded.path, (*recorded.arguments, *args.set), arithmetic)
 
 
 def _trace(args: Namespace) -> int:

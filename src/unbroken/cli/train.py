@@ -10,13 +10,10 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from unbroken.cli import IMPORTED, flags
 from unbroken.cli.display import display
 from unbroken.cli.parser import AddCommand
 from unbroken.cli.watched import watched
-from unbroken.device.arithmetic import REVISION
 from unbroken.errors import MustStartAgain, Refused
 from unbroken.numerics.job_file import JobFile
 
@@ -35,8 +32,6 @@ def register(add_command: AddCommand) -> None:
         # it needs an optional package and adds many small files to the store. With the dashboard it took at most 0.4%
         # of 12 cores. Turn it on if you watch runs in TensorBoard (journal/watching.md).
         parser.switch("--tensorboard", "write TensorBoard files to DIR/tensorboard")
-    revisions = [str(revision) for revision in range(REVISION, 0, -1)]
-    reference.choice("--revision", revisions, "of the arithmetic; an older run's is `format` in its run.json")
     join.add_argument("--etcd", required=True, metavar="A:PORT,B:PORT", help="etcd endpoints; prefix https:// for TLS")
     join.option("--forget-run ID", str, "use a --dir that was emptied or replaced on purpose", unset="none")
     route = "the local address of the route to etcd"
@@ -91,7 +86,7 @@ def _run_agent(args: Namespace, token: str) -> int:
 
 
 def _reference(args: Namespace) -> int:
-    file = replace(flags.job_file(args), revision=int(args.revision))
+    file = flags.job_file(args)
     flags.enter_environment(file.arithmetic)
     return watched(partial(_train_reference, args, file))
 

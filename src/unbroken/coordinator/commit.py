@@ -390,9 +390,6 @@ class CommitProtocol:
         shares = [answer.held_out for answer in answers if isinstance(answer, m.Vote)]
         assert held_out and sorted(chain(*shares)) == list(range(held_out.micro_batches))
         evaluated = events.Evaluated(self.out.wall, self.state.step, *evaluation_loss(shares))
-        if self.config.profile.inexact_evaluations:  # The loss would depend on the layout, so no new one is reported.
-            recorded = self.log.earlier.evaluations.get(evaluated.step)
-            return replace(recorded, time=evaluated.time) if recorded else replace(evaluated, loss=None)
         self.log.earlier.check_evaluation(evaluated)
         self.log.reported.check_evaluation(evaluated)
         return evaluated

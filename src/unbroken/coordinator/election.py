@@ -95,13 +95,6 @@ class Claim(msgspec.Struct, frozen=True):
     """That of the coordinator's keys. A host with another cannot connect to it (binding.py)."""
     has_log: bool = False
     """Whether it has written history. A --dir that lacks its log is then a copy (agent/copies.py)."""
-    second_address: str = ""
-    """The port of older_hosts.py, if there is one."""
-
-    def swapped(self) -> "Claim":
-        """In etcd the two addresses change places, since older hosts read only the first."""
-        second = self.second_address
-        return msgspec.structs.replace(self, address=second, second_address=self.address) if second else self
 
 
 @dataclass(frozen=True)
@@ -128,11 +121,11 @@ class Election:
             return Leadership(None, 0)
         signature, body = entry.value[:_SIGNATURE_BYTES], entry.value[_SIGNATURE_BYTES:]
         genuine = hmac.compare_digest(signature, self._signature(body))
-        return Leadership(msgspec.json.decode(body, type=Claim).swapped() if genuine else None, entry.revision)
+        return Leadership(msgspec.json.decode(body, type=Claim) if genuine else None, entry.revision)
 
     def take(self, claim: Claim, revision: int, lease: int | None) -> bool:
         """Writes `claim` if the entry is still at `revision`, and returns whether it was. It expires with `lease`."""
-        body = msgspec.json.encode(claim.swapped())
+        body = msgspec.json.encode(claim)
         return self.etcd.swap(self._key, revision, self._signature(body) + body, lease)
 
     def reserve(self, seconds: int) -> bool:

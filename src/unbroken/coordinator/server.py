@@ -27,7 +27,7 @@ from unbroken.comm.etcd import Etcd
 from unbroken.comm.listener import Listener
 from unbroken.comm.sockets import Keys, Network, Socket, encode
 from unbroken.comm.system import REAL_SYSTEM, Inbox
-from unbroken.coordinator import older_hosts, pulse
+from unbroken.coordinator import pulse
 from unbroken.coordinator.binding import Binding
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.coordinator import Coordinator
@@ -88,7 +88,6 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
         return
     election = Election(Etcd(settings.etcd, timeout=max(1.0, settings.deadline / 5)), credentials.run, keys)
     claim = replace(candidacy.claim(generation, address), directory=directory_tag(settings.directory))
-    claim = replace(claim, second_address=older_hosts.listen(settings, credentials))
     hasty = Election(Etcd(settings.etcd, timeout=settings.deadline / 50), credentials.run, keys)
     lease = Lease(election, claim, settings.deadline, hasty)
     win = partial(lease.win, candidacy.revision, candidacy.challenged)

@@ -8,22 +8,11 @@ from typing import Literal
 import msgspec
 
 REVISION = 2
-"""The revision of the arithmetic that a new run gets. A run keeps the revision that it began with, so a change that
-alters any job's bits needs a new revision, and must leave the older ones as they are.
+"""The number of the one arithmetic that this version has, which each run records.
 
--1. As 0, but an optimizer's dictionaries are saved in the order of their keys.
-0. As 1, but a module's extra state is not saved. Runs of these two recorded 1: see `EARLY_REVISIONS`.
-1. The first that had a number.
-2. NumPy's seed differs from PyTorch's.
-   Gradients of float64 parameters below about 1e-292 keep their bits, and do not become 0.
-   A batch keeps its `requires_grad`, and any sparse gradient stays sparse for an optimizer that can tell.
-   A Hugging Face model keeps a head of its own, and obeys `is_causal`. `linalg.lstsq` is repeatable.
-   An optimizer's state includes its changed attributes and its containers' types. It gets a tied weight under the name
-   in its earliest layer, and is a part of the whole model's optimizer where that makes a difference.
-   `torch.compile` makes up to 256 variants of a function, and not 8.
+A change that alters any job's bits raises it. A run of an earlier revision is then resumed only where its bits are
+known to be the same: agent/older_runs.py goes through the differences.
 """
-EARLY_REVISIONS = (0, -1)
-"""Only the hashes of its layers tell a run of these from one of revision 1."""
 
 
 class Arithmetic(msgspec.Struct, frozen=True):

@@ -17,8 +17,9 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from unbroken.device.arithmetic import REVISION, Arithmetic
+from unbroken.device.arithmetic import Arithmetic
 from unbroken.device.gradient_sum import GradientSum
+from unbroken.device.older_bits import OlderBits
 from unbroken.errors import Refused
 
 _DEVICES = {"cpu": "unbroken.device.cpu.device:CpuDevice"}
@@ -36,8 +37,7 @@ class Device(ABC):
 
     def __init__(self, torch_device: torch.device) -> None:
         self.torch_device = torch_device
-        self.revision = REVISION
-        """Of the arithmetic that this process computes. `open_job` sets it."""
+        self.older_bits = OlderBits()
 
     @abstractmethod
     def configure(self, arithmetic: Arithmetic) -> None:

@@ -15,6 +15,7 @@ from torch import Tensor
 
 from unbroken.device.gradient_sum import GradientSum, gradient_dtype, times_power_of_two
 from unbroken.device.interface import Device
+from unbroken.device.older_bits import Change, OlderBits
 from unbroken.errors import JobFailed
 from unbroken.numerics import fixed_point
 from unbroken.numerics.layer_state import LayerState, Trainable
@@ -44,14 +45,14 @@ class UnexpectedlySparse(JobFailed):
 class ParameterView:
     """One parameter's slice of a bucket, with its scale."""
 
-    def __init__(self, trainable: Trainable, total: GradientSum, contributions: int, revision: int) -> None:
+    def __init__(self, trainable: Trainable, total: GradientSum, contributions: int, older_bits: OlderBits) -> None:
         """`contributions` is how many gradients all replicas together may add, which limits the bits of each."""
         self.trainable, self.sum = trainable, total
         self.scale = trainable.scale
         self.amax = fixed_point.NO_GRADIENT
         """The largest amax exponent among all replicas. Like `norm`, it is set by `Bucket.settle`."""
         self.norm = 0.0
-        self._contributions, self._revision = contributions, revision
+        self._contributions, self._older_bits = contributions, older_bits
         self._sampled = 0
         self._rounded_away: list[Tensor] = []
         """The places of those sampled elements that were rounded to 0."""
@@ -101,7 +102,8 @@ class ParameterView:
         if self.amax == fixed_point.NO_GRADIENT:
             return None
         multiplier = math.ldexp(factor, -self.shift)
-        if multiplier < sys.float_info.min and self.sum.precision == torch.float64 and self._revision >= 2:
+        if multiplier < sys.float_info.min and self.sum.precision == torch.float64:
+            self._older_bits.changed(Change.TINY_GRADIENT)
             # The multiplier has lost bits, or all of them, although the product is within float64's range.
             return self.sum.gradient(math.ldexp(factor, _SECOND_SHIFT - self.shift)).mul_(2.0**-_SECOND_SHIFT)
         return self.sum.gradient(multiplier)
@@ -126,7 +128,7 @@ class Bucket:
         pieces = zip(trainables, self.elements.split(sizes or [0]), self.totals.split(sizes or [0]), strict=False)
         self.views = [
             ParameterView(
-                one, device.new_sum(one.parameter, elements, totals, one.rows), micro_batches * uses, device.revision
+                one, device.new_sum(one.parameter, elements, totals, one.rows), micro_batches * uses, device.older_bits
             )
             for (one, uses), elements, totals in pieces
         ]

@@ -12,6 +12,7 @@ from torch import Tensor
 from torch.utils.data import default_collate
 
 from unbroken.device.interface import Device
+from unbroken.device.older_bits import Change
 from unbroken.errors import CallRaised, JobFailed, Refused
 from unbroken.job import Job
 from unbroken.numerics import new_memory
@@ -177,6 +178,7 @@ def _collate(model: Model, examples: Any, indices: list[int], when: str, as_hash
 def _copy(tensor: Tensor, device: Device) -> Tensor:
     """A copy that requires a gradient if the tensor does. Reentrant checkpointing trains nothing without that."""
     copy = tensor.detach().to(device.torch_device, copy=True)
-    if not tensor.requires_grad or device.revision < 2:
+    if not tensor.requires_grad:
         return copy
+    device.older_bits.changed(Change.BATCH_GRADIENT)
     return copy.requires_grad_() if tensor.is_leaf else copy.requires_grad_().clone()  # Only a leaf is read-only.

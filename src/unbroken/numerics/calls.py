@@ -2,12 +2,14 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import torch
 
 from unbroken.device.interface import Device, get_device
+from unbroken.device.older_bits import OlderBits
 from unbroken.errors import CallRaised, UnbrokenError
 from unbroken.job import Job, load_job
 from unbroken.numerics.digests import keyed, keyed_by_number
@@ -15,18 +17,22 @@ from unbroken.numerics.job_file import JobFile
 from unbroken.torch_private import check_version
 
 
-def open_job(file: JobFile, threads: bool = True) -> Job:
+def open_job(file: JobFile, threads: bool = True, older_run: str = "") -> Job:
     """Sets up this process's arithmetic, and loads the job so that its random draws are the same everywhere.
 
     A process that will fork must pass `threads=False`, since OpenMP's threads do not survive a fork.
+    `older_run` is as in `PreflightResult`.
     """
     check_version()
     device = get_device(file.arithmetic.device)
-    device.revision = file.revision
     device.configure(file.arithmetic)
     torch.set_num_threads(1)
-    device.seed(0)
+    if older_run:
+        device.older_bits.guard(older_run)
+    device.older_bits.seeder(device.seed)(0)
     job = load_job(Path(file.path), file.arguments)
+    if older_run:
+        device.older_bits.check()
     torch.set_num_threads(file.arithmetic.threads if threads else 1)
     return job
 
@@ -38,9 +44,12 @@ class Calls:
         """`announce` is called with each call's name as the call begins, and with "" as it ends."""
         self.retries_loads = True
         """Whether an example that raises is loaded again here. In a run, the coordinator has it retried elsewhere."""
-        self.seed_generators = device.fast_seeder()
+        self.seed_generators = device.older_bits.seeder(device.fast_seeder())
         self._seed = seed
         self._announce = announce or (lambda _: None)
+        self._older_bits = device.older_bits
+        if device.older_bits.is_guarded:
+            self._announce = partial(_announce_and_check, self._announce, device.older_bits)
 
     def __call__(self, name: str, where: str, *key: int | str) -> "_CallScope":
         """`name` and `where` go into messages. `key` seeds the call, so it must not depend on the layout."""
@@ -50,6 +59,8 @@ class Calls:
 
     def reseed(self, *key: int | str) -> None:
         """Within one call that stands for many, seeds the generators as a call with `key` would."""
+        if self._older_bits.is_guarded:
+            self._older_bits.check()
         self.seed_generators(keyed(self._seed, *key))
 
     def for_micro_batches(self, name: str, step: int, *key: int | str) -> "MicroBatchCall":
@@ -100,6 +111,12 @@ class _CallScope:
         self.announce("")
         if error is not None and _is_user_error(error):
             raise CallRaised(self.name, self.where, error) from None
+
+
+def _announce_and_check(announce: Callable[[str], None], older_bits: OlderBits, name: str) -> None:
+    announce(name)
+    if not name:
+        older_bits.check()
 
 
 def _is_user_error(error: BaseException) -> bool:

@@ -21,7 +21,7 @@ KEY = "_extra_state"
 class ExtraState:
     """The extra state of all modules in one layer."""
 
-    def __init__(self, layer: nn.Module, index: int, calls: Calls, device: torch.device, revision: int) -> None:
+    def __init__(self, layer: nn.Module, index: int, calls: Calls, device: torch.device) -> None:
         self._index, self._calls, self._device = index, calls, device
         self._owners = {
             f"{path}.{KEY}": module
@@ -29,21 +29,12 @@ class ExtraState:
             if type(module).get_extra_state is not nn.Module.get_extra_state
             if type(module).set_extra_state is not nn.Module.set_extra_state
         }
-        self._constant = self._hashes() if revision < 1 else None
-        """The checkpoints of an early run lack extra state, which is right only while it stays as it was built."""
 
     def state(self) -> State:
-        if self._constant is None:
-            return self._tensors()
-        if self._hashes() != self._constant:
-            raise Refused(
-                f"The extra state of layer {self._index} changes, and the version of Unbroken that began this run did "
-                "not save it. Export the weights, and begin a new run."
-            )
-        return {}
+        return {key: tensor for name in self._owners for key, tensor in self._state_of(name).items()}
 
     def load(self, state: State) -> None:
-        for name, owner in self._owners.items() if self._constant is None else ():
+        for name, owner in self._owners.items():
             current = self._state_of(name).items()
             # Extra state is usually a constant, which the builder has made already.
             if any(key not in state or tensor_digest(tensor) != tensor_digest(state[key]) for key, tensor in current):
@@ -62,12 +53,6 @@ class ExtraState:
             except Refused:
                 found[name] = value
         return found
-
-    def _tensors(self) -> State:
-        return {key: tensor for name in self._owners for key, tensor in self._state_of(name).items()}
-
-    def _hashes(self) -> dict[str, str]:
-        return {key: tensor_digest(tensor) for key, tensor in self._tensors().items()}
 
     def _state_of(self, name: str) -> State:
         """A tensor keeps its name, so that an export has it. Anything else is flattened."""

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from unbroken.device.arithmetic import REVISION, Arithmetic
+from unbroken.device.arithmetic import Arithmetic
 
 
 class JobFile(msgspec.Struct, frozen=True):
@@ -12,5 +12,3 @@ class JobFile(msgspec.Struct, frozen=True):
     arguments: tuple[str, ...]
     """Each as `--set` takes it: NAME=VALUE."""
     arithmetic: Arithmetic
-    revision: int = REVISION
-    """Of the arithmetic. `with_run_revision` sets it to the one that a run began with."""

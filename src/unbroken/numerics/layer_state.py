@@ -86,8 +86,8 @@ class LayerState:
         self.optimizer, self.optimizer_state = optimizer, None
         self.initial_groups = [dict(group) for one in optimizers_within(optimizer) for group in one.param_groups]
         if optimizer is not None:
-            trained, revision = {t.name: t.parameter for t in self.trainables}, self.device.revision
-            self.optimizer_state = OptimizerState(self.name, optimizer, trained, self.unsaved_attributes, revision)
+            trained = {t.name: t.parameter for t in self.trainables}
+            self.optimizer_state = OptimizerState(self.name, optimizer, trained, self.unsaved_attributes)
 
     @contextmanager
     def updating(self) -> Iterator[None]:

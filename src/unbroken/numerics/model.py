@@ -77,12 +77,10 @@ class Model:
         """`JobProfile.sparse_dims`. Set it before building a layer whose gradients will be summed."""
         self.evaluated_at: dict[int, int] = {}
         """The layers whose latest call was an evaluation, with the step that it evaluated."""
-        self.inexact_evaluations = False
-        """Set by the preflight, for `JobProfile.inexact_evaluations`."""
         self.unsaved_attributes = set(plan_of(job).unsaved_attributes)
         """See `OptimizerPlan`. The preflight adds those that it finds."""
         self._ties = tie_names(job)
-        self._plain_names = plain_names(job) if device.revision >= 2 else {}
+        self._plain_names = plain_names(job)
 
     @cached_property
     def order(self) -> DataOrder:
@@ -113,7 +111,7 @@ class Model:
         sparse = {m.weight for m in module.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag) and m.sparse}
         layer_state = self._layer_state(str(index), own, sparse)
         layer_state.buffers = lambda: _buffers(module, index)
-        layer_state.extra_state = ExtraState(module, index, self.calls, self.device.torch_device, self.device.revision)
+        layer_state.extra_state = ExtraState(module, index, self.calls, self.device.torch_device)
         self.layer_states[layer_state.name], self.layers[index] = layer_state, module
 
     def keep(self, names: Collection[str]) -> None:
@@ -270,7 +268,7 @@ class Model:
         for full_name, p in named:
             dims = self.sparse_dims.get(full_name, int(p in sparse))
             rows = p.shape[:dims].numel() + 1 if dims else 0
-            trainables.append(Trainable(full_name, p, rows, layout_matters=may_be_lazy and self.device.revision >= 2))
+            trainables.append(Trainable(full_name, p, rows, layout_matters=may_be_lazy))
         return self.layer_state_of(name, parameters, trainables, optimizer, scheduled=True)
 
 

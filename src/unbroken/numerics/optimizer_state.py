@@ -19,7 +19,6 @@ from unbroken.numerics.state import (
     nested,
     read_json,
     savable,
-    sort_dictionaries,
     unflatten,
     write_json,
 )
@@ -43,7 +42,7 @@ class OptimizerState:
     """Make it before a scheduler wraps the optimizer, and wrap each update in `updating`."""
 
     def __init__(
-        self, name: str, optimizer: Optimizer, parameters: Mapping[str, Tensor], unsaved: Container[str], revision: int
+        self, name: str, optimizer: Optimizer, parameters: Mapping[str, Tensor], unsaved: Container[str]
     ) -> None:
         """`name` is the layer state's, `parameters` has its trainable ones, and `unsaved` is as in the attributes'."""
         self._name, self._names, self._parameters = name, list(parameters), list(parameters.values())
@@ -54,9 +53,7 @@ class OptimizerState:
             self.attributes = OptimizerAttributes(self._optimizers, self._parameters, unsaved)
         self.idle_sets: set[int] = set()
         """The places in `OptimizerPlan.never_idle` of the sets that have had no gradient in some step."""
-        self._revision = revision
-        self._complete = self.attributes is not None and revision >= 2
-        """Revision 1 saved neither attributes nor the types of containers, and its hashes must stay as they were."""
+        self._complete = self.attributes is not None
         self._references = references_to(self._parameters)
         self._places = {id(parameter): place for place, parameter in enumerate(self._parameters)}
         self._initial_members = self._members()
@@ -87,8 +84,6 @@ class OptimizerState:
             record |= {} if counts is None else {"attributes": counts}
             others |= {"idle": sorted(self.idle_sets)} if self.idle_sets else {}
             tensors[NOTES + self._name] = write_json(others if notes else [])
-        if self._revision < 0:
-            sort_dictionaries(record)
         return record
 
     def restore(self, record: dict[str, Any], tensors: State) -> None:
@@ -121,7 +116,7 @@ class OptimizerState:
         if common:
             record["common"] = self._flatten(common, f"{prefix}.common", tensors)
         # A user's optimizer may iterate over `state`, which is in the order of the parameters' first gradients.
-        if self._complete or (0 <= self._revision < 2 and not is_stock(self._optimizers[0])):
+        if self._complete:
             record |= self._record_order(place, common)
         return record
 

@@ -140,14 +140,6 @@ def unflatten(value: Any, tensors: State, device: torch.device) -> Any:
     return value
 
 
-def sort_dictionaries(flat: Any) -> None:
-    """Puts the items of every dictionary within a flattened value in the order of their keys."""
-    if isinstance(flat, dict) and "items" in flat:
-        flat["items"].sort(key=lambda item: str(item[0]))
-    for inner in flat.values() if isinstance(flat, dict) else flat if isinstance(flat, list) else ():
-        sort_dictionaries(inner)
-
-
 def savable(values: Mapping[str, Any]) -> dict[str, Any]:
     """The items that can be flattened, sorted. Others, such as functions, are constants that the job sets again."""
     return dict(sorted(item for item in values.items() if type(item[1]) in SCALARS or can_flatten(item[1])))

@@ -5,6 +5,7 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 
+from unbroken.agent import older_runs
 from unbroken.agent.preflight_runner.batch_reader import BatchReader
 from unbroken.agent.preflight_runner.data_check import InputCheck
 from unbroken.agent.reference import preflight_in_child
@@ -12,7 +13,7 @@ from unbroken.checkpoint.catalog import check_checkpoint_exists, is_committed, r
 from unbroken.checkpoint.manifest import damaged, manifest_path
 from unbroken.checkpoint.records.in_doubt import valid_evidence, without_retracted
 from unbroken.checkpoint.records.logs import Evidence, read_evidence
-from unbroken.checkpoint.records.run import RunRecord, read_bits, with_early_revision
+from unbroken.checkpoint.records.run import RunRecord, read_bits
 from unbroken.checkpoint.shards import read_layer_states
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Damaged, Refused
@@ -40,7 +41,7 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sh
     once_saved = any(isinstance(event, Saved) and event.step < number for term in terms for event in term)
     start = _choose_start(saved_steps(store), number, from_save, once_saved)
     try:
-        model, rates = _load_model(store, run, file, number, start)
+        model, rates = _load_model(directory, store, run, file, number, start)
     except Damaged:
         if not start or is_committed(store, start):
             raise
@@ -87,11 +88,12 @@ def _choose_start(checkpoints: list[int], number: int, from_save: int | None, on
     return start
 
 
-def _load_model(store: Store, run: RunRecord, file: JobFile, last: int, start: int) -> tuple[Model, RateHashes]:
+def _load_model(
+    directory: str, store: Store, run: RunRecord, file: JobFile, last: int, start: int
+) -> tuple[Model, RateHashes]:
     """Loads the model as of step `start`. Refuses a changed job or processor, which would look like corruption."""
-    preflight, bits = preflight_in_child(file), read_bits(store)
-    file, preflight = with_early_revision(file, preflight, bits, preflight_in_child)
-    job = with_plan(open_job(file), preflight.optimizers)
+    preflight, bits = older_runs.guarded(preflight_in_child(file), store, directory), read_bits(store)
+    job = with_plan(open_job(file, older_run=preflight.older_run), preflight.optimizers)
     if differences := [
         *job_differences(run.job, preflight.job),
         *(bits_differences(bits, preflight.bits) if bits else ()),

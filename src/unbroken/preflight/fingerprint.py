@@ -18,7 +18,7 @@ from unbroken.preflight.profile import CallTimes, JobProfile
 K = TypeVar("K")
 V = TypeVar("V")
 UPGRADED = " with a later version of Unbroken"
-"""Ends a run's `library` once hosts from before the salted keys cannot connect to it. They then exit, and say so."""
+"""Earlier versions appended this to the `library` of some runs."""
 _BY_POSITION = (
     " (if only `steps` or Unbroken's version has changed: the scheduler goes by the positions of the whole model's "
     "groups, which the run's layers do not have, so it would not train as the plain loop does; begin a new run)"
@@ -73,14 +73,14 @@ class PreflightResult(msgspec.Struct, frozen=True):
     """Likewise. See `Constants.of_run`."""
     optimizers: OptimizerPlan = OptimizerPlan()
     """Whoever trains the job must first pass it to `with_plan`."""
-    may_have_fallen_back: bool = False
-    """Set for a run of revision 1 whose bits changed if a process went on in eager mode, after 8 compiled variants."""
+    older_run: str = ""
+    """The run's directory, if it began with an older arithmetic. See agent/older_runs.py."""
 
 
 def job_differences(run: JobIdentity, here: JobIdentity) -> Iterator[str]:
     """Says how this host's job differs from the run's, in clauses for an error message."""
-    if run.revision != here.revision:
-        yield "it was started by a version of Unbroken whose arithmetic differs; go on with that version"
+    if run.revision > here.revision:
+        yield "it was started by a later version of Unbroken whose arithmetic differs; go on with that version"
     flags = {"mode": "--arithmetic", "threads": "--threads", "size": "the length of the data set"}
     for in_run, on_host in ((run.arithmetic, here.arithmetic), (run.order, here.order)):
         for name, was, now in _unequal(msgspec.structs.asdict(in_run), msgspec.structs.asdict(on_host)):

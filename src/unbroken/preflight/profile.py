@@ -81,8 +81,6 @@ class JobProfile(msgspec.Struct, frozen=True):
     """By layer: the uses of related inputs that the preflight saw, and that gave the plain loop's results."""
     sparse_dims: dict[str, int] = {}
     """By parameter: the `sparse_dim` of gradients that the preflight found, where no `nn.Embedding` announced them."""
-    inexact_evaluations: bool = False
-    """Whether evaluations depend on earlier calls, so that a resume cannot reproduce them. Only in revision 1."""
     hashing_is_agreed: bool = False
     """Whether the run has chosen what it hashes of a batch, so that a hash may be compared with a later one."""
 

@@ -144,8 +144,7 @@ class SpotChecks:
     def submit_evaluation(self, replica: Replica, generation: int) -> None:
         """Sends off the passes that an evaluation has recorded. At the run's end, it waits for every answer."""
         sampler, replica.evaluated, step = replica.evaluated, None, replica.state_hashes.step
-        # A run of revision 1 may have inexact evaluations, and a failed check would put its sound steps in doubt.
-        if sampler and replica.model.device.revision >= 2:
+        if sampler:
             self._submit_passes(sampler, replica, step, generation, [], held_out=True)
         if step + 1 >= self._profile.steps:
             self._wait(generation, lambda: not self._checks)

@@ -48,7 +48,6 @@ from unbroken.preflight.overwrites import spare_files_in
 from unbroken.preflight.profile import CallTimes
 from unbroken.preflight.profiling.assembly import assemble, source_digest
 from unbroken.preflight.profiling.probe import LayerProbe, builder_signature, probe_layer
-from unbroken.torch_private import raise_recompile_limit
 
 _RUNTIME_BYTES = 40 << 20  # What a worker's sockets, threads and kernels add to a process that has loaded the job.
 _RESERVED_BYTES = 96 << 20  # The same plus the threads' stacks, which are mapped but hardly touched.
@@ -128,20 +127,17 @@ def _preflight(
     late = LateTrials(with_plan(job, plan), probes, threads, 2 * memory + _RESERVED_BYTES, saved_step)
     plan = late.check_optimizers(earlier_step)
     compared = {index for result in plain for index in result.kinds}
-    inexact = _try_held_out(job, compared, threads, call_timeout, memory) or any(p.inexact_evaluations for p in probes)
+    _try_held_out(job, compared, threads, call_timeout, memory)
     check_learning_rate(model, rates := learning_rates(model))
     check_rate_after_passes(rates, [record.rate for record in plain])
     resident = loaded.rss - loaded.shared + _RUNTIME_BYTES + libraries + (len(code) - most_code) * BLOCK
     footprint = max(resident, _reserved(memory, loaded.data, loaded.vms))
     profiled = assemble(model, file, probes, kernels, examples, rates, footprint)
-    profile = msgspec.structs.replace(
-        profiled.profile, allowed_uses=allowed_uses(probes, plain), inexact_evaluations=inexact
-    )
+    profile = msgspec.structs.replace(profiled.profile, allowed_uses=allowed_uses(probes, plain))
     hashes = _hash_rates(model, probes, threads)
     if (suspect := late.suspect_step(hashes)) > saved_step:  # A table that goes so far will tell.
         log.close()
         return _preflight(job, file, call_timeout, memory, suspect + 1, earlier_step)
-    profiled = msgspec.structs.replace(profiled, may_have_fallen_back=any(probe.eager_differs for probe in probes))
     return msgspec.structs.replace(
         profiled, profile=profile, code=code, call_times=log.close(), rates=hashes, optimizers=plan
     )
@@ -201,20 +197,19 @@ def _try_counters(job: Job, probes: list[LayerProbe], before: _Probed | None, th
         list(in_child(lambda: f"layer {len(probes) - 1}", check, Any, threads, timeout, log))
 
 
-def _try_held_out(job: Job, layers: set[int], threads: int, call_timeout: float, memory: int) -> bool:
-    """Returns `inexact_evaluations`. An error, a hang or a crash is left for the first evaluation to report."""
+def _try_held_out(job: Job, layers: set[int], threads: int, call_timeout: float, memory: int) -> None:
+    """An error, a hang or a crash is left for the first evaluation to report."""
     if (held := held_out(job)) is None:
-        return False
+        return
 
-    def check() -> Iterator[bool]:
+    def check() -> Iterator[None]:
         limit_growth(2 * memory + _RESERVED_BYTES)
         gc.freeze()
-        check_held_out(model := empty_model(job, log.announce), held, layers)
-        yield model.inexact_evaluations
+        check_held_out(empty_model(job, log.announce), held, layers)
+        yield None
 
     with closing(CallLog()) as log, suppress(JobFailed):
-        return any(list(in_child(lambda: "an evaluation", check, bool, threads, call_timeout, log)))
-    return False
+        list(in_child(lambda: "an evaluation", check, Any, threads, call_timeout, log))
 
 
 def _hash_examples(model: Model, threads: int, log: CallLog) -> dict[int, str]:
@@ -286,9 +281,7 @@ def open_profiled(
         if differences:
             raise Refused(f"A worker cannot start, because the job's files have changed: {differences[0]}.")
         allow(seconds)
-    if not profiled.may_have_fallen_back:
-        raise_recompile_limit()  # Before the job is loaded, which may set its own.
-    job = with_plan(open_job(file), profiled.optimizers)
+    job = with_plan(open_job(file, older_run=profiled.older_run), profiled.optimizers)
     if (data_order(job), held_out(job)) != (profiled.profile.order, profiled.profile.held_out):
         raise Refused("A worker cannot start, because the data set is no longer as long as it was.")
     known = profiled.bits.examples

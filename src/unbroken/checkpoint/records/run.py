@@ -2,7 +2,6 @@
 
 import secrets
 from collections.abc import Callable
-from contextlib import suppress
 from typing import Literal, TypeVar
 
 import msgspec
@@ -13,12 +12,10 @@ from unbroken.checkpoint.records import checked_json
 from unbroken.checkpoint.records.mends import Mend
 from unbroken.checkpoint.store import Owner, Store, open_store
 from unbroken.comm.messages import timeline_of
-from unbroken.device.arithmetic import EARLY_REVISIONS
-from unbroken.errors import Damaged, JobFailed, Refused
+from unbroken.errors import Damaged, Refused
 from unbroken.events import Failed, LaidOut
 from unbroken.numerics.job_file import JobFile
 from unbroken.preflight.fingerprint import (
-    UPGRADED,
     BitsIdentity,
     JobIdentity,
     PreflightResult,
@@ -111,33 +108,6 @@ def record_later_rates(store: Store, preflight: PreflightResult) -> None:
         job = msgspec.structs.replace(run.job, rates=run.job.rates | preflight.job.rates)
         # `replay` trusts a record that this user wrote, so do not copy a path that someone else may have planted.
         store.put(_RUN, _encode(msgspec.structs.replace(run, job=job, file=preflight.file)))
-
-
-def turn_away_older_hosts(store: Store, run: RunRecord) -> None:
-    """They refuse a later revision by themselves. In a run of the first, they would wait for an answer for ever."""
-    if run.job.revision <= 1 and (bits := read_bits(store)) and not bits.library.endswith(UPGRADED):
-        store.put(_BITS, _encode(msgspec.structs.replace(bits, library=bits.library + UPGRADED)))
-
-
-def with_run_revision(file: JobFile, store: Store) -> JobFile:
-    """`file` with the revision of the arithmetic that the store's run began with, if there is a run.
-
-    A revision that this version does not know is not taken, and `register_run` then refuses the run.
-    """
-    run = read_run(store)
-    return msgspec.structs.replace(file, revision=min(run.job.revision, file.revision)) if run else file
-
-
-def with_early_revision(
-    file: JobFile, found: PreflightResult, bits: BitsIdentity | None, preflight: Callable[[JobFile], PreflightResult]
-) -> tuple[JobFile, PreflightResult]:
-    """`file` and what its preflight `found`, or those of an early revision if only that gives the run's `bits`."""
-    if file.revision == 1 and bits and bits.layers != found.bits.layers:
-        for early in (msgspec.structs.replace(file, revision=revision) for revision in EARLY_REVISIONS):
-            with suppress(JobFailed, Refused):
-                if (result := preflight(early)).bits.layers == bits.layers:
-                    return early, result
-    return file, found
 
 
 def open_registered(location: str, run: str) -> Store:

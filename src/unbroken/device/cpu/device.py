@@ -33,18 +33,17 @@ class CpuDevice(Device):
     def configure(self, arithmetic: Arithmetic) -> None:
         kernels.configure(arithmetic)
         forbid_eager_fallback(stop=False)  # A checker or the preflight needs more variants than any worker.
-        if self.revision >= 2:
-            least_squares.install()
-            raise_recompile_limit()  # How many variants a process needs depends on the layers that it has.
+        least_squares.install(self.older_bits)
+        raise_recompile_limit()  # How many variants a process needs depends on the layers that it has.
 
     def describe(self) -> tuple[str, str]:
         return kernels.library(), kernels.processor()
 
     def seed(self, value: int) -> None:
-        seeds.seed_everything(value, self.revision)
+        seeds.seed_everything(value)
 
     def fast_seeder(self) -> Callable[[int], None]:
-        return seeds.fast_seeder(self.revision)
+        return seeds.fast_seeder()
 
     def read(self, numbers: Sequence[float | Tensor]) -> list[float]:
         return list(map(float, numbers))

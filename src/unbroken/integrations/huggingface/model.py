@@ -12,7 +12,6 @@ from safetensors import SafetensorError, safe_open
 from torch import Tensor, nn
 from transformers import AutoConfig, AutoModelForCausalLM
 
-from unbroken.device.interface import default_device
 from unbroken.errors import Refused
 from unbroken.integrations.huggingface.layers import recipes
 
@@ -36,9 +35,8 @@ class CausalLM:
         """With `pretrained`, the default for a folder, the initial weights come from the folder's safetensors files."""
         self.folder = Path(source).absolute() if isinstance(source, str | os.PathLike) else None
         config = _read_config(self.folder) if self.folder else copy.deepcopy(source)
-        revised = default_device().revision >= 2
-        self._recipes = recipes(config, causal=not revised or getattr(config, "is_causal", None) in (None, True))
-        if revised and self.folder and pretrained is not False and config.tie_word_embeddings:
+        self._recipes = recipes(config, causal=getattr(config, "is_causal", None) in (None, True))
+        if self.folder and pretrained is not False and config.tie_word_embeddings:
             config.tie_word_embeddings = not _has_own_head(self.folder, dtype)
         with torch.device("meta"):
             self.skeleton = AutoModelForCausalLM.from_config(config, dtype=dtype, attn_implementation="sdpa")

@@ -5,7 +5,6 @@ import random
 import warnings
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import replace
 from functools import partial
 from typing import Any
 
@@ -23,11 +22,7 @@ from unbroken.preflight.checks.layers import check_repeatable
 from unbroken.preflight.checks.single_graph import backward_in_graph, copies, forward_in_graph
 from unbroken.preflight.checks.sketches import sketch
 from unbroken.preflight.profiling.passes import LayerRunner
-from unbroken.torch_private import tree_map_only, version_of
-
-_ON_PURPOSE = "auxiliary_loss_is_summed"
-_GROWTH_OF_A_SUM = 1.2
-"""With each example twice, the gradient of a sum over examples doubles, and that of a mean stays as it is."""
+from unbroken.torch_private import version_of
 
 
 def check_overlap(
@@ -45,8 +40,6 @@ def check_overlap(
             break
         except JobFailed as raised:
             error = f"\n{raised}"
-    if error and model.device.revision < 2:  # The run has had one stage. With more it fails, but is never wrong.
-        return
     if error and any(version_of(weight) != version for weight, version in versions.items()):
         advice = "Autograd allows that only with --stages 1. For more, write to the weight's `.data`."
         warnings.warn(f"{model.name(index)} writes to a weight in its forward pass. {advice}", stacklevel=1)
@@ -65,38 +58,22 @@ def check_overlap(
     )
 
 
-def check_no_injected_gradient(model: Model, index: int, inputs: Tensors) -> str:
-    """Gradients of zero must stay zero. What a function or hook adds would be divided by the step's count too.
-
-    A run of revision 1 may have meant that. If it seems not to have, this returns the message for refusing it.
-    """
-    culprit, size = _injected(model, index, inputs, repeats=1)
-    if not (culprit and size):  # An auxiliary loss with the weight 0 reaches nothing.
-        return ""
-    message = (
-        f"{model.name(index)} would not train as in a plain PyTorch loop: the backward pass of {culprit} adds "
-        "a gradient of its own, as for an auxiliary loss. The backward pass starts from the summed loss, and all "
-        "gradients are then divided by the count, which would weaken that one. Return the auxiliary loss in the "
-        "tuple of outputs, and add it, times the count, to the sum in `loss`."
-    )
-    if model.device.revision >= 2:
-        raise Refused(message)
-    if any(getattr(module, _ON_PURPOSE, False) for module in model.layers[index].modules()):
-        return ""
-    if not 0 < _injected(model, index, inputs, repeats=2)[1] < _GROWTH_OF_A_SUM * size:
-        outlook = "This run began earlier, and goes on as before, since that loss may be weighted for the sum."
-        warnings.warn(f"{message} {outlook}", stacklevel=1)
-        return ""
-    return (
-        f"{message} This run has trained with the weakened loss, so export its weights and begin a new run. If that "
-        f"loss is weighted for the sum already, or to go on as before, set `{_ON_PURPOSE} = True` on the layer."
-    )
+def check_no_injected_gradient(model: Model, index: int, inputs: Tensors) -> None:
+    """Gradients of zero must stay zero. What a function or hook adds would be divided by the step's count too."""
+    culprit, size = _injected(model, index, inputs)
+    if culprit and size:  # An auxiliary loss with the weight 0 reaches nothing.
+        raise Refused(
+            f"{model.name(index)} would not train as in a plain PyTorch loop: the backward pass of {culprit} adds "
+            "a gradient of its own, as for an auxiliary loss. The backward pass starts from the summed loss, and all "
+            "gradients are then divided by the count, which would weaken that one. Return the auxiliary loss in the "
+            "tuple of outputs, and add it, times the count, to the sum in `loss`."
+        )
 
 
-def _injected(model: Model, index: int, inputs: Tensors, repeats: int) -> tuple[str, float]:
-    """What adds a gradient if each example comes `repeats` times, and the size of what arrives. 0 after an error."""
+def _injected(model: Model, index: int, inputs: Tensors) -> tuple[str, float]:
+    """What adds a gradient, and the size of what arrives. 0 after an error."""
     culprits: list[str] = []
-    leaves, undrawn = copies(_repeated(inputs, repeats)), list[tuple[float, ...]]()
+    leaves, undrawn = copies(inputs), list[tuple[float, ...]]()
 
     def clear(incoming: Tensors) -> Tensors:
         """Takes away any noise that came before, and prepares to see whether the function draws its own."""
@@ -120,8 +97,6 @@ def _injected(model: Model, index: int, inputs: Tensors, repeats: int) -> tuple[
     with suppress(JobFailed):
         at_an_end = index in (0, len(model.job.layers) - 1)
         batch = load_batch(model, data_order(model.job), 1, 0) if at_an_end else None
-        if batch and repeats > 1:
-            batch = replace(batch, inputs=_repeated(batch.inputs, repeats), target=_repeated(batch.target, repeats))
         arguments = batch.inputs if batch and index == 0 else [t if t is None else t.clone() for t in leaves]
         with _wrapping_hooks(judged) as hooks:
             outputs, _ = forward_in_graph(model, index, arguments, batch, 1, 0)
@@ -132,16 +107,9 @@ def _injected(model: Model, index: int, inputs: Tensors, repeats: int) -> tuple[
             node.register_hook(partial(note, node.name().removesuffix("Backward")))
         if custom or hooks:
             backward_in_graph(model, outputs, is_loss=True, scale=0.0, step=1, micro_batch=0)
-    of_inputs, of_weights = _norm(leaves) * math.sqrt(repeats), _norm(model.layers[index].parameters())
+    of_inputs, of_weights = _norm(leaves), _norm(model.layers[index].parameters())
     model.layers[index].zero_grad()
     return next(iter(culprits), ""), math.hypot(of_inputs, of_weights)
-
-
-def _repeated(value: Any, repeats: int) -> Any:
-    def repeat(tensor: Tensor) -> Tensor:
-        return torch.cat([tensor] * repeats) if tensor.ndim and tensor.layout == torch.strided else tensor
-
-    return tree_map_only(Tensor, repeat, value) if repeats > 1 else value
 
 
 def _norm(tensors: Iterable[Tensor | None]) -> float:

@@ -202,7 +202,7 @@ def _acting_on_updates(
     def unsaved_numbers() -> dict[tuple[int, object], _Number]:
         """A load fills a saved container in place, and so would not undo the lie about its length."""
         attributes = trial.optimizer_state and trial.optimizer_state.attributes
-        held = attributes.saved_values() if attributes and model.device.revision >= 2 else []
+        held = attributes.saved_values() if attributes else []
         lengths = {(id(one), len) for one in within(held, objects=False)}
         return {key: number for key, number in _numbers_within(roots).items() if key not in lengths}
 

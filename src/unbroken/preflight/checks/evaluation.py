@@ -4,7 +4,6 @@ A worker runs only some of the micro-batches, and one that has just resumed has 
 """
 
 import gc
-import warnings
 from contextlib import suppress
 
 import torch
@@ -25,10 +24,6 @@ def check_evaluation(model: Model, index: int, inputs: Tensors, second_inputs: T
         if not equal:
             raise Refused(f"{model.name(index)} cannot be made exact: {reason}")
 
-    def object_unless(equal: bool, reason: str) -> None:
-        if not equal:
-            object_to_evaluation(model, f"{model.name(index)} cannot be made exact: {reason}")
-
     with suppress(JobFailed):  # The layer need not cope with training inputs in eval mode.
         _rebuild(model, index)
         training = _train(model, index, inputs)
@@ -39,14 +34,14 @@ def check_evaluation(model: Model, index: int, inputs: Tensors, second_inputs: T
         for state in model.layer_states.values():
             state.load_weights(weights)
         del weights
-        object_unless(
+        refuse_unless(
             _evaluate(model, index, inputs) == expected,
             "in eval mode its output depends on earlier training passes, as with running statistics. Each worker sees "
             "other micro-batches. Compute the output from the input and the parameters alone.",
         )
         if data_order(model.job).micro_batches > 1:
             _evaluate(model, index, second_inputs, micro_batch=1)
-        object_unless(
+        refuse_unless(
             _evaluate(model, index, inputs) == expected,
             "in eval mode its output depends on earlier micro-batches, as with a state that is carried along. "
             "Each worker evaluates other micro-batches, so start afresh in each.",
@@ -64,15 +59,6 @@ def check_evaluation(model: Model, index: int, inputs: Tensors, second_inputs: T
             "in eval mode its output depends on earlier evaluations, as with a cached copy of a weight. Compute that "
             "in each forward pass, or drop it in a training pass.",
         )
-
-
-def object_to_evaluation(model: Model, message: str) -> None:
-    """A run of revision 1 is only warned. It trains rightly, and a mended job could not reproduce its evaluations."""
-    if model.device.revision >= 2:
-        raise Refused(message)
-    model.inexact_evaluations = True
-    outlook = "This run began earlier and goes on, but do not trust its held-out losses. It reports no new ones."
-    warnings.warn(f"{message} {outlook}", stacklevel=1)
 
 
 def _rebuild(model: Model, index: int) -> None:

@@ -12,7 +12,6 @@ from unbroken.numerics.evaluation import Evaluation
 from unbroken.numerics.model import Model
 from unbroken.numerics.step import Step
 from unbroken.numerics.tensors import Tensors
-from unbroken.preflight.checks.evaluation import object_to_evaluation
 from unbroken.preflight.checks.single_graph import copies, fake_update
 from unbroken.preflight.checks.sketches import outputs_digest
 from unbroken.preflight.profiling.passes import build_layer
@@ -26,14 +25,10 @@ def check_held_out(model: Model, held: HeldOut, layers: Container[int]) -> None:
     inputs: dict[_Key, Tensors] = dict.fromkeys([None, 0, held.micro_batches // 2, held.micro_batches - 1], ())
     for index in (index for index in range(len(model.job.layers)) if index in layers):
         expected = {key: digest for key, _, digest in _run(model, index, dict(reversed(inputs.items())))}
-        differing = set()
         for key, outputs, digest in _run(model, index, inputs):
             inputs[key] = outputs
-            differing |= {key} if digest != expected[key] else set()
-        if None in differing:
-            raise Refused(_remembers(model, index))
-        if differing:
-            object_to_evaluation(model, _remembers(model, index))
+            if digest != expected[key]:
+                raise Refused(_remembers(model, index))
 
 
 def _run(model: Model, index: int, inputs: Mapping[_Key, Tensors]) -> Iterator[tuple[_Key, Tensors, str]]:

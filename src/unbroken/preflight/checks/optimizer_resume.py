@@ -80,11 +80,6 @@ def _next_digests(model: Model, name: str) -> Digests | None:
 
 
 def _refusal(model: Model, state: LayerState) -> Refused:
-    if model.device.revision < 2:
-        return Refused(
-            f"{cannot_be_exact(state)} in this run: it keeps state that a checkpoint would lose in the version of "
-            "Unbroken that began the run, such as a plain attribute. Export the weights, and begin a new run."
-        )
     return Refused(
         f"{cannot_be_exact(state)}: it keeps state that a checkpoint would lose, as in a global or in an object "
         "of another class. Keep it in `state` or `param_groups`, as tensors, numbers, strings, and lists or "
@@ -119,7 +114,7 @@ def _leave_out_unsavable(model: Model, state: LayerState, sparse: bool) -> tuple
         trial_update(model, second, step, sparse)
     again = theirs.fingerprints(shared)
     copies = {key: ours.weight_copies(ours.namespace(key).get(key[1])) for key in ours.changed}
-    needed = {key for key in copies if copies[key] and model.device.revision >= 2}
+    needed = {key for key in copies if copies[key]}
     unsavable = {key for key in ours.changed if not ours.can_save(key)}
     unsaved = {k for k in ours.changed if untouched.get(k) != meanwhile.get(k) or results.get(k) != again.get(k)}
     with_tensors = {key for key in ours.changed if _holds_tensor(ours, key)}
@@ -250,7 +245,7 @@ def _unsaved_count_acts(model: Model, state: LayerState, sparse: bool) -> bool:
     def digests_from(count: int | None) -> Digests:
         attributes = _attributes(trial := miniature(model, state))
         trial_update(model, trial, 0, sparse)
-        for key in attributes.changed - set(attributes.saved() if model.device.revision >= 2 else ()):
+        for key in attributes.changed - set(attributes.saved()):
             if count is not None and type(attributes.namespace(key).get(key[1])) is int:
                 attributes.namespace(key)[key[1]] = count
         for step in (1, 2):

@@ -50,7 +50,7 @@ def _example(model: Model, index: int, position: int, where: str, attempts: int 
 
 def _transfer(model: Model, tensor: Tensor) -> Tensor:
     """The tensor's copy on the device. Its graph is the data set's own affair, and may serve other batches too."""
-    source = tensor.detach().requires_grad_(tensor.requires_grad and model.device.revision >= 2)
+    source = tensor.detach().requires_grad_(tensor.requires_grad)
     copy = source.to(model.device.torch_device, copy=True)
     vars(copy).update(vars(tensor))
     return copy

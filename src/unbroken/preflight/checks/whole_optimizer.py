@@ -104,8 +104,6 @@ def check_whole_optimizer(model: Model, by_layer: Sequence[Specs]) -> tuple[Para
         return ()
     make = stand_in if takes_stand_ins else RealParameters(model, specs)
     difference = found.difference or _scheduled_difference(model, specs, make, ())
-    if difference and model.device.revision < 2:
-        raise _trained_wrongly(difference)
     if difference and not takes_stand_ins:
         raise _cannot_be_planned(difference)
     if difference and (left := _scheduled_difference(model, specs, make, specs)):
@@ -132,7 +130,7 @@ def _on_stand_ins(model: Model, specs: Specs) -> tuple[_Comparison, bool]:
     initial = {t.name: _initial_settings(state, t.parameter) for state in parts for t in state.trainables}
     has_written = bool(in_parts.writes or in_whole.writes)
     is_conclusive = not has_written and all(initial[spec.name] == spec.settings for spec in specs)
-    _check_old_names(model, specs, stand_in, own := _settings(model, parts))
+    own = _settings(model, parts)
     if whole is None:
         return _Comparison(), is_conclusive
     if _is_by_layer(model, specs, stand_in, own, whole):
@@ -157,7 +155,6 @@ def _on_real_parameters(model: Model, specs: Specs, on_stand_ins: _Comparison) -
         if real.are_cut:  # If not, the plain loop would fail too.
             print(_NOT_COMPARED, file=sys.stderr, flush=True)
         return on_stand_ins
-    _check_old_names(model, specs, real, _without(EFFECTS, own))
     views = (_without(EFFECTS, own), _without(EFFECTS, whole)), (own, whole)
     if not on_stand_ins.difference and any(_is_by_layer(model, specs, real, *view) for view in views):
         return _Comparison(whole, is_by_layer=True)
@@ -168,7 +165,7 @@ def _on_real_parameters(model: Model, specs: Specs, on_stand_ins: _Comparison) -
     is_open = real.are_cut and on_stand_ins.has_written and not difference  # It may write only to large parameters.
     if is_open and (difference := _at_real_sizes(model, specs, on_stand_ins.writes_differ)):
         return _Comparison(whole, difference)
-    if difference and model.device.revision >= 2 and not _plan_gives(whole, model, real):
+    if difference and not _plan_gives(whole, model, real):
         raise _cannot_be_planned(difference)
     return _Comparison(whole, difference)
 
@@ -460,28 +457,11 @@ def _check_none_is_forgotten(specs: Specs, whole: _Settings | None) -> None:
             )
 
 
-def _check_old_names(model: Model, specs: Specs, make: _Make, own: _Settings) -> None:
-    """Revision 1 gave `optimizer` a tied weight under the name of its first use, which is that of its layer state."""
-    for spec in specs if model.device.revision < 2 else ():
-        if not spec.layer_state.isdigit() and spec.layer_state != spec.name:
-            state = _state(model, spec.layer_state, [msgspec.structs.replace(spec, name=spec.layer_state)], make)
-            if _settings(model, [state])[spec.layer_state] != own[spec.name]:
-                raise _trained_wrongly(f"`optimizer` got the tied weight {spec.name} as {spec.layer_state}")
-
-
 def _cannot_be_planned(difference: str) -> Refused:
     return Refused(
         f"Each layer has an optimizer of its own, and that differs from the plain loop's: {difference}. Make "
         "`optimizer` choose by each parameter's name, shape and attributes, and not by the values of other "
         "parameters or by a table of them. Set initial values in the layers' builders."
-    )
-
-
-def _trained_wrongly(reason: str) -> Refused:
-    return Refused(
-        f"This run was begun by a version of Unbroken that did not train it as the plain loop does: {reason}. "
-        "Begin a new run in another --dir, which trains it rightly. `unbroken export` gives this run's weights. "
-        "If you meant each layer to have those settings, make `optimizer` choose by each parameter's name, and resume."
     )
 
 

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 
+from unbroken.device.arithmetic import REVISION
 from unbroken.errors import Refused
 from unbroken.job import Job
 from unbroken.numerics.batches import data_order, held_out
@@ -44,8 +45,7 @@ def assemble(
     layers, ties, held = layer_profiles(probes, job.layers), _ties(job, probes), held_out(job)
     profile = JobProfile(layers, ties, data_order(job), job.steps, job.clip_norm, aliases, footprint, held)
     profile = msgspec.structs.replace(profile, sparse_dims=probes[-1].sparse_dims)
-    revision = max(file.revision, 1)  # See `EARLY_REVISIONS`.
-    identity = JobIdentity(revision, file.arithmetic, profile.order, _settings(job, probes), rates, held)
+    identity = JobIdentity(REVISION, file.arithmetic, profile.order, _settings(job, probes), rates, held)
     bits = BitsIdentity(*model.device.describe(), kernels, examples, {name: p.digest for name, p in by_name.items()})
     return PreflightResult(profile, identity, bits, _sources(file), file=file)
 

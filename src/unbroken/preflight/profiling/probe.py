@@ -1,6 +1,5 @@
 """Probes one layer by itself: measures it, hashes what it computes, and runs the checks that need only that layer."""
 
-import gc
 import statistics
 from collections.abc import Sequence
 from contextlib import suppress
@@ -8,10 +7,9 @@ from functools import partial
 from types import FunctionType
 
 import msgspec
-import torch
 from torch import Tensor, nn
 
-from unbroken.errors import JobFailed, Refused
+from unbroken.errors import JobFailed
 from unbroken.numerics.accumulator import UnexpectedlySparse
 from unbroken.numerics.digests import combine, digest
 from unbroken.numerics.layer_state import LayerState
@@ -39,7 +37,6 @@ from unbroken.preflight.checks.unsaved_state import check_unsaved_effect, check_
 from unbroken.preflight.checks.whole_optimizer import parameter_specs
 from unbroken.preflight.profile import Cost, LayerProfile
 from unbroken.preflight.profiling.passes import LayerRunner, PassMeasurement, build_layer, forward_second_micro_batch
-from unbroken.torch_private import has_compiled
 
 FULL_PROBES = 3
 """This many layers with one signature are timed and checked for exactness. Further ones are only hashed."""
@@ -88,11 +85,6 @@ class LayerProbe(msgspec.Struct, frozen=True):
     has_random_rates: bool = False
     sparse_dims: dict[str, int] = {}
     """`JobProfile.sparse_dims`, for this layer and all earlier ones."""
-    inexact_evaluations: bool = False
-    eager_differs: bool = False
-    """Whether `torch.compile` changes the layer's bits. Only revision 1 asks."""
-    weakened: str = ""
-    """In revision 1, what `check_no_injected_gradient` returned."""
     counts: bool = False
     """Whether a pass changes a number that it can reach, or it keeps a time. If so, `check_counters` must be run."""
     has_own_optimizer: bool = False
@@ -123,25 +115,7 @@ def probe_layer(
         check_unsaved_effect(model, index, inputs[0])
         if model.job.eval_dataset is not None:
             check_evaluation(model, index, *inputs)
-        if model.device.revision < 2 and has_compiled():
-            probe = msgspec.structs.replace(probe, eager_differs=_eager_differs(model, index, inputs[0]))
-    return msgspec.structs.replace(probe, inexact_evaluations=model.inexact_evaluations), outputs
-
-
-def _eager_differs(model: Model, index: int, inputs: Tensors) -> bool:
-    def results(stance: str) -> object:
-        model.keep(())
-        gc.collect()
-        with torch.compiler.set_stance(stance):
-            build_layer(model, index)
-            runner = LayerRunner(model, index, inputs)
-            runner.update((first := runner.first()).step)
-            return first.digest, checks.state_hashes(model), runner.again().digest
-
-    try:
-        return results("default") != results("force_eager")
-    except JobFailed:
-        return True
+    return probe, outputs
 
 
 def _probe(
@@ -219,25 +193,21 @@ def _probe(
         has_own_optimizer=not typical and any(state.has_own_optimizer for state in states),
     )
     if not typical:
-        counts, weakened = _check_updated(model, index, runner, (inputs, second_inputs))
-        probe = msgspec.structs.replace(probe, counts=counts, weakened=weakened)
-    # Only the last layer knows the count. If it is 1, the loss is a mean too, and nothing is weakened.
-    refusal = next((one.weakened for one in (*earlier, probe) if one.weakened), "")
-    if refusal and any(count > 1 for _, count in first.step.losses.values()):
-        raise Refused(refusal)
+        probe = msgspec.structs.replace(probe, counts=_check_updated(model, index, runner, (inputs, second_inputs)))
     return probe, (first.outputs, second_outputs)
 
 
-def _check_updated(model: Model, index: int, runner: LayerRunner, inputs: Activations) -> tuple[bool, str]:
-    """The checks that follow the update, which opens any gate that starts at zero. For `counts` and `weakened`."""
+def _check_updated(model: Model, index: int, runner: LayerRunner, inputs: Activations) -> bool:
+    """The checks that follow the update, which opens any gate that starts at zero. Returns `counts`."""
     before = counters.numbers(model, index)
     try:
         expected = runner.again().digest
     except JobFailed:  # The update was made from random gradients.
-        return False, ""
+        return False
     counts = bool(counters.changed(before, counters.numbers(model, index)))
     check_overlap(model, index, runner, inputs[1], expected, _RING_SIZE if counts else 1)
-    return counts or bool(counters.start_times(before)), check_no_injected_gradient(model, index, inputs[0])
+    check_no_injected_gradient(model, index, inputs[0])
+    return counts or bool(counters.start_times(before))
 
 
 def _deferrable(split: PassMeasurement | None, unsplit: list[PassMeasurement]) -> float:

@@ -1,0 +1,114 @@
+"""Stops a run of revision 1 at the first operation whose bits have changed since that revision.
+
+There is only one arithmetic. Most of its differences from revision 1 show in a job's fingerprint, or rule a resume out
+(agent/older_runs.py). Those in `Change` may first matter at any step, so the code that has changed reports them here.
+"""
+
+from collections.abc import Callable
+from enum import Enum
+from functools import wraps
+from typing import Any
+
+import numpy
+
+from unbroken.errors import Refused
+from unbroken.torch_private import most_compiled_variants
+
+_OLD_VARIANT_LIMIT = 8
+_TWISTER_WORDS, _TWISTER_MULTIPLIER = 624, 1812433253
+"""The size of NumPy's global Mersenne Twister, and the constant by which a seed fills it."""
+
+
+class Change(Enum):
+    """What a job can do that had other bits in revision 1."""
+
+    NUMPY_SEED = "it draws from NumPy's global generator, which now has another seed"
+    BATCH_GRADIENT = "a tensor of a batch requires a gradient, which it used to lose"
+    TINY_GRADIENT = "a float64 gradient is so small that it used to lose its bits"
+    LEAST_SQUARES = "it calls torch.linalg.lstsq, which now has a repeatable driver"
+    COMPILED_VARIANTS = f"torch.compile has made more than {_OLD_VARIANT_LIMIT} variants, and used to go on eagerly"
+
+
+def describe_older_run(directory: str, reason: str) -> str:
+    return (
+        f"The run in {directory} began with an older arithmetic, and its bits might change if it were resumed: "
+        f"{reason}. To carry it on with all its saved state, run this command with a new --dir and "
+        f"`--init-from {directory}`."
+    )
+
+
+class OlderBits:
+    """Does nothing until `guard` is called."""
+
+    def __init__(self) -> None:
+        self._directory = ""
+        self._found: Change | None = None
+        self._job_has_seeded_numpy = False
+        self._numpy_state = numpy.random.get_state
+
+    @property
+    def is_guarded(self) -> bool:
+        return bool(self._directory)
+
+    def guard(self, directory: str) -> None:
+        """From now on this process computes for the run of revision 1 in `directory`. Call it before the job loads."""
+        self._directory = directory
+        for name in ("seed", "set_state"):
+            setattr(numpy.random, name, self._replacing_numpy_state(getattr(numpy.random, name)))
+        numpy.random.get_state = self._reading_numpy_state(numpy.random.get_state)
+
+    def changed(self, change: Change) -> None:
+        """Call it just before an operation that had other bits. Raises `Refused` in a guarded process."""
+        if self.is_guarded:
+            self._found = change  # For `check`, since the job's code may catch the error.
+            raise Refused(describe_older_run(self._directory, change.value))
+
+    def check(self) -> None:
+        """Call it in a guarded process after each call into the job's code."""
+        if self._found:
+            self.changed(self._found)
+        if not self._job_has_seeded_numpy and self._has_drawn_from_numpy():
+            self.changed(Change.NUMPY_SEED)
+        if most_compiled_variants() > _OLD_VARIANT_LIMIT:
+            self.changed(Change.COMPILED_VARIANTS)
+
+    def seeder(self, seed_generators: Callable[[int], None]) -> Callable[[int], None]:
+        """Wraps a function with the effect of `Device.seed`, so that its seed does not pass for the job's own."""
+
+        def seed(value: int) -> None:
+            self._job_has_seeded_numpy = True  # Draws between two calls of the job's code have no effect.
+            seed_generators(value)
+            self._job_has_seeded_numpy = False
+
+        return seed if self.is_guarded else seed_generators
+
+    def _has_drawn_from_numpy(self) -> bool:
+        """A seed makes each word of the state from the one before. The first draw replaces all of them."""
+        state: Any = self._numpy_state(legacy=False)
+        if state["bit_generator"] != "MT19937":
+            return True
+        first, second = map(int, state["state"]["key"][:2])
+        is_as_seeded = second == (_TWISTER_MULTIPLIER * (first ^ first >> 30) + 1) % 2**32
+        return not is_as_seeded or state["state"]["pos"] != _TWISTER_WORDS
+
+    def _replacing_numpy_state(self, function: Callable[..., Any]) -> Callable[..., Any]:
+        """What a job draws after it has set the generator's state itself has the same bits as ever."""
+
+        @wraps(function)
+        def replace_state(*arguments: Any, **keywords: Any) -> Any:
+            self.check()
+            self._job_has_seeded_numpy = True
+            return function(*arguments, **keywords)
+
+        return replace_state
+
+    def _reading_numpy_state(self, function: Callable[..., Any]) -> Callable[..., Any]:
+        """A job can derive a seed from the generator's state without any draw."""
+
+        @wraps(function)
+        def read_state(*arguments: Any, **keywords: Any) -> Any:
+            if not self._job_has_seeded_numpy:
+                self.changed(Change.NUMPY_SEED)
+            return function(*arguments, **keywords)
+
+        return read_state
