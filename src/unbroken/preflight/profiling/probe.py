@@ -30,6 +30,7 @@ from unbroken.preflight.checks.lr_schedules import (
     summed_rates,
     unreached_by_rate,
 )
+from unbroken.preflight.checks.mean_loss import check_loss_is_a_sum
 from unbroken.preflight.checks.optimizer_resume import check_miniature_resume, check_real_resume
 from unbroken.preflight.checks.optimizers import check_optimizer, describe_optimizer
 from unbroken.preflight.checks.sketches import outputs_digest
@@ -153,6 +154,7 @@ def _probe(
         checks.check_repeatable(model, index, {fresh_digest, second_digest}, {p.digest for p in passes})
     if index == len(model.job.layers) - 1:
         checks.check_loss(model, index, inputs)
+        check_loss_is_a_sum(model, index, inputs)
     runner.update(passes[-1].step)
     checks.check_settings_unchanged(model, index, settings)
 

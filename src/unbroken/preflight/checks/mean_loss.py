@@ -1,0 +1,105 @@
+"""Refuses a loss that returns a mean beside a count. A step would divide it by the count a second time.
+
+The loss is given every row twice. A sum then doubles, and each row keeps its gradient. A mean stays the same, and each
+row gets half of its gradient. Only that exact pattern is refused, so weights, masks and terms across examples pass.
+"""
+
+import math
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from typing import Any, NamedTuple
+
+import torch
+from torch import Tensor
+
+from unbroken.errors import JobFailed, Refused
+from unbroken.numerics.batches import load_batch
+from unbroken.numerics.model import Model
+from unbroken.numerics.outputs import checked_loss
+from unbroken.numerics.tensors import Tensors
+from unbroken.torch_private import tree_leaves, tree_map_only
+
+_TOLERANCE = 0.03
+"""Relative. It allows for the rounding of bfloat16, and a sum differs from a mean by a factor of 2."""
+
+_Loss = Callable[[Any, Any], Any]
+
+
+class _Result(NamedTuple):
+    loss: float
+    items: float
+    """The count that the loss returned."""
+    gradients: list[Tensor]
+    """Of the tensors that have rows. The first dimension numbers the copies of the rows."""
+
+
+def check_loss_is_a_sum(model: Model, index: int, inputs: Tensors) -> None:
+    """`index` is the last layer's. A loss that cannot take repeated rows raises, and so gets no verdict."""
+    layer, loss = model.layers[index], model.job.loss
+    with suppress(JobFailed):
+        batch = load_batch(model, model.order, 1, 0)
+        arguments = inputs if index else batch.inputs
+        with model.calls(f"the forward pass of {model.name(index)}", "at step 1", "forward", index, 1, 0):
+            output = layer(*tree_map_only(Tensor, Tensor.clone, arguments))
+        if any(map(_has_rows, tree_leaves(output))):
+            count = _count_beside_a_mean(model, loss, output, batch.target, len(batch.examples))
+        else:  # The last layer has reduced the rows itself.
+            layer_and_loss: _Loss = lambda given, target: loss(layer(*given), target)  # noqa: E731
+            count = _count_beside_a_mean(model, layer_and_loss, arguments, batch.target, len(batch.examples))
+        if count:
+            raise Refused(
+                f"The loss returns a mean beside the count {count:g}: given every example twice, it had the same "
+                "value. A step divides by the count, so the loss and the gradient would be divided twice. Return the "
+                'sum, as with reduction="sum" or `mean * count`.'
+            )
+
+
+def _count_beside_a_mean(model: Model, loss: _Loss, output: Any, target: Any, examples: int) -> float:
+    """The count that `loss` returns if it returns a mean with it, and otherwise 0."""
+    run = partial(_run, model, loss, output, target)
+    once = run(copies=1, with_gradients=False)
+    if once.items in (0, 1):  # With the count 1, a step is the average of the micro-batches' means.
+        return 0
+    twice = run(copies=2, with_gradients=False)
+    if not math.isclose(twice.loss, once.loss, rel_tol=_TOLERANCE):
+        return 0
+    counts_rows = math.isclose(twice.items, 2 * once.items, rel_tol=_TOLERANCE)
+    # The count may be the constant `micro_batch`. Rows that are time steps may be averaged, so they must be examples.
+    shapes = [leaf.shape for leaf in tree_leaves(output) if _has_rows(leaf)]
+    is_constant = once.items == examples and all(shape[0] == examples not in shape[1:] for shape in shapes)
+    if not (counts_rows or is_constant):
+        return 0
+    whole, halves = (run(copies=copies, with_gradients=True).gradients for copies in (1, 2))
+    error = math.hypot(*(_norm(2 * half - full) for full, half in zip(whole, halves, strict=True)))
+    return once.items if error < _TOLERANCE * math.hypot(*map(_norm, whole)) else 0
+
+
+def _run(model: Model, loss: _Loss, output: Any, target: Any, copies: int, with_gradients: bool) -> _Result:
+    leaves: list[Tensor] = []
+
+    def repeated(tensor: Tensor) -> Tensor:
+        return torch.cat([tensor.detach()] * copies) if tensor.ndim else tensor.detach().clone()
+
+    def differentiable(tensor: Tensor) -> Tensor:
+        if not (with_gradients and _has_rows(tensor)):
+            return repeated(tensor)
+        leaves.append(repeated(tensor).requires_grad_())
+        return leaves[-1].clone()
+
+    with model.calls("the loss", "at step 1", "loss", 1, 0):
+        returned = loss(tree_map_only(Tensor, differentiable, output), tree_map_only(Tensor, repeated, target))
+        try:
+            value, count = checked_loss(returned)
+        except Refused as error:  # The real batch has passed that check already.
+            raise ValueError from error
+        gradients = torch.autograd.grad(value, leaves, materialize_grads=True) if leaves else ()
+        return _Result(value.item(), count, [gradient.reshape(copies, -1) for gradient in gradients])
+
+
+def _has_rows(value: object) -> bool:
+    return isinstance(value, Tensor) and value.ndim > 0 and value.is_floating_point()
+
+
+def _norm(tensor: Tensor) -> float:
+    return float(tensor.float().norm())

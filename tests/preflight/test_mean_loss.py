@@ -1,0 +1,105 @@
+"""A loss that returns a mean beside a count is refused, and no right loss is."""
+
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any
+
+import pytest
+import torch
+from torch import Tensor, nn
+from torch.nn.functional import cross_entropy, kl_div, mse_loss
+
+from tests.support import inprocess
+from unbroken.errors import Refused
+from unbroken.job import Job
+
+GENERATOR = torch.Generator().manual_seed(0)
+X, LABELS = torch.randn(32, 6, 3, generator=GENERATOR), torch.randint(5, (32, 6), generator=GENERATOR)
+WEIGHTS = torch.linspace(0.5, 2, 5)
+
+
+def job_with(loss: Callable[[Any, Tensor], Any], micro_batch: int = 4) -> Job:
+    return Job(
+        layers=[lambda: nn.Linear(3, 8), lambda: nn.Linear(8, 5)],
+        dataset=torch.utils.data.TensorDataset(X, LABELS),
+        loss=loss,
+        optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=0.01),
+        global_batch=8,
+        micro_batch=micro_batch,
+        steps=2,
+    )
+
+
+def tokens(output: Tensor, target: Tensor, **options: Any) -> Tensor:
+    return cross_entropy(output.flatten(0, 1), target.flatten(), **options)
+
+
+def contrastive(output: Tensor, reduction: str) -> Tensor:
+    return cross_entropy(output[:, 0] @ output[:, 1].T, torch.arange(len(output)), reduction=reduction)
+
+
+MEANS: dict[str, Callable[[Tensor, Tensor], Any]] = {
+    "tokens": lambda o, t: (tokens(o, t), t.numel()),
+    "examples": lambda o, t: (tokens(o, t), len(t)),
+    "a constant count": lambda o, t: (tokens(o, t), 4),
+    "ignored labels": lambda o, t: (tokens(o, t, ignore_index=0), (t != 0).sum()),
+    "class weights": lambda o, t: (tokens(o, t, weight=WEIGHTS), WEIGHTS[t].sum()),
+    "by hand": lambda o, t: (tokens(o, t, reduction="sum") / t.numel(), t.numel()),
+    "squares": lambda o, t: (mse_loss(o[..., 0], t.float()), len(t)),
+    "batchmean": lambda o, t: (kl_div(o.log_softmax(-1), torch.full_like(o, 0.2), reduction="batchmean"), len(t)),
+    "bfloat16": lambda o, t: (tokens(o.bfloat16(), t), t.numel()),
+}
+RIGHT: dict[str, Callable[[Tensor, Tensor], Any]] = {
+    "sum": lambda o, t: (tokens(o, t, reduction="sum"), t.numel()),
+    "mean times count": lambda o, t: (tokens(o, t) * t.numel(), t.numel()),
+    "mean with the count 1": lambda o, t: (tokens(o, t), 1),
+    "weights and a mask": lambda o, t: (tokens(o, t, weight=WEIGHTS, ignore_index=0, reduction="sum"), (t != 0).sum()),
+    "each example's mean": lambda o, t: (tokens(o, t, reduction="none").view_as(t).mean(1).sum(), len(t)),
+    "contrastive": lambda o, t: (contrastive(o, "sum"), len(t)),
+    "pairs": lambda o, t: (torch.cdist(o[:, 0], o[:, 1]).sum(), len(t) ** 2),
+    "a sum and a small mean": lambda o, t: (tokens(o, t, reduction="sum") + 0.1 * o.square().mean(), t.numel()),
+    "a large constant": lambda o, t: (tokens(o, t, reduction="sum") + 1e4, t.numel()),
+    "a fixed shape": lambda o, t: (tokens(o.view(4, 6, 5), t, reduction="sum"), 24),
+    "fixed rows": lambda o, t: (tokens(o[:4], t[:4], reduction="sum"), len(t)),
+    "nothing to learn": lambda o, t: (o.sum() * 0, len(t)),
+}
+
+
+@pytest.mark.parametrize("kind", MEANS)
+def test_a_mean_beside_a_count_is_refused_with_the_remedy(kind: str) -> None:
+    with pytest.raises(Refused, match=r'returns a mean beside the count .* reduction="sum"'):
+        inprocess.probe(job_with(MEANS[kind]))
+
+
+@pytest.mark.parametrize("kind", RIGHT)
+def test_a_right_loss_is_accepted(kind: str) -> None:
+    assert len(inprocess.probe(job_with(RIGHT[kind]))) == 2
+
+
+def test_the_mean_of_a_single_example_is_its_sum() -> None:
+    assert inprocess.probe(job_with(MEANS["examples"], micro_batch=1))
+
+
+def test_rows_that_are_time_steps_may_be_averaged() -> None:
+    def time_first(examples: list[tuple[Tensor, Tensor]]) -> list[Tensor]:
+        return [torch.stack(column, dim=1) for column in zip(*examples, strict=True)]
+
+    for examples in (4, 6):
+        job = job_with(lambda o, t: (o.square().mean((0, 2)).sum(), t.shape[1]), examples)
+        assert inprocess.probe(replace(job, collate=time_first))
+
+
+class Reducing(nn.Linear):
+    def __init__(self, reduce: Callable[[Tensor], Tensor]) -> None:
+        super().__init__(8, 5)
+        self.reduce = reduce
+
+    def forward(self, x: Tensor) -> Tensor:
+        return self.reduce(super().forward(x).square())
+
+
+def test_a_last_layer_that_computes_the_loss_is_checked_too() -> None:
+    job = job_with(lambda output, target: (output, len(target)))
+    assert inprocess.probe(replace(job, layers=[job.layers[0], lambda: Reducing(torch.sum)]))
+    with pytest.raises(Refused, match="returns a mean"):
+        inprocess.probe(replace(job, layers=[job.layers[0], lambda: Reducing(torch.mean)]))
