@@ -123,7 +123,7 @@ class Leader(Process):
     def retire(self) -> None:
         """Its host is stopping, so it exits as soon as it owes no checkpoint."""
         self._exit_at = self.world.now + _LINGER
-        self.machine.commit.closing = self.world.chance(0.3)  # As under `run`, whose etcd ends with it.
+        self.machine.stop.closing = self.world.chance(0.3)  # As under `run`, whose etcd ends with it.
         self.world.after(STOP_TIMEOUT, None, self.kill)
 
     def _answer(self, host: "Host", roster: m.Roster | None) -> None:
@@ -179,7 +179,7 @@ class Leader(Process):
 
     def _close(self) -> None:
         """As at the end of `_Server.run`, the wait for the store is short if a successor is needed."""
-        is_last = self.machine.commit.closing or not self.machine.membership.live
+        is_last = self.machine.stop.closing or not self.machine.membership.live
         self.storage_thread.close(DEADLINE if is_last or self.machine.ended else _LINGER)
 
     def _may_exit(self) -> bool:

@@ -27,6 +27,7 @@ from unbroken.coordinator.rendezvous import Rendezvous
 from unbroken.coordinator.self_check import SelfCheck
 from unbroken.coordinator.step_log import StepLog
 from unbroken.errors import Damaged
+from unbroken.numerics.step_result import combine_step_stats
 from unbroken.plan import layout
 from unbroken.plan.offload import LoadReport, Offloader
 from unbroken.plan.schedule import Pass, PassKind
@@ -72,7 +73,7 @@ def _decide_early(real: Any, protocol: CommitProtocol, evictions: dict[str, Any]
         votes = [
             protocol.membership.live[worker].answer for worker in sorted(protocol.round.members - evictions.keys())
         ]
-        if result := commit.combine_step_stats(protocol.state.step + 1, [vote.stats for vote in votes], 1.0):
+        if result := combine_step_stats(protocol.state.step + 1, [vote.stats for vote in votes], 1.0):
             protocol.log.decide(m.Decision(command.seq, result, 0))
     real(protocol, evictions, **named)
 

@@ -76,7 +76,7 @@ class StorageThread:
     def client(self) -> Process:
         """Whose access to the store is used. The messages to a lender are not simulated, only whether they arrive."""
         leader, lender, connects = self._leader, self._lender, self._leader.run.network.connects
-        is_needed = not leader.lease.replaceable or self._machine.commit.closing
+        is_needed = not leader.lease.replaceable or self._machine.stop.closing
         works = lender and lender.alive and connects(leader, lender) and connects(lender, self._storage)
         if not (is_needed and works and lender.host not in self._storage.silent_to):
             self._lender = None

@@ -224,7 +224,7 @@ def test_a_step_is_not_repaired_if_the_lost_worker_was_corrupt(corrupt: bool) ->
     coordinator, generation = harness.machine, harness.machine.command.seq.generation
     layout = coordinator.balancer.layout
     if corrupt:
-        coordinator.commit.found_corrupt("a", m.Problem("corrupt", "its state changed", generation))
+        coordinator.referee.found_corrupt("a", m.Problem("corrupt", "its state changed", generation))
     coordinator.closed(["a"])
     for worker in "bcdefgh":
         stage = layout.stage_of(worker)
@@ -280,7 +280,7 @@ def _working_dp_groups_of_two(closing: bool = False) -> tuple[CoordinatorHarness
     command = harness.machine.command
     assert isinstance(command, m.Assign)
     layer_states = {worker: str(command.layout.stage_of(worker)) for worker in layer_states}
-    harness.machine.commit.closing = closing
+    harness.machine.stop.closing = closing
     for worker, layer_state in layer_states.items():
         harness.say(worker, m.Done(), _state(2, layer_state))
     return harness, layer_states

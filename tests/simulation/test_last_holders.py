@@ -133,7 +133,7 @@ def test_a_coordinator_that_is_stopped_first_saves_a_run_that_a_cut_has_paused(s
     script.cut(*([name] for name in script.run.workers))
     script.until_event(events.Paused)
     script.wait(2 * DEADLINE)
-    script.leader.machine.commit.closing = True
+    script.leader.machine.stop.closing = True
     script.until(lambda: not script.leader.machine.owes_checkpoint())
     if not script.events(events.Saved):
         pytest.fail("it leaves with the steps unsaved")

@@ -1,6 +1,5 @@
 """What the coordinator does when the run is told to stop, as the exact messages that show it."""
 
-import dataclasses
 from types import SimpleNamespace
 from typing import Any
 from unittest.mock import Mock
@@ -47,7 +46,7 @@ def _load(harness: CoordinatorHarness, step: int) -> m.Work:
 def test_a_stop_abandons_a_long_step_and_saves_the_one_before() -> None:
     harness = _working("ab")
     step = harness.machine.command
-    harness.machine.commit.closing = True
+    harness.machine.stop.closing = True
     _wait(harness, 0, 1)
     assert harness.machine.command is step, "a short step may end"
     _wait(harness, 1, 2)
@@ -86,7 +85,7 @@ def test_a_stop_saves_before_a_long_last_evaluation_and_the_run_is_not_finished(
     monkeypatch.setattr(Shape, "profile", lambda shape, _: replace(profile(shape, 3), held_out=HeldOut(2, 1, 100)))
     harness = _working("ab")
     assert harness.machine.command.evaluate and not harness.machine.command.checkpoint
-    harness.machine.commit.closing = True
+    harness.machine.stop.closing = True
     _wait(harness, 0, 2)
     _answer_quiesce(harness)
     command = _load(harness, 3)
@@ -105,7 +104,7 @@ def test_a_paused_run_that_stops_saves_only_a_whole_and_trusted_state(held: str)
     if held == "rejected":
         machine.recovery.condemn({"a": machine.command.seq.generation})
     elif held == "in doubt":
-        machine.commit.finding = Mock()
+        machine.ending.finding = Mock()
     machine.membership.leaving.add("a")
     machine.commit.advance()
     assert machine.command.writers == ({"0": ("a",), "1": ("a",)} if held == "whole" else {})
@@ -179,7 +178,7 @@ def test_a_stop_does_not_wait_for_a_long_load(
     script.until_command(m.Assign)
     script.wait(1.0)
     machine = script.leader.machine
-    machine.commit.closing = closing
+    machine.stop.closing = closing
     for host in script.run.hosts[1:]:
         host.stop()
     script.until(lambda: not machine.membership.live and not machine.owes_checkpoint(), within=40.0)
@@ -196,7 +195,7 @@ def test_a_stop_goes_back_to_its_load_if_only_the_newcomers_can_write(
     script.cut(["h1"], ["store"])
     script.run.add_host(2)
     script.until_command(m.Assign)
-    script.leader.machine.commit.closing = True
+    script.leader.machine.stop.closing = True
     script.until(lambda: _last_step_is_saved(script), within=40.0)
 
 
@@ -208,8 +207,8 @@ def test_it_does_so_sooner_if_the_stop_has_little_time(seed: int, monkeypatch: p
     script.cut(["h1"], ["store"])
     script.run.add_host(2)
     script.until_command(m.Assign)
-    commit = script.leader.machine.commit
-    commit.config, commit.closing = dataclasses.replace(commit.config, stop_timeout=15.0), True
+    stop = script.leader.machine.stop
+    stop.timeout, stop.closing = 15.0, True
     script.until(lambda: _last_step_is_saved(script), within=15.0)
 
 
@@ -225,7 +224,7 @@ def test_a_hand_over_follows_a_load_that_was_given_up_once_enough_workers_stay(
     lone.leave()
     script.until_command(m.Assign)
     first.leave()
-    script.until(lambda: script.leader.machine.commit.stops_without_layout)
+    script.until(lambda: script.leader.machine.stop.lacks_time_for_layout)
     script.wait(1.0)
     script.run.add_host(1)
     script.until(lambda: lone.dismissed and first.dismissed, within=30.0)
@@ -244,8 +243,8 @@ def test_a_stop_that_went_back_to_its_load_saves_once_the_holder_can_write(
     heal = script.cut(["h1"], ["store"])
     script.run.add_host(2)
     script.until_command(m.Assign)
-    commit = script.leader.machine.commit
-    commit.config, commit.closing = dataclasses.replace(commit.config, stop_timeout=15.0), True
+    stop = script.leader.machine.stop
+    stop.timeout, stop.closing = 15.0, True
     script.world.after(11.0, None, heal)
     script.wait(15.0)
     if not _last_step_is_saved(script):

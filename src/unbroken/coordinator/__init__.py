@@ -3,6 +3,9 @@
 `Coordinator` in coordinator.py routes every input to these state machines. None has sockets, clocks or threads.
 
     commit.py         the protocol that commits a step: start reading here
+    phases.py         its states; next_action.py says what follows a quiesce
+    votes.py          whether a step's votes count; disputes.py does the same for the replicas' hashes
+    stopping.py       a stop that was asked for; ending.py has the run's last event
     membership.py     which workers are alive (the states are in liveness.py); rendezvous.py waits for them at a start
     admission.py      when newcomers join; catch_up.py brings their state up to date
     balancer/         worker speeds, micro-batch quotas and better layouts

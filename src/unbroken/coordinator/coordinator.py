@@ -20,7 +20,10 @@ from unbroken.coordinator.catch_up import CatchUpTracker, up_to_date
 from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.commit import CommitProtocol
 from unbroken.coordinator.config import CoordinatorConfig
+from unbroken.coordinator.disputes import Referee
 from unbroken.coordinator.effects import BorrowStore, CleanUp, Effect, EffectQueue, FindRival, Resign, Topic
+from unbroken.coordinator.ending import Ending
+from unbroken.coordinator.evaluations import Evaluations
 from unbroken.coordinator.eviction_handover import EvictionHandover
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.membership import Membership
@@ -30,6 +33,8 @@ from unbroken.coordinator.rendezvous import Rendezvous
 from unbroken.coordinator.round import Round
 from unbroken.coordinator.self_check import SelfCheck
 from unbroken.coordinator.step_log import StepLog
+from unbroken.coordinator.stopping import Stop
+from unbroken.coordinator.votes import VoteCounter
 from unbroken.errors import JobFailed, UnbrokenError
 
 _MAX_CHECK_SECONDS = 0.05
@@ -73,8 +78,30 @@ class Coordinator:
         self.admission = Admission(config.profile, self.membership, self.balancer, self.catch_up, out, self.recovery)
         self.checkpointing = Checkpointing(config, self.membership, out)
         self.open_checks = OpenCheckTracker(config.deadline, self.membership, out)
-        parts = self.membership, self.rendezvous, self.admission, self.catch_up, self.balancer, self.recovery
-        self.commit = CommitProtocol(config, out, self.round, self.log, *parts, self.checkpointing, self.open_checks)
+        self.ending = Ending(out, self.membership, self.open_checks)
+        self.evaluations = Evaluations(config.profile, self.log)
+        parts = self.round, self.log, self.membership
+        self.stop = Stop(config.stop_timeout, *parts, self.balancer, self.recovery, self.checkpointing)
+        self.referee = Referee(config.profile, *parts, self.recovery, self.checkpointing, self.ending)
+        self.commit = CommitProtocol(
+            config=config,
+            out=out,
+            round=self.round,
+            log=self.log,
+            membership=self.membership,
+            rendezvous=self.rendezvous,
+            admission=self.admission,
+            catch_up=self.catch_up,
+            balancer=self.balancer,
+            recovery=self.recovery,
+            checkpointing=self.checkpointing,
+            open_checks=self.open_checks,
+            evaluations=self.evaluations,
+            counter=VoteCounter(config.profile, out, *parts, self.balancer, self.recovery, self.referee),
+            referee=self.referee,
+            stop=self.stop,
+            ending=self.ending,
+        )
         self._roster, self._roster_is_current = m.Roster(config.generation), False
         self._hurry_until, self._turns = 0.0, 0
         self._marked: events.Failed | None = None
@@ -128,11 +155,11 @@ class Coordinator:
 
     def owes_checkpoint(self) -> bool:
         """Whether a closing coordinator must stay until a checkpoint is committed."""
-        if self.commit.finding:
+        if self.ending.finding:
             return False
         stuck = self.commit.paused and not self.round.unanswered
-        done = stuck or (self.log.progress <= self.log.saved and (self._idle or self.commit.stops_without_layout))
-        return self.commit.closing and bool(self.checkpointing.checkpoint or (self.round.members and not done))
+        done = stuck or (self.log.progress <= self.log.saved and (self._idle or self.stop.lacks_time_for_layout))
+        return self.stop.closing and bool(self.checkpointing.checkpoint or (self.round.members and not done))
 
     def another_host_would_save(self) -> bool:
         """Whether the run is stopping, and would be saved without this host and without etcd: see stop_election.py."""
@@ -140,10 +167,11 @@ class Coordinator:
         writers = others.keys() - self.checkpointing.unable
         held = {name for worker in writers for name in up_to_date(others[worker].state_hashes, state)}
         would_stand = not self.membership.leaving.isdisjoint(writers)
-        return would_stand and held >= state.digests.keys() and state.step > self.log.saved and self.commit.stopping()
+        is_unsaved = state.step > self.log.saved
+        return would_stand and held >= state.digests.keys() and is_unsaved and self.stop.ends_training()
 
     def effects(self) -> list[Effect]:
-        if not (self.ended or self.commit.finding) and (seq := self.checkpointing.clean_up_if_due()):
+        if not (self.ended or self.ending.finding) and (seq := self.checkpointing.clean_up_if_due()):
             horizon = self.open_checks.horizon(max(self.log.progress, self.commit.state.step) + 1)
             self.out.request(CleanUp(seq, horizon, self.open_checks.current(), frozenset(self.open_checks.given_up)))
         return self.out.collect()
@@ -242,7 +270,7 @@ class Coordinator:
         self._plan_at = membership.now + interval
         self.admission.plan_ahead(self.round.members, step, self.command.seq.generation)
         if self.balancer.should_restart_step(step, membership.now - self.commit.step_started_at):
-            self.recovery.may_repair = False
+            self.recovery.forbid_repair()
             self.commit.quiesce()
 
     # Workers and hosts.
@@ -252,7 +280,7 @@ class Coordinator:
         was_live, was_suspected = worker in membership.live, worker in membership.suspected
         if self._resign_for_rival(report.seq.generation):
             return
-        if self.self_check.is_starved(report) and not (self.ended or self.commit.closing or self.commit.finding):
+        if self.self_check.is_starved(report) and not (self.ended or self.stop.closing or self.ending.finding):
             self.out.request(Resign(m.term_of(self.config.generation)))
         if not (left_behind := self._is_left_behind(report.seq.generation)):
             self.commit.halt_for(report.finding)
@@ -317,7 +345,7 @@ class Coordinator:
         """Takes the state of a host's spot checks, from its heartbeat."""
         self.open_checks.hear(host, checks, workers)
         self.commit.halt_for(checks.finding)
-        if checks.finding == self.commit.finding:
+        if checks.finding == self.ending.finding:
             self._marked = checks.marked or self._marked
 
     def incident(self, incident: m.Incident) -> None:
@@ -367,7 +395,7 @@ class Coordinator:
         repeated = self.round.is_quiesce and worker not in self.round.unanswered
         if (problem := report.problem) and self.round.has_reached(worker, 0) and not repeated:
             if problem.kind == "corrupt":
-                self.commit.found_corrupt(worker, problem)
+                self.referee.found_corrupt(worker, problem)
             else:
                 self.recovery.problem(report.peer, problem, self.commit.state.step, self.round)
             if not self.round.is_quiesce:
@@ -405,7 +433,7 @@ class Coordinator:
         """`recorded` was read after the checkpoint of step `saved` was found."""
         self.log.earlier, profile = recorded, self.config.profile
         if saved == profile.steps:
-            self.commit.owes_evaluation = bool(profile.held_out) and saved not in recorded.evaluations
+            self.evaluations.final_is_owed = bool(profile.held_out) and saved not in recorded.evaluations
         self.recovery.condemn(recorded.condemned)
         self.recovery.recall_ties(recorded.claims, saved)
 
@@ -422,7 +450,7 @@ class Coordinator:
             self.out.request(Resign(m.term_of(self.config.generation), refusal=refusal))
         elif not isinstance(checkpoint, UnbrokenError):
             restore.take_answer(checkpoint)
-            if checkpoint and checkpoint.step == steps and not self.commit.owes_evaluation:
+            if checkpoint and checkpoint.step == steps and not self.evaluations.final_is_owed:
                 self.commit.finish(checkpoint)
             self.commit.advance()
         elif restore.needed:
@@ -435,7 +463,7 @@ class Coordinator:
 
     def found_doubt(self, failure: events.Failed) -> None:
         """The store has the mark of a failed spot check, which this coordinator, another, or a host has put there."""
-        self.commit.end(events.Failed(self.out.wall, failure.message, failure.status, failure.in_doubt))
+        self.ending.end(events.Failed(self.out.wall, failure.message, failure.status, failure.in_doubt))
 
     def cleaned_up(self, seq: m.SequenceNumber, error: UnbrokenError | None) -> None:
         self.checkpointing.cleaned_up(seq, error)
@@ -449,18 +477,18 @@ class Coordinator:
         if newest == manifest.step >= self.log.saved:
             self.out.emit(events.Saved(self.out.wall, newest, manifest_path(newest)))
             self.out.resolved("store fails", "store silent", "store slow")
-            if newest == self.config.profile.steps and not self.commit.owes_evaluation:
+            if newest == self.config.profile.steps and not self.evaluations.final_is_owed:
                 self.commit.finish(manifest)
         self.log.saved = max(self.log.saved, newest)
         self.commit.advance()
 
     def store_failed(self, error: UnbrokenError, topic: Topic = "store fails") -> None:
         """The coordinator's own request failed. If that alone holds the run up, another host should take over."""
-        if self.commit.finding and self._marked:
+        if self.ending.finding and self._marked:
             self.found_doubt(self._marked)
-        elif finding := self.commit.finding:
+        elif finding := self.ending.finding:
             self.out.warn("finding", events.describe_unmarked(finding.message, str(error)))
-        if self.commit.finding:
+        if self.ending.finding:
             return
         self.out.warn(topic, f"Checkpoints and restores are delayed. {error}")
         others = self._on_other_hosts()
@@ -481,10 +509,10 @@ class Coordinator:
         self.out.request(Resign(m.first_term(m.timeline_of(self.config.generation) + 1)))
 
     def fail(self, error: UnbrokenError) -> None:
-        self.commit.fail(error)
+        self.ending.fail(error)
 
     def _resign_as_unfit(self) -> None:
-        if not self.commit.closing or self.another_host_would_save():
+        if not self.stop.closing or self.another_host_would_save():
             self.out.request(Resign(m.term_of(self.config.generation), unfit=True))
         if lender := self._next_on_another_host():
             self.out.request(BorrowStore(lender))

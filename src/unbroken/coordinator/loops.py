@@ -91,7 +91,8 @@ class LoopDetector:
 
     @property
     def suspects_loading(self) -> bool:
-        return bool(self._experiment and self._experiment.is_in_loading)
+        """Whether the workers must wait before they load their next layout."""
+        return bool(self._experiment and self._experiment.is_in_loading and not self._experiment.is_over)
 
     def began_loading(self, generation: int) -> None:
         if self._experiment and not self._experiment.is_over:

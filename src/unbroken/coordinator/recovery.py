@@ -153,12 +153,16 @@ class Recovery:
         """By worker, the last generation in which this or an earlier coordinator found its state to be wrong."""
         self.failure: m.Problem | None = None
         """Ends the run, but only once a quiesce has shown that no corrupt state was its cause."""
-        self.may_repair = True
+        self._may_repair = True
         self._profile, self._membership, self._balancer = config.profile, membership, balancer
         self._log, self._out, self._deadline = log, out, config.deadline
         self._first_generation = config.generation
         self._dead_slots: set[str] = set()
         """Those whose workers will not be back. Their host may say so before their connections close."""
+
+    def forbid_repair(self) -> None:
+        """The interrupted step starts over in the next layout, and keeps none of its finished passes."""
+        self._may_repair = False
 
     def can_do_without(self, unresponsive: Set[str], current: Round, agreed_step: int) -> bool:
         """Whether the other members hold every layer state, and are enough for a pipeline."""
@@ -243,7 +247,8 @@ class Recovery:
         A culprit has its side of the dispute, or None if its state changed or could not be checked.
         """
         # Other workers may have received tensors computed from the corrupt state, so their passes cannot be kept.
-        self.failure, self.may_repair = None, False
+        self.failure = None
+        self.forbid_repair()
         # Only votes on the step after it show that an update went well. A successor may not have reported a step yet.
         step = max([self._log.progress + 1, *(claim.step for claim in culprits.values() if claim)]) + 1
         hosts = {m.host_of(worker): worker for worker in [*culprits, *self._membership.live] if worker}.values()
@@ -261,7 +266,8 @@ class Recovery:
 
     def garbled(self, ends: Set[str], generation: int, what: str) -> bool:
         """Tensors have changed between these workers. Returns whether leaving some of them out may yet help."""
-        self.failure, self.may_repair = None, False
+        self.failure = None
+        self.forbid_repair()
         for worker in sorted(ends):
             self.blame.note(m.Fault(worker, "lost", self._log.progress + 1, generation, "garbled", what))
         return attempts(self._garblings()) <= _GARBLED_ATTEMPTS and self._is_replaceable((m.SLOT, m.slot_of(min(ends))))
@@ -320,7 +326,7 @@ class Recovery:
             inventory, has_state = reports[worker].answer, reports[worker].state_hashes.digests
             if isinstance(inventory, m.Inventory) and has_state and _renewed_in(inventory) <= self.condemned[worker]:
                 self.corrupt.add(worker)
-                self.may_repair = False
+                self.forbid_repair()
         return not self.corrupt.isdisjoint(reports)
 
     def unconfirmed(self, reports: Mapping[str, m.Report], step: int) -> list[str]:
@@ -375,7 +381,7 @@ class Recovery:
             self.blame.note(m.Fault(worker, "unwritten", self._log.progress, generation))
         names = ", ".join(sorted(blocking)[:3])
         self._out.warn("left out", f"{names} cannot write to the store. Others take over until that is fixed.")
-        self.may_repair = False
+        self.forbid_repair()
         return True
 
     def completed(self, step: int, placed: Set[str], generation: int) -> None:
@@ -444,7 +450,7 @@ class Recovery:
             if not (alone and (workers := self._balancer.usable(set(workers) - alone))):
                 break
             lone |= alone
-            self.may_repair = False
+            self.forbid_repair()
         if any(found) and risk(other := self._least_risky(layout, reports, state, risk)).rank < found.rank:
             layout, repair = other, None
         if (unchecked := risk(layout).unchecked) and not self._history_can_check(unchecked, layout, state.step + 1):
@@ -521,9 +527,9 @@ class Recovery:
         """A repair of the old layout, the balancer's proposal, or a new plan."""
         held = {worker: up_to_date(report.state_hashes, state) for worker, report in reports.items()}
         new_plan = cache(partial(self._balancer.plan, {worker: held[worker] for worker in workers}))
-        repaired = self._repair(reports, held, state.step + 1, new_plan) if self.may_repair else None
+        repaired = self._repair(reports, held, state.step + 1, new_plan) if self._may_repair else None
         proposal = self._balancer.take_proposal(workers, state.step, repairing=repaired is not None)
-        self.restore.needed, self.may_repair = False, True
+        self.restore.needed, self._may_repair = False, True
         return repaired or (proposal or new_plan(), None)
 
     def _repair(

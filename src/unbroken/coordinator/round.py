@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterable
 from unbroken.comm import messages as m
 from unbroken.coordinator.effects import EffectQueue
 from unbroken.coordinator.membership import Membership
+from unbroken.coordinator.phases import Phase, may_follow
 from unbroken.plan.layout import Layout
 
 
@@ -15,6 +16,7 @@ class Round:
         self.command: m.Quiesce | m.Assign | m.Work = m.Quiesce(
             m.SequenceNumber(generation + 1, 0), m.RecentHistory(), (), ()
         )
+        self.phase, self.started_at = Phase.QUIESCING, 0.0
         self.members: set[str] = set()
         self.unanswered: set[str] = set()
         self.unapplied: set[str] = set()
@@ -31,20 +33,45 @@ class Round:
     def is_quiesce(self) -> bool:
         return isinstance(self.command, m.Quiesce)
 
+    @property
+    def generation(self) -> int:
+        return self.command.seq.generation
+
+    @property
+    def work(self) -> m.Work:
+        assert isinstance(self.command, m.Work)
+        return self.command
+
+    @property
+    def decision(self) -> m.Decision | None:
+        """The decision that the members apply before they compute this round's step."""
+        return self.command.decision if isinstance(self.command, m.Work) else None
+
     def next_seq(self) -> m.SequenceNumber:
         return m.SequenceNumber(self.command.seq.generation, self.command.seq.number + 1)
 
     def next_generation(self) -> m.SequenceNumber:
         return m.SequenceNumber(self.command.seq.generation + 1, 0)
 
-    def start(self, command: m.Quiesce | m.Assign | m.Work) -> None:
+    def start(self, command: m.Quiesce | m.Assign | m.Work, phase: Phase) -> None:
         """Starts the next round, by sending `command` to all members."""
+        if phase is Phase.QUIESCING:
+            assert isinstance(command, m.Quiesce) and command.seq == self.next_generation()
+        else:
+            assert command.seq == self.next_seq(), "a worker obeys only the next command of its generation"
+            assert not (self.unanswered or self.unapplied), "only a quiesce may interrupt a round"
+        self.enter(phase)
+        self.started_at = self._membership.now
         self.accepts_newcomers &= isinstance(command, m.Quiesce)
         self.command, self.unanswered, self.confirming = command, set(self.members), set()
         self.assigned = command.layout if isinstance(command, m.Assign) else self.assigned
         self.unapplied = set(self.members) if isinstance(command, m.Work) and command.decision else set()
         self.applied = self.applied if isinstance(command, m.Quiesce) else {}
         self._out.send(self.members, command)
+
+    def enter(self, phase: Phase) -> None:
+        assert may_follow(self.phase, phase), f"{phase} cannot follow {self.phase}"
+        self.phase = phase
 
     def add(self, workers: Collection[str]) -> None:
         self.members.update(workers)
@@ -84,6 +111,12 @@ class Round:
 
     def reports(self) -> dict[str, m.Report]:
         return {worker: self._membership.live[worker] for worker in sorted(self.members)}
+
+    def votes(self) -> dict[str, m.Vote]:
+        return {worker: r.answer for worker, r in self.reports().items() if isinstance(r.answer, m.Vote)}
+
+    def inventories(self) -> dict[str, m.Inventory]:
+        return {worker: r.answer for worker, r in self.reports().items() if isinstance(r.answer, m.Inventory)}
 
     def state_hashes(self) -> dict[str, m.StateHashes]:
         return {worker: self._membership.live[worker].state_hashes for worker in self.members}

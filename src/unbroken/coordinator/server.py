@@ -170,7 +170,7 @@ class _Server:
         """The step of the last checkpoint that this coordinator has reported."""
         self._candidacy, self._lease, self._agent = candidacy, lease, agent
         self._coordinator = Coordinator(_config(candidacy, claim.generation, store))
-        self._coordinator.commit.closing = bool(candidacy.stops_after)
+        self._coordinator.stop.closing = bool(candidacy.stops_after)
         self._inbox, self._listener, self._poller = Inbox(), Listener(router), zmq.Poller()
         self._store = BorrowedStore(store, self._send_request, request_seconds(candidacy.settings.deadline))
         self._storage = StorageThread(self._store, self._coordinator, self._inbox.post, candidacy.settings.keep_saves)
@@ -225,7 +225,7 @@ class _Server:
                 poller.unregister(self._agent.fileno())
                 self._leave_at = now + (0 if coordinator.ended else _LINGER_SECONDS)
             if self._leave_at is not None and (self._candidacy.owns_etcd or not self._lease.replaceable):
-                coordinator.commit.closing = True  # Without etcd, no successor can be elected to save the state.
+                coordinator.stop.closing = True  # Without etcd, no successor can be elected to save the state.
             taken = self._take_input(ready, now)
             if now >= status_due:
                 status_due, self._storage.status = now + CHECK_SECONDS, self._status()
@@ -251,7 +251,7 @@ class _Server:
 
     @property
     def _is_last(self) -> bool:
-        return self._coordinator.commit.closing or not self._coordinator.membership.live
+        return self._coordinator.stop.closing or not self._coordinator.membership.live
 
     def _return_the_store(self) -> None:
         """Writes the history and the status through the lender, if any, before it or this coordinator leaves.
@@ -322,7 +322,7 @@ class _Server:
                     self._resign(effect.term, effect.unfit, effect.refusal)
                     break
         self._dispatcher.flush(now, at_once=self._resigned or self._leave_at is not None)
-        if self._lease.replaceable and not self._coordinator.commit.closing:
+        if self._lease.replaceable and not self._coordinator.stop.closing:
             self._store.lender, self._is_borrowing = "", False  # A host that has the store is the better coordinator.
 
     def _find_dead(self, request: FindDead) -> None:

@@ -20,7 +20,7 @@ from unbroken.coordinator.parties import Party, party_among
 
 Results = Mapping[str, Mapping[str, str]]
 """By worker and layer state, the hash after an update or the norm of a summed gradient."""
-Culprits = dict[str, m.DisputedResult | None]
+Culprits = Mapping[str, m.DisputedResult | None]
 """By worker, its claim, if it is a side."""
 
 
@@ -212,7 +212,7 @@ class Ties:
 
     def unsettled(self, step: int, of: m.ResultKind, results: Callable[[], Results]) -> Culprits:
         """The workers whose results do not count, although the replicas agree."""
-        found: Culprits = {}
+        found: dict[str, m.DisputedResult | None] = {}
         held = results() if self._at(step, of) else {}
         lone = {party: _lone(held, party) for party in {dispute.party for dispute in self._at(step, of)}}
         for dispute in self._at(step, of):

@@ -174,7 +174,7 @@ class PromiseCheck:
                 # A cut that it shared with the coordinator has ended since the last look. Its stop is a new fault.
                 owed.since = worker.stopped_at if now - worker.stopped_at <= _LOOK else owed.since
             has_left = worker.dismissed and worker.protocol.leaving  # It may have woken and left between two looks.
-            if has_left or not owed.witnesses or leader.machine.ended or leader.machine.commit.closing:
+            if has_left or not owed.witnesses or leader.machine.ended or leader.machine.stop.closing:
                 del self._owed[name]
                 self._settled.add(name)
             elif now > max(owed.since + DEADLINE, self._obstructed_at + _ELECTION):

@@ -50,7 +50,7 @@ class RelayedLeader(Leader):
 
     def retire(self) -> None:
         super().retire()
-        self.machine.commit.closing = False
+        self.machine.stop.closing = False
         if self.machine.ended:
             self._exit_at = self.world.now
 

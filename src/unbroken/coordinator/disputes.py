@@ -1,0 +1,150 @@
+"""Decides whether the replicas' results count, and makes workers drop a state that does not.
+
+Replicas are compared twice in a step: by the norms of their summed gradients before the decision, and by their hashes
+after the update. Whenever a method here rejects a result, it has recorded why, and the caller must quiesce.
+"""
+
+from dataclasses import dataclass
+from enum import Enum, auto
+from functools import cache, partial
+
+from unbroken import events
+from unbroken.comm import messages as m
+from unbroken.coordinator.checkpointing import Checkpointing
+from unbroken.coordinator.ending import Ending
+from unbroken.coordinator.liveness import Eviction, Reason
+from unbroken.coordinator.membership import Membership
+from unbroken.coordinator.recovery import Agreement, Recovery, disputed
+from unbroken.coordinator.round import Round
+from unbroken.coordinator.step_log import StepLog
+from unbroken.coordinator.ties import Culprits, Results
+from unbroken.errors import JobFailed
+from unbroken.preflight.profile import JobProfile
+
+_SUMS_DIFFER = "replicas got different sums of the gradient"
+_UNLIKE_THE_HISTORY = "a worker whose results are in dispute did not reproduce the history"
+_UNCONFIRMED = "it may be, since no replica is left to confirm its last update, and the store was away"
+_UNSETTLED = f"{events.HASHES_DIFFER}, and no other worker confirms this side of the tie"
+
+
+class Verdict(Enum):
+    ACCEPTED = auto()
+    REJECTED = auto()
+    """Some workers must drop their state, which the next quiesce tells them."""
+    PENDING = auto()
+    """The store has yet to say whether an earlier coordinator found a mismatch."""
+
+
+@dataclass(slots=True)
+class Referee:
+    profile: JobProfile
+    round: Round
+    log: StepLog
+    membership: Membership
+    recovery: Recovery
+    checkpointing: Checkpointing
+    ending: Ending
+
+    # Before the decision.
+
+    def accepts_sums(self, step: int) -> bool:
+        """Whether the all-reduce gave every replica the same sum of the gradients."""
+        norms = {norm for vote in self.round.votes().values() for norm in vote.stats.norms.items()}
+        if len(norms) != len(self.profile.layer_states()):
+            self.note_corruption(_SUMS_DIFFER, disputed(step, "sum", self._norms()))
+            return False
+        if sides := self.recovery.unsettled(step, "sum", self._norms):
+            self.note_corruption(_SUMS_DIFFER, sides)
+        return not sides
+
+    def explains_divergence(self, step: int) -> bool:
+        """The step's result differs from the history's. Whether a worker that nobody checked may be the cause."""
+        if suspects := self.recovery.ties.unchecked(step, self._norms, self.round.members):
+            self.note_corruption(_UNLIKE_THE_HISTORY, dict.fromkeys(suspects))
+        return bool(suspects)
+
+    # After the update.
+
+    def accepts_load(self, agreement: Agreement, agreed: m.StateHashes) -> bool:
+        """Whether the members hold a whole state, and no two differ. `agreed` is the last state that counted."""
+        if agreement.dissenters or agreement.state is None:
+            self._discard_state(agreement.dissenters, agreed)
+            return False
+        return True
+
+    def accepts_update(self, agreement: Agreement, agreed: m.StateHashes) -> bool:
+        """Every member has applied the decision. Whether the state that they now hold counts."""
+        if not self.accepts_load(agreement, agreed):
+            return False
+        assert agreement.state is not None
+        return self._is_settled(agreement.state, agreed)
+
+    def judge_quiesce(self, dissenters: tuple[str, ...], held: m.StateHashes | None, agreed: m.StateHashes) -> Verdict:
+        """Whether the run may go on from the state that the members have `held` through a quiesce, if any."""
+        if dissenters:
+            self._discard_state(dissenters, agreed)
+            return Verdict.REJECTED
+        if held is None or held == agreed:
+            return Verdict.ACCEPTED
+        if held.step > max(agreed.step, self.log.saved) and not self._is_settled(held, agreed):
+            return Verdict.REJECTED
+        if alone := self.recovery.unconfirmed(self.round.reports(), held.step):
+            if self.recovery.awaits_history():
+                return Verdict.PENDING
+            if self.recovery.history_may_lack_a_tie():
+                self._discard_state(tuple(alone), agreed, _UNCONFIRMED)
+                return Verdict.REJECTED
+        return Verdict.ACCEPTED
+
+    def _is_settled(self, state: m.StateHashes, agreed: m.StateHashes) -> bool:
+        """No replica differs about `state`. But a worker whose results are in dispute needs another to confirm it."""
+        hashes = cache(partial(self._hashes_at, state.step))
+        sides = self.recovery.unsettled(state.step, "update", hashes)
+        unchecked = self.recovery.ties.unchecked(state.step, hashes, self.round.members)
+        if not self.log.confirms(state):
+            sides = dict.fromkeys(unchecked) | dict(sides)
+        if sides:
+            self._discard_state(tuple(sides), agreed, _UNSETTLED, sides)
+        return not sides
+
+    # Recording what went wrong.
+
+    def found_corrupt(self, worker: str, problem: m.Problem) -> None:
+        """The worker has found its own state changed, and has dropped it."""
+        self.membership.evictions.announce(worker, Eviction(Reason.CORRUPT, problem.message))
+        self.note_corruption(problem.message, {worker: None}, problem.generation)
+
+    def note_corruption(self, what: str, culprits: Culprits | None = None, generation: int | None = None) -> None:
+        """Something was miscomputed, so the step starts over. If that keeps happening, the run fails."""
+        self.checkpointing.abandon_if_unagreed()
+        generation = self.round.generation if generation is None else generation
+        if message := self.recovery.corruption(what, generation, culprits or {}, self._results):
+            self.ending.fail(JobFailed(message))
+
+    def _discard_state(
+        self,
+        workers: tuple[str, ...],
+        agreed: m.StateHashes,
+        why: str = events.HASHES_DIFFER,
+        sides: Culprits | None = None,
+    ) -> None:
+        reported, claims = self.round.hashes_to_compare(), dict(sides or {})
+        self.recovery.discard_state(workers, reported, agreed)
+        self.recovery.condemn(dict.fromkeys(sorted(self.recovery.corrupt), self.round.generation))
+        for step in sorted({reported[worker].step for worker in workers}):
+            claims |= disputed(step, "update", self._hashes_at(step))
+        for worker in workers:
+            self.membership.evictions.announce(worker, Eviction(Reason.CORRUPT, why))
+        self.note_corruption(why, {worker: claims.get(worker) for worker in workers})
+        self.round.applied = {}
+
+    def _results(self, step: int, of: m.ResultKind) -> Results:
+        return self._hashes_at(step) if of == "update" else self._norms()
+
+    def _norms(self) -> Results:
+        votes = self.round.votes()
+        return {worker: {name: repr(norm) for name, norm in vote.stats.norms.items()} for worker, vote in votes.items()}
+
+    def _hashes_at(self, step: int) -> Results:
+        held = {worker: own.digests for worker, own in self.round.hashes_to_compare().items() if own.step == step}
+        return {worker: {name: one.state for name, one in own.items()} for worker, own in held.items()}
