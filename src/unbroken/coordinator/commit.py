@@ -57,7 +57,7 @@ _SMALL_GROUP = 3
 """With up to so many parties, a data-parallel group may well lose all but one along with the coordinator."""
 
 
-@dataclass(slots=True, kw_only=True)
+@dataclass(kw_only=True)
 class CommitProtocol:
     """Issues every `Quiesce`, `Assign` and `Work` command. It asks the other state machines what to put in them."""
 
