@@ -204,15 +204,19 @@ def test_a_stop_that_has_no_whole_state_to_save_says_so(tmp_path: Path) -> None:
     assert host.all("saved") == [] and "knows of no checkpoint after step 0" in warnings(host)
 
 
-def test_a_coordinator_that_cannot_be_replaced_checkpoints_before_it_leaves(tmp_path: Path) -> None:
+@pytest.mark.parametrize("etcd_is", ["dead", "full"])
+def test_a_coordinator_that_cannot_be_replaced_checkpoints_before_it_leaves(tmp_path: Path, etcd_is: str) -> None:
     with EtcdCluster(tmp_path / "etcd", size=1) as etcd:
         flags = ("--etcd", etcd.endpoints, "--save-every", "1h", "--deadline", 10)
         with start(tmp_path / "run", *flags, "--workers", 0, command="join") as first:
             first.wait_for("paused")  # So it coordinates.
             with start(tmp_path / "run", *flags, command="join"):
                 laid_out(first, 1)
-                etcd.kill(0)
+                etcd.kill(0) if etcd_is == "dead" else etcd.fill()
                 step_on(first, 100)  # Several renewals of the lease.
+                if etcd_is == "full":  # Writes are tried less often.
+                    tried = time.time() + 5
+                    first.wait_for("step", lambda event: event["time"] > tried)
                 first.process.terminate()
                 first.wait(TERMINATED)
     assert saved_steps(open_store(str(tmp_path / "run"))) == [last(first, "step")]
@@ -328,7 +332,7 @@ def test_the_status_says_stopped_although_the_stop_has_ended_etcd_just_after_an_
         assert status(str(tmp_path / f"run-{attempt}")).state == "stopped"
 
 
-@pytest.mark.parametrize("stopped", ["one of one", "both", "one of two", "long after"])
+@pytest.mark.parametrize("stopped", ["one of one", "both", "one of two", "long after", "long after etcd filled up"])
 def test_a_stop_checkpoints_although_the_coordinator_and_etcd_are_gone(stopped: str, tmp_path: Path) -> None:
     size = 1 if stopped == "one of one" else 2
     with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as stack:
@@ -336,9 +340,9 @@ def test_a_stop_checkpoints_although_the_coordinator_and_etcd_are_gone(stopped: 
         flags += ("--stop-timeout", 5) if size == 1 else ()
         hosts = [stack.enter_context(start(tmp_path / "run", *flags, command="join")) for _ in range(size)]
         coordinator = [laid_out(host, size) for host in hosts][-1]["coordinator"]["pid"]
-        etcd.kill(0)
+        etcd.fill() if stopped.endswith("filled up") else etcd.kill(0)
         os.kill(coordinator, signal.SIGKILL)
-        if stopped == "long after":
+        if stopped.startswith("long after"):
             hosts[0].wait_for("warning", lambda event: "cannot elect" in event["message"])
         for host in hosts:
             host.process.terminate()

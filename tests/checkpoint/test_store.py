@@ -1,5 +1,6 @@
 """Both stores keep one contract, on a real directory and a real S3 server, and under faults."""
 
+import errno
 import os
 import resource
 import secrets
@@ -18,6 +19,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
+from unittest.mock import Mock
 
 import pytest
 from obstore.exceptions import BaseError, GenericError
@@ -29,6 +31,7 @@ from unbroken.checkpoint.records.run import open_registered
 from unbroken.checkpoint.store import NoRoom, Store, StoreError, open_store, temp_files
 from unbroken.checkpoint.store.base import Owner
 from unbroken.checkpoint.store.directory import DirectoryStore
+from unbroken.checkpoint.store.probe import require_exclusive_create
 from unbroken.checkpoint.store.s3 import S3Store
 from unbroken.errors import Damaged, Refused
 from unbroken.events import Restored
@@ -113,6 +116,45 @@ def test_one_of_many_creators_wins(store: Store) -> None:
 
     with ThreadPoolExecutor(5) as rounds:  # At once, since SeaweedFS makes each loser wait a second.
         list(rounds.map(race, [f"race/{number}/manifest" for number in range(5)]))
+
+
+def test_a_store_that_creates_a_file_twice_is_refused(store: Store, monkeypatch: pytest.MonkeyPatch) -> None:
+    require_exclusive_create(store, "s3://runs/a")
+    monkeypatch.setattr(store, "create", lambda path, data: store.put(path, data) or True)
+    with pytest.raises(Refused, match="If-None-Match"):
+        require_exclusive_create(store, "s3://runs/a")
+    assert store.list("") == []
+
+
+def test_a_file_system_without_hard_links_is_refused_by_name(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(os, "link", Mock(side_effect=OSError(errno.ENOSYS, "Function not implemented")))
+    with pytest.raises(Refused, match="no hard links"):
+        require_exclusive_create(open_store(str(tmp_path)), str(tmp_path))
+
+
+@pytest.mark.parametrize("name", ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_REGION", "AWS_ENDPOINT_URL"])
+def test_a_variable_with_a_line_break_is_refused_by_name(s3: str, monkeypatch: pytest.MonkeyPatch, name: str) -> None:
+    monkeypatch.setenv(name, os.environ[name] + "\n")
+    with pytest.raises(Refused, match=name):
+        open_store(s3)
+
+
+def test_a_panic_of_the_s3_client_is_an_error_of_the_store(s3: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("AWS_ENDPOINT_URL", os.environ["AWS_ENDPOINT_URL"] + " ")
+    with pytest.raises(StoreError, match="AWS_"):
+        open_store(s3).get("a")
+
+
+def test_an_object_is_deleted_with_the_request_that_every_server_has(s3: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    class OnlyDeletes(BaseHTTPRequestHandler):
+        def do_DELETE(self) -> None:
+            self.send_response(204)
+            self.end_headers()
+
+    with HTTPServer(("127.0.0.1", 0), OnlyDeletes) as lean:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{lean.server_port}")
+        threading.Thread(target=lean.handle_request, daemon=True).start()
+        assert open_store(s3).delete("a") is None
 
 
 def test_a_write_that_timed_out_and_lands_late_takes_nothing_from_a_log(tmp_path: Path) -> None:

@@ -19,7 +19,7 @@ import pytest
 from tests.support.harness import JOBS, unbroken
 from tests.support.servers import EtcdCluster, eventually
 from unbroken.agent.etcd_server import EtcdServer, etcd_binary
-from unbroken.comm.etcd import Etcd, EtcdAway
+from unbroken.comm.etcd import Etcd, EtcdAway, plain_endpoints
 from unbroken.comm.sockets import Keys
 from unbroken.coordinator.election import Claim, Election
 from unbroken.coordinator.lease import Lease
@@ -102,6 +102,19 @@ def test_one_of_many_threads_wins_a_swap(etcd: Etcd) -> None:
 def test_malformed_endpoints_are_refused(endpoints: str) -> None:
     with pytest.raises(Refused):
         Etcd(endpoints)
+
+
+def test_members_may_be_written_as_etcd_s_own_tools_write_them() -> None:
+    assert plain_endpoints("http://a:1, http://b:2/,https://c:3,d:4") == "a:1,b:2,https://c:3,d:4"
+
+
+def test_a_full_etcd_fails_the_trial_of_a_write_which_changes_nothing(tmp_path: Path) -> None:
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        (etcd := connect(cluster.endpoints)).check_writable("key")
+        cluster.fill()
+        assert etcd.under("") == []
+        with pytest.raises(EtcdAway, match=r"is full.*alarm disarm"):
+            etcd.check_writable("key")
 
 
 def answer_once(listener: socket.socket, pieces: Iterable[bytes]) -> None:

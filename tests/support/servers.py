@@ -230,6 +230,12 @@ class EtcdCluster(_Server):
         self._empty_disks()
         self.start()
 
+    def fill(self) -> None:
+        """Raises the alarm that etcd raises at its quota. It then answers reads, and refuses writes."""
+        header = json.loads(_request(self.members[0], "POST", "/v3/maintenance/status", "{}")[1])["header"]
+        alarm = json.dumps({"action": "ACTIVATE", "memberID": header["member_id"], "alarm": "NOSPACE"})
+        assert _request(self.members[0], "POST", "/v3/maintenance/alarm", alarm)[0] == 200
+
     def leader(self) -> int:
         return self.members.index(eventually(self._leading_member, "a leader of etcd"))
 

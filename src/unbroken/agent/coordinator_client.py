@@ -129,6 +129,11 @@ class CoordinatorClient:
     def _backoff_elapsed(self) -> bool:
         return self._now - self._lost_at >= self._backoff.candidacy_delay
 
+    @property
+    def _election_is_overdue(self) -> bool:
+        """Whether a first candidate has had its time. If it has not won, etcd may be refusing writes."""
+        return self._now - self._lost_at > self._backoff.candidacy_delay + self._doubt_timeout + _CANDIDATE_INTERVAL
+
     def tend(self, now: float, ready: dict[object, int]) -> list[Event]:
         """Handles what the last poll found `ready`, and returns the run's new events."""
         self._now = now
@@ -259,8 +264,11 @@ class CoordinatorClient:
                 continue
             try:
                 began, leadership = time.monotonic(), self._election.look()
-                latency, self._etcd_is_away = time.monotonic() - began, False
-                inbox.post(partial(self._consider, leadership, self._is_dead(leadership)))
+                latency, is_dead = time.monotonic() - began, self._is_dead(leadership)
+                if (is_dead or leadership.claim is None) and self._election_is_overdue:
+                    self._election.check_writable()
+                self._etcd_is_away = False
+                inbox.post(partial(self._consider, leadership, is_dead))
                 # A starting host does not yet know the run's size, so it polls less often if etcd is slow.
                 time.sleep(0 if self.connections.route else min(4 * latency, 1))
                 away_since, warned = None, False

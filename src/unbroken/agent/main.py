@@ -30,6 +30,7 @@ from unbroken.checkpoint.notes import HostNotes, Notes
 from unbroken.checkpoint.records import unmarked
 from unbroken.checkpoint.records.run import record_later_rates, status_time, stored_run
 from unbroken.checkpoint.store import StoreError
+from unbroken.checkpoint.store.probe import require_exclusive_create
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.messages import Finding
 from unbroken.comm.settings import Credentials, Settings
@@ -112,12 +113,12 @@ def run_agent(
 def _wait_for_the_store(host: Host) -> None:
     settings = host.settings
     checks.claim_directory(host.store, settings.directory, host.stack, alone=host.is_local)
-    if host.is_local:
-        return
-    registration = Registration(host.etcd, host.token, settings.directory)
-    host.retry(partial(checks.require_registered_run, host.store, registration, settings))
-    if host.retry(partial(checks.is_unmounted, host.store, host.etcd, host.token, settings)):
-        host.retry(partial(checks.require_run, host.store, settings.directory))
+    if not host.is_local:
+        registration = Registration(host.etcd, host.token, settings.directory)
+        host.retry(partial(checks.require_registered_run, host.store, registration, settings))
+        if host.retry(partial(checks.is_unmounted, host.store, host.etcd, host.token, settings)):
+            host.retry(partial(checks.require_run, host.store, settings.directory))
+    host.retry(partial(require_exclusive_create, host.store, settings.directory))
 
 
 def _deliver_findings_unless_etcd_is_away(host: Host) -> None:

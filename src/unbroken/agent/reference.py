@@ -10,9 +10,10 @@ from typing import cast
 from unbroken import events
 from unbroken.agent import older_runs
 from unbroken.agent.fork_server import warm_up
+from unbroken.agent.memory_limit import memory_share
 from unbroken.agent.preflight_runner.runner import open_profiled, preflight
 from unbroken.agent.preflight_runner.subprocesses import NoAnswer, in_child
-from unbroken.agent.startup_checks import claim_directory, memory_share
+from unbroken.agent.startup_checks import claim_directory
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.manifest import Manifest, folder, manifest_path
 from unbroken.checkpoint.records.fingerprints import read_hashing

@@ -3,7 +3,6 @@
 import errno
 import fcntl
 import os
-import resource
 import socket
 import time
 from collections.abc import Callable
@@ -34,16 +33,6 @@ _STATUS_SECONDS = 3.0  # A live coordinator rewrites its status within this time
 _EXPIRY_SECONDS = 1.5  # How long etcd may take to remove an entry whose lease has expired.
 _FAILOVER_SECONDS = 10.0  # How long a host with other flags waits for a run that seems live to show that it is.
 _MOUNTS = HostNotes("mounts")
-
-
-def memory_share(workers: int) -> int:
-    """The default of `--memory`, in bytes. It is 85% of a worker's share or rlimit, since plans are estimates."""
-    total = psutil.virtual_memory().total
-    for path in ("/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"):
-        with suppress(OSError, ValueError):
-            total = min(total, int(Path(path).read_text()))
-    limits = [resource.getrlimit(kind)[0] for kind in (resource.RLIMIT_AS, resource.RLIMIT_DATA)]
-    return int(0.85 * min([total / max(workers, 1), *(limit for limit in limits if limit > 0)]))
 
 
 def claim_directory(store: Store, directory: str, stack: ExitStack, alone: bool) -> None:

@@ -46,7 +46,7 @@ def register(add_command: AddCommand) -> None:
 
 
 def _chaos(args: Namespace) -> int:
-    from unbroken.agent.startup_checks import memory_share
+    from unbroken.agent.memory_limit import memory_share
     from unbroken.chaos.experiment import ChaosConfig, run_experiment
 
     if not args.workers or args.workers % args.per_host:

@@ -36,7 +36,7 @@ def register(add_command: AddCommand) -> None:
 
 
 def _plan(args: Namespace) -> int:
-    from unbroken.agent.startup_checks import memory_share
+    from unbroken.agent.memory_limit import memory_share
     from unbroken.plan.description import Description, read_description
     from unbroken.plan.forecast import RunConditions, forecast
 

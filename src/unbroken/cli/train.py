@@ -14,6 +14,7 @@ from unbroken.cli import IMPORTED, flags
 from unbroken.cli.display import display
 from unbroken.cli.parser import AddCommand
 from unbroken.cli.watched import watched
+from unbroken.comm.etcd import plain_endpoints
 from unbroken.errors import MustStartAgain, Refused
 from unbroken.numerics.job_file import JobFile
 
@@ -47,6 +48,7 @@ def _run(args: Namespace) -> int:
 def _join(args: Namespace) -> int:
     if not args.etcd.strip():
         raise Refused("--etcd needs at least one HOST:PORT.")
+    args.etcd = plain_endpoints(args.etcd)
     if not _token():
         raise Refused("Set UNBROKEN_TOKEN to the run's secret, the same on every host (try `openssl rand -hex 32`).")
     return _run_agent(args, _token())
@@ -69,7 +71,7 @@ def _launch_time() -> float:
 def _run_agent(args: Namespace, token: str) -> int:
     launched = _launch_time()
     from unbroken.agent.main import run_agent
-    from unbroken.agent.startup_checks import memory_share
+    from unbroken.agent.memory_limit import memory_share
     from unbroken.observe.sidecars import sidecars
 
     settings = flags.host_settings(args, memory_share(args.workers))

@@ -12,9 +12,10 @@ from typing import Annotated, Any, TypeVar
 
 import msgspec
 
-from unbroken.comm.etcd_member import Denied, Member
+from unbroken.comm.etcd_member import Denied, Full, Member
 
 _NOT_FOUND = 5  # gRPC's code
+_NO_SUCH_REVISION = 2**63 - 1
 _HEDGE_SECONDS = 0.1
 """The delay before the other members are asked, and between two requests to a member that fails."""
 _Count = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
@@ -22,7 +23,7 @@ _Count = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 
 
 class EtcdAway(Exception):
-    """No member gave an answer. A change that raised this may still have happened."""
+    """No member did what was asked. A change that raised this may still have happened."""
 
 
 class EtcdDenies(EtcdAway):
@@ -85,6 +86,11 @@ class _Status(msgspec.Struct):
 Answer = TypeVar("Answer")
 
 
+def plain_endpoints(endpoints: str) -> str:
+    """`--etcd` without the `http://` and the last slash with which etcd's own tools may write a member."""
+    return ",".join(member.strip().removeprefix("http://").removesuffix("/") for member in endpoints.split(","))
+
+
 class Etcd:
     """Safe to share between threads and across a fork, since each request has its own connection."""
 
@@ -117,6 +123,10 @@ class Etcd:
         if repeated and not answer.succeeded:
             raise EtcdAway(f"etcd lost its answer to a change of {key}. Read the key to see who holds it.")
         return answer.succeeded
+
+    def check_writable(self, key: str) -> None:
+        """Raises `EtcdAway` if `key` could not be changed now, as in an etcd that is full. It changes nothing."""
+        self.swap(key, _NO_SUCH_REVISION, b"")
 
     def delete(self, key: str) -> None:
         self._ask_in_turn("kv/deleterange", {"key": key.encode()}, _Range)
@@ -217,5 +227,8 @@ class Etcd:
     def _away(self, problems: dict[int, Exception]) -> EtcdAway:
         if all(isinstance(error, Denied) for error in problems.values()):
             return EtcdDenies(f"Cannot use etcd at {self._members[0]}: {problems[0]}.")
+        if any(isinstance(error, Full) for error in problems.values()):
+            remedy = "compact and defragment it, and then run `etcdctl alarm disarm`"
+            return EtcdAway(f"etcd at {self._members[0]} is full, and refuses all writes: {remedy}.")
         said = "; ".join(f"{self._members[index]}: {str(error)[:200]!r}" for index, error in problems.items())
         return EtcdAway(f"etcd does not answer ({said}): start it, or check --etcd, which needs https:// for TLS.")

@@ -33,6 +33,10 @@ class Denied(ValueError):
     """The member is reachable, but authentication failed in one direction or the other. Retrying will not help."""
 
 
+class Full(ValueError):
+    """etcd has reached its quota. It still answers reads."""
+
+
 class _Login(msgspec.Struct):
     token: str
 
@@ -83,6 +87,8 @@ class Member:
             raise
         if len(answer) > _ANSWER_LIMIT:
             raise ValueError("the answer is too long")
+        if b"database space exceeded" in answer:
+            raise Full
         for said, remedy in _REMEDIES.items():
             if said in answer:  # Keys and values come in base64, so they cannot say this.
                 raise Denied(remedy)

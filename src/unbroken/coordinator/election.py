@@ -128,6 +128,10 @@ class Election:
         body = msgspec.json.encode(claim)
         return self.etcd.swap(self._key, revision, self._signature(body) + body, lease)
 
+    def check_writable(self) -> None:
+        """Raises `EtcdAway` if no election could be won now, although `look` may still work."""
+        self.etcd.check_writable(self._key)
+
     def reserve(self, seconds: int) -> bool:
         """Returns False if hosts with another token lead this run, or have reserved it in the last `seconds`.
 

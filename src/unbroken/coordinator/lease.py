@@ -12,6 +12,8 @@ from unbroken.comm.system import REAL_SYSTEM
 from unbroken.comm.timings import doubt_seconds, shortest_doubt_seconds, timeout_scale
 from unbroken.coordinator.election import Claim, Election, lease_seconds
 
+_WRITE_TRIALS = 5  # Per deadline.
+
 
 class Lease:
     def __init__(self, election: Election, claim: Claim, deadline: float, hasty: Election | None = None) -> None:
@@ -25,7 +27,8 @@ class Lease:
         self.yielding = False
         """Set when losing touch with most workers. A host that doubts the claim is then probably right, and may win."""
         self.replaceable = True
-        """Whether etcd answered the last request. If not, stepping down would leave the run with no coordinator."""
+        """Whether etcd takes reads and writes. If not, stepping down would leave the run with no coordinator."""
+        self._refuses_writes = False
         self.lapsed = False
         """The claim has been missing from etcd, so a rival may have come and gone. The server clears this."""
         self.hurried = False
@@ -60,6 +63,17 @@ class Lease:
             lost(rival)
 
         REAL_SYSTEM.start("lease", watch, is_vital=True)
+        REAL_SYSTEM.start("etcd-writes", self._watch_writes, is_vital=True)
+
+    def _watch_writes(self) -> None:
+        """A full etcd still renews a lease, and a claim seldom changes, so only a trial shows that writes fail."""
+        while True:
+            time.sleep(self.renewal_seconds if self._refuses_writes else self._deadline / _WRITE_TRIALS)
+            try:
+                self._election.check_writable()
+                self._refuses_writes = False
+            except EtcdAway:
+                self._refuses_writes = True
 
     def rival(self) -> int:
         """Renews the claim. Returns the term of a later claim if there is one, and otherwise 0."""
@@ -68,7 +82,7 @@ class Lease:
         except EtcdAway:
             self.replaceable = self.confirmed = False
             return 0
-        self.replaceable, claim, confirmed = True, leadership.claim, False
+        self.replaceable, claim, confirmed = not self._refuses_writes, leadership.claim, False
         with suppress(EtcdAway):
             if claim and claim.generation > self._claim.generation:
                 return term_of(claim.generation)

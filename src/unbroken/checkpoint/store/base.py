@@ -27,6 +27,10 @@ class NoRoom(StoreError):
     """The store is full, or acts as if it were. Deleting something may help."""
 
 
+class NoHardLinks(StoreError):
+    """The directory's file system cannot create a file only if it is absent."""
+
+
 class Unreadable(Exception):
     """The data that was to be written is in a local file that cannot be read. That is no fault of the store."""
 

@@ -14,6 +14,7 @@ from unbroken.checkpoint.store import temp_files
 from unbroken.checkpoint.store.base import (
     OWNER_BYTES,
     Data,
+    NoHardLinks,
     NoRoom,
     Owner,
     StoreError,
@@ -100,7 +101,7 @@ class DirectoryStore:
                 chain = _descend(stack, root, folders, make=True)
                 if replace:
                     os.rename(temp_name, name, src_dir_fd=source, dst_dir_fd=chain[-1])
-                written = replace or _link(source, temp_name, chain[-1], name)
+                written = replace or self._link(source, temp_name, chain[-1], name)
                 if not written:
                     existing = self._open_file(stack, chain[-1], name, path)
                     os.fsync(existing)
@@ -112,6 +113,21 @@ class DirectoryStore:
                 _sync(chain)
                 return written
         raise StoreError(f"Cannot write {path} in {self._root}: something keeps removing its folder.")
+
+    def _link(self, source: int, temp_name: str, folder: int, name: str) -> bool:
+        try:
+            os.link(temp_name, name, src_dir_fd=source, dst_dir_fd=folder)
+        except FileExistsError:
+            # NFS also reports this for a link that succeeded, if it had to send the request twice.
+            return os.stat(temp_name, dir_fd=source).st_nlink > 1
+        except OSError as error:
+            if error.errno not in (errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS, errno.EMLINK):
+                raise
+            raise NoHardLinks(
+                f"The file system of {self._root} makes no hard links ({error.strerror}), which a run needs. "
+                "Use another one. If it is a mounted bucket, give the bucket itself as s3://bucket/prefix."
+            ) from error
+        return True
 
     @contextmanager
     def _in_root(self, verb: str, path: str) -> Iterator[tuple[ExitStack, int]]:
@@ -182,15 +198,6 @@ def _sync(chain: Sequence[int]) -> None:
             # Some network file systems cannot sync a folder, because they change it on the server at once.
             if error.errno != errno.EINVAL:
                 raise
-
-
-def _link(source: int, temp_name: str, folder: int, name: str) -> bool:
-    try:
-        os.link(temp_name, name, src_dir_fd=source, dst_dir_fd=folder)
-    except FileExistsError:
-        # NFS also reports this for a link that succeeded, if it had to send the request twice.
-        return os.stat(temp_name, dir_fd=source).st_nlink > 1
-    return True
 
 
 def _walk(top: int, names: Sequence[str], prefix: str) -> Iterator[str]:

@@ -46,6 +46,7 @@ class S3Store:
         odd_prefix = self._prefix and {"", ".", ".."} & set(self._prefix.split("/"))
         if odd_prefix or not re.fullmatch(r"[\w.-]+", self._bucket):
             raise Refused("An S3 location looks like s3://bucket/prefix. Keys go in the AWS_* variables.")
+        _check_variables()
         self._silence_seconds, self._owner = silence_seconds, owner
         self._clients: dict[tuple[int, int], obstore.store.S3Store] = {}
         self._last_start: tuple[str | None, bytes] = None, b""
@@ -152,6 +153,7 @@ class S3Store:
         return obstore.store.S3Store(
             self._bucket,
             prefix=self._prefix or None,
+            disable_bulk_delete=True,  # Or even one object is deleted with a request that some servers lack.
             client_options={
                 "allow_http": any(endpoint.lower().startswith("http://") for endpoint in endpoints),
                 "connect_timeout": timedelta(seconds=min(5, silence_seconds)),
@@ -180,6 +182,10 @@ class S3Store:
                 reason = f"the server answers reads, but did not take this write ({_code(error) or 'no reply'})"
                 kind, advice = NoRoom, "check whether it is full"
             raise kind(f"Cannot {verb} {path} in {self._location}: {reason}; {advice}.") from None
+        except BaseException as error:
+            if type(error).__name__ != "PanicException":  # Rust's panic is no `Exception`, and cannot be imported.
+                raise
+            raise StoreError(f"Cannot make a request to {self._location}: check the AWS_* variables.") from None
 
     def _read_start(self, path: str) -> bytes | None:
         """Precedes most requests, so the server is asked to send the bytes only if they have changed."""
@@ -206,6 +212,12 @@ class S3Store:
         except (BaseError, OSError) as error:
             return _code(error) == "NoSuchKey"
         return True
+
+
+def _check_variables() -> None:
+    for name, value in os.environ.items():
+        if re.match(r"AWS_.*(KEY|TOKEN|REGION|ENDPOINT)", name) and not value.isprintable():
+            raise Refused(f"{name} has a line break or another control character, as `echo` adds one. Remove it.")
 
 
 def _is_vague(error: Exception) -> bool:
