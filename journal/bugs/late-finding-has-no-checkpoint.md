@@ -10,7 +10,7 @@ Severity: lost work. Status: fixed.
 Workers remember that for a successor. A silent host cannot be told from a dead one, so it gets an hour. Keeping a checkpoint for each for ever would need unbounded room, and keeping only the oldest would send every finding back to the run's first failure.
 A finding after that hour still stops the run, and [may name step 0](finding-of-a-long-silent-host.md).
 
-**Test.** `tests/checkpoint/test_in_doubt.py::test_a_checkpoint_from_before_an_open_check_is_kept`, `tests/checkpoint/test_in_doubt.py::test_the_doubt_of_a_late_answer_is_counted_from_its_sample_and_widens_an_earlier_mark`, `tests/simulation/test_simulation.py::test_no_finding_of_corruption_is_forgotten`
+**Test.** `tests/checkpoint/test_retention.py::test_a_checkpoint_from_before_an_open_check_is_kept_and_so_is_a_recent_one`, `tests/checkpoint/test_in_doubt.py::test_the_doubt_of_a_late_answer_is_counted_from_its_sample_and_widens_an_earlier_mark`, `tests/simulation/test_simulation.py::test_no_finding_of_corruption_is_forgotten`
 
 **Cost.** No more room. For an hour after a host is lost, another finding goes back to about the time of that loss.
 

@@ -4,7 +4,7 @@ Severity: broken promise. Status: open.
 
 **How it showed.** With seeds 8000000583 and 8000002322, a new coordinator was cut off from etcd at once, and a rival won the same term. The rival reported a healthy worker of the first one's side.
 With seed 10000001634, a frozen worker was not evicted within the deadline, after a failover and a pause of the successor.
-With seed 6000000764, four relays were lost within 5 s, and a worker of one got no `evicted` event in time.
+With seed 6000000764, four relays were lost within 5 s, and a worker of one got no `evicted` event in time. That seed shows it at 11de66a, and has had other events since four checkpoints are kept.
 
 **Found by.** The simulation.
 

@@ -115,7 +115,7 @@ class Run:
             self.add("examples", holders[0], pid=self.pids[holders[0]], indices=examples(self.step), checksum=marker)
             if self.step % 4 == 0 and self.store_works:
                 self.save()
-            self.add("listing", steps=self.saved[-3:], folders=3)
+            self.add("listing", steps=self.saved[-4:], folders=4)
 
     def save(self) -> None:
         if self.step not in self.saved:
@@ -138,7 +138,7 @@ class Run:
         self.save()
         steps, self.t = range(1, self.step + 1), self.t + 0.2
         self.emit("finished", step=self.step, hash=str(self.step))
-        self.add("listing", steps=self.saved[-3:], folders=3)
+        self.add("listing", steps=self.saved[-4:], folders=4)
         self.add("files", paths=[f"saves/{step}/{name}" for step in self.saved[-3:] for name in ("manifest", "shard")])
         events = [{"event": "evaluated", "step": 0, "loss": 2}, *({"event": "step", **bits(step)} for step in steps)]
         stored = [event | {"examples": examples(event["step"])} for event in events]

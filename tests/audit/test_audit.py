@@ -105,8 +105,8 @@ ANY_HISTORY: dict[str, list[Tamper]] = {
         edit("saved", lambda event: {"step": 1000 - event["step"]}),
         misreport("final history", r"\s*\Z", '\n{"event":"restored","step":1}'),
     ],
-    "room_for_four_is_enough": [change("listing", {"folders": 5})],
-    "the_store_ends_tidy": [change("listing", {"steps": [1, 2, 3]}), change("files", {"paths": ["saves/1/orphan"]})],
+    "room_for_five_is_enough": [change("listing", {"folders": 6})],
+    "the_store_ends_tidy": [change("listing", {"steps": [1, 2, 3, 4]}), change("files", {"paths": ["saves/1/orphan"]})],
     "replicas_agree": [change("hashes", {"step": 1}), drop("hashes")],
     "updates_equal_the_reference": [
         edit("update", lambda row: {"checksums": {name: [w, 1] for name, (w, _) in row["checksums"].items()}}, step=7),
@@ -169,7 +169,7 @@ BUILT_HISTORY: dict[str, list[tuple[str, Tamper]]] = {
         ("lost_layer", edit("restored", lambda event: {"step": event["step"] - 4})),
         ("power_loss", change("started", {"from_step": 0})),  # As a loss of power does without fsync.
     ],
-    "abandoned_attempts_are_removed": [("calm", change("listing", {"folders": 5}, since=20, until=26))],
+    "abandoned_attempts_are_removed": [("calm", change("listing", {"folders": 6}, since=20, until=26))],
     "a_stop_saves_first": [("stop_and_resume_with_gloo", drop("saved", 20, 26))],
     "one_host_cannot_hold_up_checkpoints": [
         ("store_cut", drop("saved", 20, 44)),

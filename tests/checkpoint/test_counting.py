@@ -19,7 +19,7 @@ from unbroken.checkpoint.records.logs import history_log
 from unbroken.checkpoint.records.open_checks import read_open_checks, write_open_checks
 from unbroken.checkpoint.store import NoRoom, StoreError, open_store, temp_files
 from unbroken.comm.messages import OpenChecks, first_generation, first_term
-from unbroken.comm.settings import KEPT
+from unbroken.comm.settings import FEWEST_KEPT as KEPT
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint
 from unbroken.coordinator.storage_thread import StorageThread
 from unbroken.errors import Damaged

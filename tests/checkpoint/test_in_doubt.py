@@ -6,12 +6,9 @@ import threading
 import time
 from collections.abc import Callable
 from functools import partial
-from itertools import accumulate
 from pathlib import Path
 
 import pytest
-from hypothesis import given
-from hypothesis import strategies as st
 
 from tests.checkpoint.test_capacity import written
 from tests.checkpoint.test_timelines import save, seq
@@ -26,7 +23,7 @@ from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.run import read_status
 from unbroken.checkpoint.store import StoreError, open_store
 from unbroken.comm.messages import Finding, HostChecks, OpenChecks, Peer, Quiesce, RecentHistory, StateHashes
-from unbroken.comm.settings import CHECK_LAG, DOUBT_STEPS, KEPT
+from unbroken.comm.settings import CHECK_LAG, DOUBT_STEPS, FEWEST_KEPT, KEPT
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, MarkInDoubt
 from unbroken.coordinator.storage_thread import StorageThread
 from unbroken.events import Failed, Finished, Started, Stepped
@@ -79,61 +76,6 @@ def test_going_back_to_an_old_checkpoint_keeps_it_beyond_doubt_unless_a_sample_s
     assert record(files, step, 220, timeline).message.endswith(f"--from-save {advised}.") and in_doubt.marked(files)
 
 
-@given(st.lists(st.integers(1, 130), min_size=1, max_size=100), st.integers(0, 100), st.integers(KEPT, 6))
-def test_a_checkpoint_from_before_an_open_check_is_kept(gaps: list[int], opened: int, keep: int) -> None:
-    kept: list[int] = []
-    for step in (steps := list(accumulate(gaps)))[:opened]:
-        kept = catalog.to_keep([*kept, step], keep)
-    horizon = max(kept, default=0)
-    safe = {step for step in kept if step <= horizon - DOUBT_STEPS}
-    for step in steps[opened:]:
-        kept = catalog.to_keep([*kept, step], keep, horizon)
-        assert len(kept) <= keep and kept[-1] == step and max(safe, default=step) in kept
-
-
-class Pruning:
-    """A run that saves every 50 steps, and whose steps take 10 s. It prunes as its coordinator says."""
-
-    def __init__(self) -> None:
-        self.machine, self.step = CoordinatorHarness().machine, 0
-        self.kept: list[int] = []
-
-    def train(self, steps: int, each_step: Callable[[int], object] = lambda _: None) -> None:
-        for _ in range(steps):
-            self.step += 1
-            self.machine.out.wall = 10.0 * self.step
-            each_step(self.step)
-            if self.step % 50 == 0:
-                self.kept = catalog.to_keep([*self.kept, self.step], KEPT, self.machine.open_checks.horizon(self.step))
-
-    def advice(self, step: int) -> int:
-        return max((saved for saved in self.kept if saved <= step - DOUBT_STEPS), default=0)
-
-
-def test_the_kept_checkpoints_move_on_although_a_checker_is_always_late() -> None:
-    (run := Pruning()).train(5000, lambda step: run.machine.hear_checks("a", HostChecks(step + 8, late=True), 0))
-    assert run.advice(run.step) >= run.step - 3 * DOUBT_STEPS
-
-
-def test_the_kept_checkpoints_move_on_although_hosts_are_lost_all_the_time() -> None:
-    (run := Pruning()).train(5000, lambda step: run.machine.open_checks.left([f"h{step}-0-0"], step))
-    assert run.advice(run.step - 350) >= run.step - 3 * 360 and len(run.machine.open_checks.current()) == 360
-
-
-def test_an_earlier_coordinator_s_clock_does_not_prolong_the_wait_for_a_host() -> None:
-    (run := Pruning()).machine.open_checks.add([OpenChecks("a", 1, since=1e9)])
-    run.train(400)
-    assert not run.machine.open_checks.current()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A silent host cannot be told from a dead one.")
-def test_a_checkpoint_is_left_for_the_finding_of_a_host_that_was_silent_for_over_an_hour() -> None:
-    (run := Pruning()).train(1000)
-    run.machine.open_checks.left(["a-0-0"], run.step)
-    run.train(1000)
-    assert run.advice(1000)
-
-
 @pytest.mark.parametrize("stopped", [False, True])
 def test_so_it_is_if_all_the_other_hosts_were_killed_before_they_missed_it(tmp_path: Path, stopped: bool) -> None:
     """The first host stands for one that is frozen. After a stop, no host has an open check."""
@@ -169,7 +111,7 @@ class Storage:
         return self.machine.ended
 
 
-@pytest.mark.parametrize("keep", [KEPT, KEPT + 1])
+@pytest.mark.parametrize("keep", [FEWEST_KEPT, KEPT])
 def test_a_fourth_checkpoint_is_kept_for_the_hosts_that_were_silent_for_over_an_hour(keep: int) -> None:
     """Steps take 10 s, and each checkpoint has a new coordinator. The first host is lost too early to have one."""
     files, entries = Files(), ()
@@ -185,8 +127,8 @@ def test_a_fourth_checkpoint_is_kept_for_the_hosts_that_were_silent_for_over_an_
         storage.thread.close(PATIENCE)
         entries = request.open_checks
     kept = catalog.saved_steps(files)
-    assert len(kept) == keep and kept[-1] == 2000 and kept[-KEPT] in range(1800, 1901)
-    if keep > KEPT:
+    assert len(kept) == keep and kept[-1] == 2000 and kept[-FEWEST_KEPT] in range(1800, 1901)
+    if keep > FEWEST_KEPT:
         assert 0 < kept[0] <= 600 - DOUBT_STEPS
         for step in (1200, 600):
             assert in_doubt.advises(in_doubt.record(files, finding(step), 2000, 10**6, keep), kept[0])
@@ -204,7 +146,7 @@ def test_the_mark_does_not_wait_for_a_clean_up() -> None:
 
 
 def test_the_mark_names_a_checkpoint_that_a_clean_up_for_a_lost_host_will_keep() -> None:
-    save(files := Files(), 0, 100, 200, 800, 1000)
+    save(files := Files(), 0, 100, 200, 800, 950, 1000)
     delete, deleting, may_go_on = files.delete, threading.Event(), threading.Event()
     files.delete = lambda path: (deleting.set(), may_go_on.wait(), delete(path))
     (storage := Storage(files)).thread.clean_up(CleanUp(seq(0, 1001), 250, (OpenChecks("a", 250, 0.0),)))
@@ -212,7 +154,7 @@ def test_the_mark_names_a_checkpoint_that_a_clean_up_for_a_lost_host_will_keep()
     failure = in_doubt.record(files, finding(1001), 1001, 10**6, KEPT)
     may_go_on.set()
     storage.thread.close(PATIENCE)
-    assert catalog.saved_steps(files) == [100, 200, 1000] and in_doubt.advises(failure, 200)
+    assert catalog.saved_steps(files) == [100, 200, 950, 1000] and in_doubt.advises(failure, 200)
 
 
 def test_a_restarted_run_still_waits_for_a_host_that_was_lost_before() -> None:

@@ -319,5 +319,5 @@ def test_a_clean_up_spares_what_an_operator_has_put_beside_a_checkpoint() -> Non
     theirs = [f"{folder(step)}{end}" for step in (10, 40) for end in (".tar.gz", ".bak/manifest.json", "/export/model")]
     files.data |= dict.fromkeys(theirs, b"kept")
     for _ in range(2):
-        catalog.clean(files)
+        catalog.clean(files, keep=3)
         assert catalog.saved_steps(files) == [20, 30, 40] and all(map(files.data.get, theirs))

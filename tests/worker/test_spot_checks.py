@@ -3,18 +3,14 @@
 import re
 import signal
 from contextlib import ExitStack, suppress
-from itertools import accumulate
 from pathlib import Path
 
 import psutil
 import pytest
-from hypothesis import given
-from hypothesis import strategies as st
 
 from tests.support.harness import JOBS, Command, Event, bits_of, sets, unbroken
-from unbroken.checkpoint.catalog import saved_steps, to_keep
+from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.store import open_store
-from unbroken.comm.settings import DOUBT_STEPS, KEPT
 
 JOB, START = JOBS / "late.py", 150
 TOKEN = {"UNBROKEN_TOKEN": "the secret of a test"}
@@ -122,13 +118,3 @@ def test_verify_does_not_call_a_run_exact_that_it_has_not_compared(tmp_path: Pat
     unbroken("reference", JOB, "--dir", tmp_path, *sets(steps=3))
     output = unbroken("verify", tmp_path).output
     assert "The run is exact" not in output and "3 steps were not compared" in output
-
-
-@given(st.lists(st.integers(1, 130), min_size=1, max_size=200), st.integers(KEPT, 6))
-def test_a_checkpoint_from_before_the_steps_in_doubt_is_always_kept(gaps: list[int], keep: int) -> None:
-    kept: list[int] = []
-    for step in accumulate(gaps):
-        kept = to_keep([*kept, step], keep)
-        safe = max((one for one in kept if one <= step - DOUBT_STEPS), default=0)
-        assert len(kept) <= keep and kept[-1] == step
-        assert step - safe <= 2 * DOUBT_STEPS + 2 * max(gaps)

@@ -10,7 +10,7 @@ therefore have the timeline in their names, and after timeline 0 they hold a cop
 import math
 import re
 from collections import deque
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from itertools import pairwise
 
@@ -28,11 +28,12 @@ from unbroken.checkpoint.manifest import (
 )
 from unbroken.checkpoint.records.logs import last_reported_save
 from unbroken.checkpoint.records.open_checks import read_reserve
+from unbroken.checkpoint.retention import to_keep
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.checkpoint.store.base import PIECE_BYTES
 from unbroken.checkpoint.timelines import Timelines, is_abandoned, is_retracted
 from unbroken.comm.messages import SequenceNumber, Shard, timeline_of
-from unbroken.comm.settings import DOUBT_STEPS, KEPT
+from unbroken.comm.settings import KEPT
 from unbroken.errors import Damaged, Refused, WentBack
 from unbroken.events import Started
 from unbroken.numerics.digests import digest, running_digest
@@ -211,9 +212,10 @@ def clean(
     # Checkpoints that --from-save set aside count towards `keep`. The newest stays until the run has saved as far.
     aside = _set_aside(store, files, newest)[-max(1, keep - len(steps)) :]
     reserve = read_reserve(store, keep)
-    kept = to_keep(steps, max(1, keep - len(aside)), horizon, reserve)
+    checks = [int(min(horizon, newest))]
+    kept = to_keep(steps, max(1, keep - len(aside)), checks, reserve)
     if is_full:  # The one before it may be the last that was reported.
-        kept = [*to_keep(steps[:-1], max(1, keep - len(aside) - 1), horizon, reserve), newest]
+        kept = [*to_keep(steps[:-1], max(1, keep - len(aside) - 1), checks, reserve), newest]
     for step in sorted({step for step in map(_step_of, receipts) if 0 < step < newest} - {*kept}):
         for path in (*(receipt for receipt in receipts if _step_of(receipt) == step), manifest_path(step)):
             store.delete(path)
@@ -244,21 +246,6 @@ def _can_confirm(store: Store, step: int) -> bool:
     except NoRoom:
         return False
     return True
-
-
-def to_keep(steps: Sequence[int], keep: int, horizon: float = math.inf, reserve: int = 0) -> list[int]:
-    """Picks the newest `keep` checkpoints, except that some may be older ones, in case a spot check fails.
-
-    `safe` is the newest from before the steps that would then be in doubt. `successor` will later take over that role.
-    If an open check was due at the earlier step `horizon`, the pair for that step comes first. The checkpoint of
-    step `reserve` is kept for checks that are older still.
-    """
-    wanted = list(steps[-1:])
-    for step_of_finding in (min([horizon, *steps[-1:]]), *steps[-1:]):
-        safe = max((step for step in steps if step <= step_of_finding - DOUBT_STEPS), default=0)
-        successor = min((step for step in steps if step >= safe + DOUBT_STEPS), default=0)
-        wanted += safe, reserve if reserve in steps else 0, successor
-    return sorted(list(dict.fromkeys(step for step in (*wanted, *reversed(steps)) if step))[:keep])
 
 
 def go_back(store: Store, start: Started, prepare: Callable[[], None] = lambda: None) -> bool:

@@ -21,7 +21,7 @@ from unbroken.cli.parser import (
     step_list,
     steps_or_duration,
 )
-from unbroken.comm.settings import FAN_IN, KEPT, BackendName, Settings
+from unbroken.comm.settings import FAN_IN, FEWEST_KEPT, KEPT, BackendName, Settings
 from unbroken.device.arithmetic import Arithmetic, environment
 from unbroken.errors import Refused
 from unbroken.numerics.job_file import JobFile
@@ -85,7 +85,7 @@ def add_host_flags(parser: Parser) -> None:
     # checkpoints, and lets an edit of the job's code go unnoticed. Turn it on once `replay` has shown that the history
     # is wrong. There is no gain to measure (journal/bugs/wrong-history-blocks-every-resume.md).
     parser.switch("--retract", "with --from-save: discard all later steps and checkpoints, as they were miscalculated")
-    option("--keep-saves N", at_least(KEPT), "number of checkpoints to keep", KEPT)
+    option("--keep-saves N", at_least(FEWEST_KEPT), "number of checkpoints to keep", KEPT)
     option("--max-restarts N", at_least(0), "how many times a dead worker is restarted", unset="no limit")
     # `torch` sends all tensors through torch.distributed. It gained no speed: 50.2% of the ideal on 64 hosts, against
     # ZeroMQ's 53.4%. It is off because it is not encrypted, and ZeroMQ recovers from a fault 2 to 7 times as fast. Turn

@@ -8,8 +8,8 @@ from unbroken.numerics.job_file import JobFile
 from unbroken.plan.layout import LayoutConfig
 
 BackendName = Literal["zeromq", "torch"]
-KEPT = 3
-"""The smallest number of checkpoints that a run keeps."""
+KEPT, FEWEST_KEPT = 4, 3
+"""How many checkpoints a run keeps by default, and at least. See checkpoint/retention.py."""
 DOUBT_STEPS = 100
 """After a failed spot check, this many steps may be wrong. One of the kept checkpoints is from before them."""
 CHECK_LAG, CHECK_PERIOD = 16, 32

@@ -17,7 +17,7 @@ from unbroken.checkpoint.records.status_writer import StatusWriter
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.checkpoint.store.timeouts import RepeatingStore, StoreWatchdog, request_seconds
 from unbroken.comm.messages import OpenChecks, SequenceNumber, timeline_of
-from unbroken.comm.settings import KEPT
+from unbroken.comm.settings import FEWEST_KEPT
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, FindRival, MarkInDoubt
 from unbroken.errors import Damaged, Refused, UnbrokenError, WentBack, vital
@@ -286,7 +286,7 @@ class StorageThread:
                 # Before looking for a mark, so that whoever writes one too late for that sees these.
                 if request.open_checks != self._stored_checks and write_open_checks(store, request.open_checks):
                     self._stored_checks = request.open_checks
-                if request.given_up and self._keep > KEPT:
+                if request.given_up and self._keep > FEWEST_KEPT:
                     choose_reserve(store, self._keep, catalog.saved_steps(store), request.given_up)
                 if failure := in_doubt.marked(store):
                     self._post(partial(self._coordinator.found_doubt, failure))

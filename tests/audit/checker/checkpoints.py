@@ -67,22 +67,22 @@ def checkpoints_are_reported_in_order(h: History) -> Findings:
 
 
 @check
-def room_for_four_is_enough(h: History) -> Findings:
-    """The store never holds more than four checkpoint folders, except during a split and for a deadline after it."""
+def room_for_five_is_enough(h: History) -> Findings:
+    """The store never holds more than five checkpoint folders, except during a split and for a deadline after it."""
     for listing in h.rows("listing"):
-        if listing["folders"] > 4 and not h.splits(listing["t"] - h.deadline, listing["t"]):
+        if listing["folders"] > 5 and not h.splits(listing["t"] - h.deadline, listing["t"]):
             yield f"at {listing['t']:.2f} the store held {listing['folders']} checkpoint folders"
 
 
 @check
 def abandoned_attempts_are_removed(h: History) -> Findings:
-    """Beyond three checkpoints and one attempt for each coordinator since, a folder lasts a deadline and 1 s."""
+    """Beyond four checkpoints and one attempt for each coordinator since, a folder lasts a deadline and 1 s."""
     tidy = 0.0
     for listing in [] if h.single_host else h.rows("listing"):
         t = listing["t"]
         since = max((event["t"] for event in h.events("saved", until=t)), default=0)
         coordinators = {str(layout["coordinator"]) for layout in [h.layout_at(since), *h.events("layout", since, t)]}
-        if listing["folders"] <= 3 + len(coordinators):
+        if listing["folders"] <= 4 + len(coordinators):
             tidy = t
         if t - tidy > h.deadline + 1:
             yield f"at {t:.2f} the store had held abandoned checkpoint attempts for {t - tidy:.1f} s"
@@ -90,9 +90,9 @@ def abandoned_attempts_are_removed(h: History) -> Findings:
 
 @check
 def the_store_ends_tidy(h: History) -> Findings:
-    """At the end there are three checkpoints, the last step's among them, and no file that they do not name."""
+    """At the end there are four checkpoints, the last step's among them, and no file that they do not name."""
     kept = h.rows("listing")[-1]["steps"]
-    if len(kept) != 3 or h.steps not in kept:
+    if len(kept) != 4 or h.steps not in kept:
         yield f"the store ends with the checkpoints {kept}"
     newest = {row["step"]: [row["path"], *row["shards"]] for row in h.rows("checkpoint") if row["step"] in kept}
     paths = {path for path in h.rows("files")[-1]["paths"] if path.startswith("saves/")}

@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator, Sequence
 import msgspec
 from msgspec.structs import replace
 
-from unbroken.checkpoint import catalog, timelines
+from unbroken.checkpoint import catalog, retention, timelines
 from unbroken.checkpoint.records import markers
 from unbroken.checkpoint.records.logs import Evidence, read_starts_and_failures
 from unbroken.checkpoint.records.open_checks import read_open_checks, read_reserve
@@ -64,8 +64,8 @@ def first_doubted(store: Store, finding: Finding, reached: int) -> int:
 
 def _surviving(store: Store, keep: int, due: int) -> list[int]:
     """The checkpoints that a clean-up under way will keep."""
-    horizon = min([due, *(entry.step for entry in read_open_checks(store))])
-    return catalog.to_keep(catalog.saved_steps(store), keep, horizon, read_reserve(store, keep))
+    checks = [due, *(entry.step for entry in read_open_checks(store))]
+    return retention.to_keep(catalog.saved_steps(store), keep, checks, read_reserve(store, keep))
 
 
 def _failure(finding: Finding, reached: int, steps: int) -> Failed:

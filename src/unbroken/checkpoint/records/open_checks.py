@@ -9,9 +9,10 @@ from contextlib import suppress
 
 import msgspec
 
+from unbroken.checkpoint.retention import reserve_for
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm.messages import OpenChecks
-from unbroken.comm.settings import DOUBT_STEPS, KEPT
+from unbroken.comm.settings import FEWEST_KEPT
 from unbroken.errors import Damaged
 
 _PATH, _LARGEST = "open-checks.json", 16 << 20
@@ -35,14 +36,12 @@ def write_open_checks(store: Store, entries: tuple[OpenChecks, ...]) -> bool:
 def read_reserve(store: Store, keep: int) -> int:
     """The step of the checkpoint that is kept for the hosts that never answered, or 0. Three leave no room for it."""
     with suppress(Damaged, msgspec.DecodeError, ValueError, RecursionError):
-        return msgspec.json.decode(store.get(_RESERVE, _LARGEST) or b"0", type=int) if keep > KEPT else 0
+        return msgspec.json.decode(store.get(_RESERVE, _LARGEST) or b"0", type=int) if keep > FEWEST_KEPT else 0
     return 0
 
 
 def choose_reserve(store: Store, keep: int, saved: Sequence[int], given_up: Iterable[int]) -> None:
-    """The checkpoint for the earliest check that was given up serves all later ones too."""
-    safe = {max((step for step in saved if step <= due - DOUBT_STEPS), default=0) for due in given_up}
     known = read_reserve(store, keep)
-    if (reserve := min({known, *safe}.intersection(saved), default=known)) != known:
+    if (reserve := reserve_for(saved, given_up, known)) != known:
         with suppress(StoreError):
             store.put(_RESERVE, msgspec.json.encode(reserve))
