@@ -1,7 +1,7 @@
 """A Hugging Face language model, trained on tokens in memory-mapped files. Needs unbroken[huggingface].
 
     unbroken run examples/llama.py --dir runs/llama --workers 4 --set model=MODEL --set 'tokens=data/*.bin'
-    unbroken export runs/llama trained --huggingface MODEL
+    unbroken export runs/llama trained --huggingface
 
 With no `--set`, a small new Llama learns the bytes of Python's standard library. See docs/huggingface.md.
 """

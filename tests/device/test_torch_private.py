@@ -13,8 +13,8 @@ from unbroken import torch_private
 from unbroken.errors import Refused
 
 PRIVATE_MODULE = Path(torch_private.__file__)
-NOT_PYTORCHS = {"_asdict", "_current_frames", "_exit", "_fields", "_init_weights", "_replace"}
-"""Underscore names of the standard library and of Transformers."""
+NOT_PYTORCHS = {"_asdict", "_current_frames", "_exit", "_fields", "_replace"}
+"""Underscore names of the standard library."""
 
 
 def is_private(name: str) -> bool:
@@ -47,7 +47,7 @@ def private_uses(source: str) -> Iterator[str]:
 
 
 def test_no_other_module_uses_a_private_name() -> None:
-    others = [path for path in PRIVATE_MODULE.parent.rglob("*.py") if path != PRIVATE_MODULE]
+    others = [path for path in PRIVATE_MODULE.parent.rglob("*.py") if not path.name.endswith("_private.py")]
     assert {str(path): found for path in others if (found := list(private_uses(path.read_text())))} == {}
 
 

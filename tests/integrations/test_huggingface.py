@@ -1,6 +1,7 @@
 """Transformers' models as layers give transformers' own logits, train exactly, and load again after an export."""
 
 import copy
+import shutil
 from pathlib import Path
 from typing import Any
 
@@ -8,7 +9,7 @@ import numpy
 import pytest
 import torch
 from torch import nn
-from transformers import AutoConfig, AutoModelForCausalLM
+from transformers import AutoConfig, AutoModelForCausalLM, GenerationConfig
 
 from tests.support.harness import ROOT, sets, unbroken
 from unbroken.errors import Refused
@@ -99,38 +100,57 @@ def test_a_checkpoint_of_the_bare_model_loads_and_a_wrong_one_is_refused(tmp_pat
         small("gpt2", **changes).save_pretrained(tmp_path)
         with pytest.raises(Refused, match=complaint):
             CausalLM(tmp_path)
-    with pytest.raises(Refused, match="but not bert"):
-        CausalLM(AutoConfig.for_model("bert"))
+    with pytest.raises(Refused, match="no causal language model of type t5"):
+        CausalLM(AutoConfig.for_model("t5"))
 
 
-@pytest.mark.parametrize("family", ["llama", "gpt2"])
-def test_a_run_equals_the_reference_and_its_export_loads(family: str, tmp_path: Path) -> None:
+def test_a_run_equals_the_reference_and_its_export_is_whole(tmp_path: Path) -> None:
     source, run, single, out = (tmp_path / name for name in ("source", "run", "single", "out"))
-    before = checkpoint(family, source)
-    (source / "tokenizer.json").write_text("{}")
+    before = checkpoint("llama", source)
+    companions = ["tokenizer.json", "spiece.model", "chat_template.jinja", "additional_chat_templates/tools.jinja"]
+    for name in companions:
+        (source / name).parent.mkdir(exist_ok=True)
+        (source / name).write_text(name)
+    GenerationConfig(do_sample=True, temperature=0.25).save_pretrained(source)
     for number in range(2):
         (numpy.arange(500 + number) ** 2 % 50).astype("uint16").tofile(tmp_path / f"{number}.bin")
     given = sets(model=str(source), tokens=f"{tmp_path}/*.bin", steps=4, sequence=12, batch=8, held_out=6, rate=0.1)
     job = (ROOT / "examples" / "llama.py", *given, "--json")
     expected = unbroken("reference", *job, "--dir", single)
-    trained = unbroken("run", *job, "--dir", run, "--workers", 2, "--stages", 2, "--deadline", 60)
+    trained = unbroken("run", *job, "--dir", run, "--workers", 2, "--stages", 2, "--deadline", 60, "--save-every", 2)
     assert trained.bits() == expected.bits()
-    unbroken("export", run, out, "--huggingface", source)
+
+    shutil.rmtree(single / "library")  # As in a run that an earlier version began.
+    with pytest.raises(Refused, match="repeat its `run` or `reference` command"):
+        export(str(single), str(out), source)
+    unbroken("reference", *job, "--dir", single)
+    assert export(str(single), str(out), source) == 4
+
+    shutil.rmtree(source)
+    shutil.rmtree(out)
+    unbroken("export", run, out, "--huggingface")
     after, problems = AutoModelForCausalLM.from_pretrained(out, output_loading_info=True)
-    assert not any(problems.values()) and (out / "tokenizer.json").exists()
+    assert not any(problems.values()) and after.generation_config.temperature == 0.25
+    assert [(out / name).read_text() for name in companions] == companions
     # The run's own evaluations show that it began with the checkpoint, and that the export is what it ended with.
     text = torch.arange(73) ** 2 % 50
     for model, event in zip((before, after), trained.all("evaluated"), strict=True):
         loss, count = token_loss(model(text[:-1].view(6, 12)).logits, text[1:].view(6, 12))
         assert (loss / count).item() == pytest.approx(event["loss"], rel=1e-5)
     assert not torch.allclose(before(TOKENS).logits, after(TOKENS).logits, atol=0.01)
-    for changes in ({"vocab_size": 9}, {"tie_word_embeddings": family != "gpt2"}):
-        with pytest.raises(Refused, match="does not fit"):
-            export(str(run), str(out), small(family, **changes))
+
+    for changes in ({"vocab_size": 9}, {"tie_word_embeddings": True}, {"rope_theta": 5e5}, {"rms_norm_eps": 0.1}):
+        with pytest.raises(Refused, match=f"not the run's configuration: .*{next(iter(changes))}"):
+            export(str(run), str(out), small("llama", **changes))
+    with pytest.raises(Refused, match="no checkpoint of step 3"):
+        export(str(run), str(out), step=3)
+    assert export(str(single), str(out), small("llama"), step=4, dtype=torch.bfloat16) == 4
+    halved = AutoModelForCausalLM.from_pretrained(out)
+    torch.testing.assert_close(halved.state_dict(), after.bfloat16().state_dict(), rtol=0, atol=0)
     (other := tmp_path / "other").mkdir()
     (other / "config.json").write_text("{}")
     with pytest.raises(Refused, match="is not from an earlier export"):
-        export(str(run), str(other), source)
+        export(str(run), str(other))
 
 
 @pytest.mark.parametrize("activation", ["prelu", "xielu"])

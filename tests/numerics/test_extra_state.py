@@ -1,6 +1,7 @@
 """A module's extra state is checked, saved and exported like a buffer, as far as safetensors can hold it."""
 
 from pathlib import Path
+from typing import Any
 
 import pytest
 import torch
@@ -10,6 +11,7 @@ from torch import nn
 from tests.support.harness import sets, unbroken
 from tests.support.inprocess import load, path, probe, train
 from unbroken.errors import Refused
+from unbroken.exports import load_export
 from unbroken.numerics.batch_hashes import contents_digest
 
 
@@ -28,16 +30,23 @@ def test_a_tensor_is_exported(tmp_path: Path) -> None:
     assert (missing, said) == ([], "") and model[1].weight.gain == pytest.approx(0.9**4)
 
 
-def test_an_export_names_what_it_cannot_hold(tmp_path: Path) -> None:
-    _, missing, said = exported("tensor dict object", tmp_path)
-    assert missing == ["1._extra_state", "2._extra_state"] and ", ".join(missing) in said and "strict=False" in said
+def test_an_export_names_what_only_its_loader_loads(tmp_path: Path) -> None:
+    model, missing, said = exported("tensor dict object", tmp_path)
+    assert missing == ["1._extra_state", "2._extra_state"] and ", ".join(missing) in said and "load_export" in said
+    assert model[1].weight.gain == 1
+    load_export(model, tmp_path / "out")
+    assert model[1].weight.gain == pytest.approx(0.9**4)
 
 
-def load_strictly(name: str, folder: Path, **arguments: str) -> nn.Sequential:
+def load_plainly(model: nn.Module, folder: Path) -> None:
+    model.load_state_dict(load_file(folder / "model.safetensors"))
+
+
+def load_strictly(name: str, folder: Path, loader: Any = load_plainly, **arguments: str) -> nn.Sequential:
     unbroken("reference", path(name), *sets(**arguments), "--dir", folder / "run")
     unbroken("export", folder / "run", folder / "out")
     model = nn.Sequential(*(build() for build in load(name, **arguments).layers))
-    model.load_state_dict(load_file(folder / "out" / "model.safetensors"))
+    loader(model, folder / "out")
     return model
 
 
@@ -48,9 +57,12 @@ def test_an_export_has_the_names_of_the_state_dict(tmp_path: Path) -> None:
     torch.testing.assert_close(list(loaded), expected)
 
 
-@pytest.mark.xfail(raises=RuntimeError, reason="See journal/bugs/export-needs-strict-false.md.", strict=True)
 def test_every_export_loads_strictly(tmp_path: Path) -> None:
-    load_strictly("subtle", tmp_path, case="a sparse buffer")
+    loaded = load_strictly("subtle", tmp_path, load_export, case="a sparse buffer")
+    trained = nn.Sequential(*train(load("subtle", case="a sparse buffer"))[1].layers.values())
+    torch.testing.assert_close(loaded.state_dict(), trained.state_dict())
+    with pytest.raises(Refused, match=r"lacks \d+\.weight"):
+        load_export(loaded.append(nn.Linear(1, 1)), tmp_path / "out")
 
 
 def test_it_survives_a_checkpoint_and_another_layout(tmp_path: Path) -> None:

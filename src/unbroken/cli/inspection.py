@@ -47,9 +47,12 @@ def register(add_command: AddCommand) -> None:
     parser = add("verify", _verify, "Check a run's history and checkpoints. Exit 1 if a promise was broken.")
     parser.option("--against DIR", location, "another run; compare every step that both have")
 
-    parser = add("export", _export, "Write the newest checkpoint as safetensors for nn.Sequential(*layers).")
+    parser = add("export", _export, "Write a checkpoint as safetensors for nn.Sequential(*layers).")
     parser.add_argument("out", type=local_path, metavar="OUT", help="a folder on this machine")
-    parser.option("--huggingface MODEL", str, "write for from_pretrained; MODEL is the folder of the job's config.json")
+    about = "write for from_pretrained or peft; a MODEL must have the run's configuration (default: off)"
+    parser.add_argument("--huggingface", nargs="?", const="", metavar="MODEL", help=about)
+    parser.option("--step N", at_least(1), "the checkpoint to export", unset="the newest")
+    parser.choice("--dtype", ("same", "float32", "bfloat16", "float16"), "the type of the floating-point weights")
 
     parser = add("replay", _replay, "Recompute a past step from a checkpoint and compare it with the history.")
     parser.add_argument("--step", type=at_least(1), required=True, metavar="N", help="the step to recompute")
@@ -121,14 +124,17 @@ def _verify(args: Namespace) -> int:
 
 
 def _export(args: Namespace) -> int:
-    if args.huggingface:
+    import torch
+
+    dtype = None if args.dtype == "same" else getattr(torch, args.dtype)
+    if args.huggingface is not None:
         from unbroken import huggingface
 
-        step = huggingface.export(args.dir, args.out, args.huggingface)
+        step = huggingface.export(args.dir, args.out, args.huggingface or None, step=args.step, dtype=dtype)
     else:
         from unbroken.observe.export import export
 
-        step = export(args.dir, args.out, warn=partial(print, file=sys.stderr))
+        step = export(args.dir, args.out, warn=partial(print, file=sys.stderr), step=args.step, dtype=dtype)
     print(f"exported step {step} to {args.out}")
     return 0
 

@@ -1,19 +1,27 @@
-"""`unbroken export`: writes the newest checkpoint's weights and buffers as safetensors files for other tools."""
+"""`unbroken export`: writes a checkpoint's weights and buffers as safetensors files for other tools."""
 
 import errno
+import itertools
 import json
 import os
 import tempfile
 import warnings
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
 import safetensors
 import safetensors.torch
-from torch import Tensor
+import torch
 
-from unbroken.checkpoint.catalog import is_committed, newest_checkpoint, newest_step, set_aside
+from unbroken.checkpoint.catalog import (
+    is_committed,
+    newest_checkpoint,
+    newest_step,
+    read_manifest,
+    saved_steps,
+    set_aside,
+)
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import unmarked
 from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
@@ -28,14 +36,33 @@ from unbroken.observe.history import open_run
 
 FILE_BYTES = 64 << 20  # Limit per file, unless one tensor is larger. One file and one shard are in memory at a time.
 _TRIES = 5
-_SINGLE, _INDEX = "model.safetensors", "model.safetensors.index.json"
+SINGLE, INDEX = "model.safetensors", "model.safetensors.index.json"
+EXTRA_STATE, ADAPTERS = "extra_state.safetensors", "adapter_model.safetensors"
 
-Rename = Callable[[str, Tensor], str]
-"""Gives a tensor its exported name. Tensors that get the same name must be one tied weight, which is written once."""
+
+class Form:
+    """What an export holds. This one is for `nn.Sequential(*layers)`."""
+
+    def weights(self, tensors: State) -> State:
+        """What the model's files get of one shard's weights and buffers."""
+        return tensors
+
+    def adapters(self, tensors: State) -> State:
+        """Likewise, for the file of adapters."""
+        return {}
+
+    def other_files(self) -> Mapping[str, bytes]:
+        """By their paths within the export."""
+        return {}
 
 
 def export(
-    directory: str, out: str, rename: Rename = lambda name, _: name, warn: Callable[[str], None] = warnings.warn
+    directory: str,
+    out: str,
+    form: Form | None = None,
+    warn: Callable[[str], None] = warnings.warn,
+    step: int | None = None,
+    dtype: torch.dtype | None = None,
 ) -> int:
     """Returns the exported step. An earlier export in `out` is replaced only after the checkpoint was read in full."""
     store, run = open_run(directory)
@@ -45,13 +72,13 @@ def export(
     unmarked.refuse_if_noted(unmarked.on_this_host(run.id, directory), store)
     unmarked.refuse_if_noted(unmarked.NotesOfOtherPaths(run.id, directory, store), store)
     overtaken = 0
-    while manifest := _newest(store):
+    while manifest := _newest(store) if step is None else _at(store, step):
         try:
-            _write(store, run, manifest, Path(out), rename)
-            if names := _unexportable(manifest):
+            _write(store, run, manifest, Path(out), form or Form(), dtype)
+            if names := _flattened(manifest):
                 warn(
-                    f"The export lacks {', '.join(names)}, since safetensors can hold extra state only if it is one "
-                    "tensor. Load it with strict=False, which leaves that state as the builder made it."
+                    f"The extra state {', '.join(names)} is not one tensor, so it is in {EXTRA_STATE}. Load the "
+                    "export with `unbroken.exports.load_export(model, folder)`."
                 )
             return manifest.step
         except Damaged:
@@ -78,18 +105,28 @@ def _newest(store: Store) -> Manifest | None:
         raise
 
 
-def _unexportable(manifest: Manifest) -> list[str]:
-    """Names of modules' extra state that cannot be exported, since the checkpoint holds it only in flattened form."""
+def _at(store: Store, step: int) -> Manifest:
+    if step not in (steps := saved_steps(store)):
+        kept = ", ".join(map(str, steps)) or "none"
+        raise Refused(f"The run has no checkpoint of step {step}. Give --step one of those that it has: {kept}.")
+    return read_manifest(store, step)
+
+
+def _flattened(manifest: Manifest) -> list[str]:
+    """Names of modules' extra state that the checkpoint holds only in flattened form."""
     names = (name for shard in manifest.shards for tensors in shard.tensors.values() for name in tensors)
     return sorted(n.removeprefix(EXTRA) for n in names if n.startswith(EXTRA) and n.endswith(extra_state.KEY))
 
 
-def earlier_export(out: Path) -> list[Path]:
-    """The weights that an export to `out` replaces. Refuses if any are not from an export, but another model's."""
-    files = [path for path in (out / _SINGLE, *sorted(out.glob("model-*-of-*.safetensors"))) if os.path.lexists(path)]
+def earlier_export(out: Path, other_files: Iterable[str] = ()) -> list[Path]:
+    """The weights that an export to `out` replaces. Refuses if they, or `other_files` there, are another model's."""
+    candidates = (out / SINGLE, *sorted(out.glob("model-*-of-*.safetensors")), out / ADAPTERS, out / EXTRA_STATE)
+    files = [path for path in candidates if os.path.lexists(path)]
     foreign = [path for path in files if not _exported_state(path)]
-    if os.path.lexists(out / _INDEX) and not _is_index_of(out / _INDEX, files):
-        foreign.append(out / _INDEX)
+    if os.path.lexists(out / INDEX) and not _is_index_of(out / INDEX, files):
+        foreign.append(out / INDEX)
+    if not files:
+        foreign += [out / name for name in other_files if os.path.lexists(out / name)]
     if foreign:
         raise Refused(f"{foreign[0]} is not from an earlier export, and would be lost. Move it, or export elsewhere.")
     return files
@@ -136,57 +173,96 @@ def _is_index_of(index: Path, files: list[Path]) -> bool:
     return not named.isdisjoint(path.name for path in files)
 
 
-def _write(store: Store, run: RunRecord, manifest: Manifest, out: Path, rename: Rename) -> None:
+def _write(store: Store, run: RunRecord, manifest: Manifest, out: Path, form: Form, dtype: torch.dtype | None) -> None:
     created = [folder for folder in (out, *out.parents) if not folder.exists()]
     out.mkdir(parents=True, exist_ok=True)
     sync(*(folder.parent for folder in created))
-    _refuse_another_run_s(earlier_export(out), store, manifest)  # Before all the reading.
+    other_files = form.other_files()
+    _refuse_another_run_s(earlier_export(out, other_files), store, manifest)  # Before all the reading.
     with tempfile.TemporaryDirectory(dir=out, prefix=".export-") as staging:
-        file_of: dict[str, int] = {}
-        count = size = 0
-        for tensors in _files(store, run, manifest, rename):
-            count += 1
-            metadata = {"format": "pt", "step": str(manifest.step), "hash": manifest.hash}
-            safetensors.torch.save_file(tensors, path := Path(staging, str(count)), metadata)
-            path.chmod(out.stat().st_mode & 0o666)  # safetensors makes files readable only by their owner.
-            file_of |= dict.fromkeys(tensors, count)
-            size += sum(tensor.nbytes for tensor in tensors.values())
-            tensors.clear()
-        names = {n: f"model-{n:05}-of-{count:05}.safetensors" if count > 1 else _SINGLE for n in range(1, count + 1)}
-        drafts = {out / name: Path(staging, str(number)) for number, name in names.items()}
-        if count > 1:
-            index = {"metadata": {"total_size": size}, "weight_map": {name: names[n] for name, n in file_of.items()}}
-            drafts[out / _INDEX] = Path(staging, _INDEX)
-            drafts[out / _INDEX].write_text(json.dumps(index, indent=1, sort_keys=True) + "\n")
-        _replace(out, drafts)
+        drafts = _Drafts(Path(staging), manifest, out.stat().st_mode & 0o666)
+        small_files: dict[str, State] = {ADAPTERS: {}, EXTRA_STATE: {}}
+        flattened = tuple(EXTRA + name for name in _flattened(manifest))
+        for shard in manifest.shards:
+            tensors = read_checked(store, shard, run)
+            weights = _weights(tensors, manifest, dtype)
+            drafts.add_weights(form.weights(weights))
+            small_files[ADAPTERS] |= form.adapters(weights)
+            small_files[EXTRA_STATE] |= {name: t for name, t in tensors.items() if name.startswith(flattened)}
+            del tensors, weights
+        files = drafts.finish_weights(even_if_empty=not small_files[ADAPTERS])
+        files |= {name: drafts.save(tensors) for name, tensors in small_files.items() if tensors}
+        files |= {name: drafts.write(data) for name, data in other_files.items()}
+        _replace(out, {out / name: draft for name, draft in files.items()})
+
+
+def _weights(tensors: State, manifest: Manifest, dtype: torch.dtype | None) -> State:
+    """A shard's weights and buffers, under each name that `state_dict` gives them."""
+    found = {name: tensor for name, tensor in tensors.items() if not name.startswith(EXTRA)}
+    for name, tensor in found.items() if dtype else ():
+        if tensor.is_floating_point() and tensor.element_size() > 1 and not name.endswith(extra_state.KEY):
+            found[name] = tensor.to(dtype)
+            if (found[name].isinf() & tensor.isfinite()).any():
+                raise Refused(f"{name} has values that are too large for {dtype}. Choose another --dtype.")
+    found |= {alias: found[name].clone() for alias, name in manifest.aliases.items() if name in found}
+    return {name: tensor for name, tensor in found.items() if manifest.aliases.get(name) != ""}
+
+
+class _Drafts:
+    """Writes an export's files into a staging folder."""
+
+    def __init__(self, folder: Path, manifest: Manifest, mode: int) -> None:
+        self._paths = (folder / str(number) for number in itertools.count())
+        self._metadata = {"format": "pt", "step": str(manifest.step), "hash": manifest.hash}
+        self._mode = mode
+        self._pending: State = {}
+        self._pending_bytes = self._total_bytes = 0
+        self._saved: dict[Path, list[str]] = {}
+        """The files of weights so far, with their tensors' names."""
+
+    def add_weights(self, tensors: State) -> None:
+        for name, tensor in sorted(tensors.items()):
+            if self._pending and self._pending_bytes + tensor.nbytes > FILE_BYTES:
+                self._save_pending()
+            self._pending[name] = tensor
+            self._pending_bytes += tensor.nbytes
+            self._total_bytes += tensor.nbytes
+
+    def finish_weights(self, even_if_empty: bool) -> dict[str, Path]:
+        """The drafts of the weights by their final names, with the index last if there are several."""
+        if self._pending or even_if_empty:
+            self._save_pending()
+        if (count := len(self._saved)) <= 1:
+            return {SINGLE: next(iter(self._saved))} if count else {}
+        files = {f"model-{n:05}-of-{count:05}.safetensors": draft for n, draft in enumerate(self._saved, start=1)}
+        weight_map = {name: file for file, draft in files.items() for name in self._saved[draft]}
+        index = {"metadata": {"total_size": self._total_bytes}, "weight_map": weight_map}
+        return files | {INDEX: self.write(json.dumps(index, indent=1, sort_keys=True).encode() + b"\n")}
+
+    def save(self, tensors: State) -> Path:
+        safetensors.torch.save_file(tensors, path := next(self._paths), self._metadata)
+        path.chmod(self._mode)  # safetensors makes files readable only by their owner.
+        return path
+
+    def write(self, data: bytes) -> Path:
+        (path := next(self._paths)).write_bytes(data)
+        return path
+
+    def _save_pending(self) -> None:
+        self._saved[self.save(self._pending)] = list(self._pending)
+        self._pending, self._pending_bytes = {}, 0
 
 
 def _replace(out: Path, drafts: Mapping[Path, Path]) -> None:
     """Puts each draft in its place, in order. A crash may leave files missing, but never those of two steps."""
     sync(*drafts.values())
     earlier = earlier_export(out)
-    (out / _INDEX).unlink(missing_ok=True)
+    (out / INDEX).unlink(missing_ok=True)
     for old in earlier:
-        if not (old.name == _SINGLE and old in drafts):  # A single file is replaced in one step.
+        if not (old.name == SINGLE and old in drafts):  # A single file is replaced in one step.
             old.unlink()
     sync(out)
     for place, draft in drafts.items():
+        place.parent.mkdir(exist_ok=True)
         draft.rename(place)
-    sync(out)
-
-
-def _files(store: Store, run: RunRecord, manifest: Manifest, rename: Rename) -> Iterator[State]:
-    """Yields the tensors of each output file."""
-    tensors: State = {}
-    size = 0
-    for shard in manifest.shards:
-        found = {name: tensor for name, tensor in read_checked(store, shard, run).items() if not name.startswith(EXTRA)}
-        found |= {alias: found[name].clone() for alias, name in manifest.aliases.items() if name in found}
-        found = {name: tensor for name, tensor in found.items() if manifest.aliases.get(name) != ""}
-        for name, tensor in sorted({rename(name, tensor): tensor for name, tensor in found.items()}.items()):
-            if tensors and size + tensor.nbytes > FILE_BYTES:
-                yield tensors
-                tensors, size = {}, 0
-            tensors[name] = tensor
-            size += tensor.nbytes
-    yield tensors
+    sync(*{place.parent for place in drafts} | {out})

@@ -62,6 +62,8 @@ class PreflightResult(msgspec.Struct, frozen=True):
     code: frozenset[tuple[str, int]] = frozenset()
     """The pages of the libraries that the layers ran. See agent/preflight_runner/code_pages.py."""
     file: JobFile | None = None
+    model_record: bytes = b""
+    """See `LibraryModel.record`."""
     call_times: dict[str, CallTimes] = {}
     """By the calls' names. Workers derive their call timeouts from these."""
     rates: RateHashes = RateHashes()

@@ -10,6 +10,7 @@ from unbroken.checkpoint import timelines
 from unbroken.checkpoint.catalog import LARGEST_RECORD, RUN_RECORD, saved_steps
 from unbroken.checkpoint.records import checked_json
 from unbroken.checkpoint.records.mends import Mend
+from unbroken.checkpoint.records.model_record import record_model
 from unbroken.checkpoint.store import Owner, Store, open_store
 from unbroken.comm.messages import timeline_of
 from unbroken.errors import Damaged, Refused
@@ -98,6 +99,7 @@ def register_run(
             _refuse(list(bits_differences(bits, here)))
         if mend:
             store.put(_BITS, _encode(msgspec.structs.replace(bits, examples=mend.examples)))
+        record_model(store, preflight.model_record)
     return run
 
 

@@ -1,49 +1,118 @@
-"""Exports a run's newest checkpoint for `from_pretrained`, without holding the entire model in memory."""
+"""Exports a checkpoint for `from_pretrained` or peft, without holding the entire model in memory."""
 
-import shutil
-from contextlib import suppress
+import json
+from collections.abc import Mapping
 from pathlib import Path
+from typing import Any
 
-from torch import Tensor
+import torch
+from transformers import CONFIG_MAPPING, GenerationConfig
+from transformers.core_model_loading import revert_weight_conversion
 
-from unbroken.errors import Refused
-from unbroken.integrations.huggingface.model import CausalLM, Source
+from unbroken.checkpoint.records.model_record import read_model_record
+from unbroken.checkpoint.records.run import RunRecord
+from unbroken.errors import Damaged, Refused
+from unbroken.integrations.huggingface.model import new_skeleton
+from unbroken.integrations.huggingface.record import ModelRecord
+from unbroken.integrations.huggingface.source import CONFIG, Source, companion_files, find_folder, read_config
+from unbroken.numerics.state import State
 from unbroken.observe import export as safetensors_export
 from unbroken.observe.history import open_run
 
-_MISMATCH = "does not fit this configuration. Give the configuration that the job used."
-_COPIED_FILES = ("tokenizer*", "vocab.*", "merges.txt", "*_tokens*.json", "chat_template.*", "generation_config.json")
+_ADAPTER_CONFIG, _GENERATION_CONFIG = "adapter_config.json", "generation_config.json"
+_IDLE_SETTINGS = {"architectures", "dtype", "transformers_version", "use_cache", "_name_or_path"}
+"""They do not change what a model computes from the exported weights."""
+_WEIGHT = "the weight "
+"""Begins a weight's key in `JobIdentity.settings`."""
 
 
-def export(directory: str, out: str, source: Source) -> int:
-    """`source` is what the job gave `CausalLM`. If it is a folder, its tokenizer is copied too. Returns the step."""
-    model = CausalLM(source, pretrained=False)
-    if model.folder and model.folder.resolve() == Path(out).resolve():
-        raise Refused(f"{out} holds the run's initial weights, which a resume checks. Export elsewhere.")
-    copied = [
-        file for pattern in _COPIED_FILES if model.folder for file in model.folder.glob(pattern) if file.is_file()
-    ]
-    written = [Path(out, name) for name in ("config.json", *(file.name for file in copied))]
-    if not safetensors_export.earlier_export(Path(out)) and (taken := list(filter(Path.exists, written))):
-        raise Refused(f"{taken[0]} is not from an earlier export, and would be lost. Move it, or export elsewhere.")
-    layer_states = open_run(directory)[1].layer_states
-    if model.tied and len(layer_states) == len(model.layers):  # The folder's weights may have untied the head.
-        with suppress(Refused):
-            model = CausalLM(source)
-    if len(layer_states) != len(model.layers) + len(model.tied):
-        raise Refused(f"The run's list of layers and tied weights {_MISMATCH}")
-    config, weights = model.skeleton.config, model.skeleton.state_dict()
+def export(
+    directory: str, out: str, source: Source = None, *, step: int | None = None, dtype: torch.dtype | None = None
+) -> int:
+    """Exports a `CausalLM` job with the configuration and the tokenizer that its run recorded. Returns the step.
 
-    def rename(name: str, tensor: Tensor) -> str:
-        if name not in model.names or weights[model.names[name]].shape != tensor.shape:
-            raise Refused(f"The run's weight {name} {_MISMATCH}")
-        config.dtype = tensor.dtype
-        return model.names[name]
+    A `source` must have that configuration. If it is a folder, it adds the tokenizer's files that the run lacks.
+    """
+    store, run = open_run(directory)
+    if (stored := read_model_record(store)) is None:
+        raise Refused(
+            f"The run in {directory} has no record of a Hugging Face configuration. If its job uses CausalLM, an "
+            "earlier version began it: repeat its `run` or `reference` command, which checks the job against the "
+            "run and records it, even if the run has finished. Otherwise export without --huggingface."
+        )
+    form = _Form(ModelRecord.decode(stored), run, dtype)
+    if source is not None:
+        form.add_files_of(source)
+    return safetensors_export.export(directory, out, form, step=step, dtype=dtype)
 
-    step = safetensors_export.export(directory, out, rename)
-    config.architectures = [type(model.skeleton).__name__]
-    config.save_pretrained(out)
-    for file in copied:
-        shutil.copyfile(file, Path(out, file.name))
-    safetensors_export.sync(*written, Path(out))
-    return step
+
+class _Form(safetensors_export.Form):
+    def __init__(self, record: ModelRecord, run: RunRecord, dtype: torch.dtype | None) -> None:
+        self._record, self._files = record, dict(record.files)
+        types = {key.removeprefix(_WEIGHT): text for key, text in run.job.settings.items() if key.startswith(_WEIGHT)}
+        _check_weights(record, types)
+        for name in record.files:
+            if Path(name).is_absolute() or ".." in Path(name).parts:
+                raise Damaged(f"The run's record of its model names the file {name}, which is outside the export.")
+        settings = json.loads(record.files[CONFIG])
+        self._config = CONFIG_MAPPING[settings["model_type"]].from_dict(settings)
+        trained_as = getattr(torch, next(iter(types.values())).partition("[")[0])
+        self._skeleton = new_skeleton(self._config, dtype or trained_as)
+
+    def add_files_of(self, source: Source) -> None:
+        folder = find_folder(source, weights=False)
+        given = new_skeleton(read_config(source, folder, {}), torch.float32).config
+        if folder and getattr(given, "tie_word_embeddings", False):  # The folder's weights may have untied the head.
+            given.tie_word_embeddings = self._config.tie_word_embeddings
+        for name, in_run, here in _differences(self._skeleton.config.to_dict(), given.to_dict()):
+            raise Refused(
+                f"This is not the run's configuration: {name} is {in_run!r} in the run and {here!r} here. Give "
+                "--huggingface no argument, and the export has the configuration that the run recorded."
+            )
+        self._files = companion_files(folder) | self._files
+
+    def weights(self, tensors: State) -> State:
+        names = self._record.names
+        renamed = {names[name]: tensor for name, tensor in tensors.items() if name in names}
+        # As `save_pretrained` does: for example, a block's experts get a weight each again.
+        converted: State = revert_weight_conversion(self._skeleton, dict(renamed))
+        for name, tensor in converted.items():
+            if tensor is not renamed.get(name):  # It may be a view, which safetensors does not take.
+                converted[name] = tensor.clone(memory_format=torch.contiguous_format)
+        return converted
+
+    def adapters(self, tensors: State) -> State:
+        names = self._record.adapter_names
+        return {names[name]: tensor for name, tensor in tensors.items() if name in names}
+
+    def other_files(self) -> Mapping[str, bytes]:
+        files = {_GENERATION_CONFIG: GenerationConfig.from_model_config(self._config).to_json_string().encode()}
+        files |= self._files | {CONFIG: self._skeleton.config.to_json_string().encode()}
+        if self._record.adapter_config:
+            files[_ADAPTER_CONFIG] = self._record.adapter_config
+        if not self._record.names:  # With a configuration beside them, transformers would look for the weights too.
+            del files[CONFIG]
+        return files
+
+
+def _check_weights(record: ModelRecord, types: Mapping[str, str]) -> None:
+    """The job may have changed the layers that `CausalLM` gave it. `types` has the run's weights, as recorded."""
+    advice = "The job has changed its model's layers, so export it without --huggingface."
+    for name in sorted(types.keys() ^ record.shapes.keys()):
+        raise Refused(f"Only one of the run and its configuration has the weight {name}. {advice}")
+    for name, text in types.items():
+        if f"{record.shapes[name]}" not in text:
+            raise Refused(f"The run's weight {name} is {text}, which does not fit its configuration. {advice}")
+        if name in record.left_out and not text.endswith(" frozen"):
+            raise Refused(f"The run has trained {name}, which is not an adapter. {advice}")
+
+
+def _differences(in_run: Mapping[str, Any], here: Mapping[str, Any], prefix: str = "") -> list[tuple[str, Any, Any]]:
+    found = []
+    for name in sorted((in_run.keys() | here.keys()) - _IDLE_SETTINGS, key=str):
+        one, other = in_run.get(name), here.get(name)
+        if isinstance(one, Mapping) and isinstance(other, Mapping):
+            found += _differences(one, other, f"{prefix}{name}.")
+        elif json.dumps(one, default=str) != json.dumps(other, default=str) and one != other:
+            found.append((f"{prefix}{name}", one, other))
+    return found

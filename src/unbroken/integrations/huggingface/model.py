@@ -1,125 +1,237 @@
 """Builds a transformers model layer by layer. The entire model exists only on the meta device, using no memory."""
 
-import copy
-import json
-import os
+import math
+from collections.abc import Iterator, Mapping
 from functools import partial
-from pathlib import Path
 from typing import Any
 
 import torch
-from safetensors import SafetensorError, safe_open
 from torch import Tensor, nn
-from transformers import AutoConfig, AutoModelForCausalLM
+from transformers import MODEL_FOR_CAUSAL_LM_MAPPING, AutoModelForCausalLM
 
 from unbroken.errors import Refused
-from unbroken.integrations.huggingface.layers import recipes
+from unbroken.integrations.huggingface.adapters import Adapters
+from unbroken.integrations.huggingface.layers import Block, Embed, Head, model_inputs
+from unbroken.integrations.huggingface.loss import Output, check_labels, labels_loss
+from unbroken.integrations.huggingface.outline import no_loss, outline
+from unbroken.integrations.huggingface.record import ModelRecord, config_file
+from unbroken.integrations.huggingface.shell import (
+    Shell,
+    hollow_copy,
+    initialize_ancestors,
+    make_constants,
+    parts,
+    place,
+)
+from unbroken.integrations.huggingface.source import (
+    CONFIG,
+    Source,
+    companion_files,
+    find_folder,
+    is_on_hub,
+    read_config,
+)
+from unbroken.integrations.huggingface.transformers_private import asks_for_eager_attention, hook_routers, initializer
+from unbroken.integrations.huggingface.weights import Weights
+from unbroken.preflight.model_library import Batches, LibraryModel
 
-Source = Any  # A transformers configuration, or the path of a local folder with config.json.
 
-_IGNORED = -100
-_ROWS_AT_A_TIME = 1024
-_ACTIVATIONS = ("transformers.activations", nn.PReLU.__module__)
+class CausalLM(LibraryModel):
+    """A causal language model as layers, from token ids to logits. Pass its `layers`, `tied` and `loss` to a `Job`."""
 
+    def __init__(
+        self,
+        source: Source,
+        peft: Any = None,
+        *,
+        pretrained: bool | None = None,
+        dtype: torch.dtype = torch.float32,
+        revision: str | None = None,
+        **settings: Any,
+    ) -> None:
+        """`source` is a folder, a name on the hub (at `revision`), or a configuration. `settings` override its values.
 
-def token_loss(logits: Tensor, target: Tensor) -> tuple[Tensor, Tensor]:
-    """Cross-entropy for `Job.loss`. `target` must already be shifted: it has each next token, or -100 to ignore."""
-    loss = nn.functional.cross_entropy(logits.flatten(0, 1).float(), target.flatten(), reduction="sum")
-    return loss, (target != _IGNORED).sum()
-
-
-class CausalLM:
-    """A causal language model as layers, from token ids to logits. Pass its `layers` and `tied` to a `Job`."""
-
-    def __init__(self, source: Source, *, pretrained: bool | None = None, dtype: torch.dtype = torch.float32) -> None:
-        """With `pretrained`, the default for a folder, the initial weights come from the folder's safetensors files."""
-        self.folder = Path(source).absolute() if isinstance(source, str | os.PathLike) else None
-        config = _read_config(self.folder) if self.folder else copy.deepcopy(source)
-        self._recipes = recipes(config, causal=getattr(config, "is_causal", None) in (None, True))
-        if self.folder and pretrained is not False and config.tie_word_embeddings:
-            config.tie_word_embeddings = not _has_own_head(self.folder, dtype)
-        with torch.device("meta"):
-            self.skeleton = AutoModelForCausalLM.from_config(config, dtype=dtype, attn_implementation="sdpa")
-        self.layers = [partial(self._build, index) for index in range(len(self._recipes))]
-        self.tied = [[(0, "tokens.weight"), (-1, "logits.weight")]] if config.tie_word_embeddings else []
-        self.names = {
-            f"{index}.{name}.{key}": f"{path}.{key}"
-            for index, recipe in enumerate(self._recipes)
-            for name, path in recipe.modules.items()
-            for key in self.skeleton.get_submodule(path).state_dict()
-        }
-        """Maps each weight's name in a run's checkpoints to its name in transformers. Tied weights map to one name."""
-        if self.tied:
-            self.names[f"{len(self.layers) - 1}.logits.weight"] = self.names["0.tokens.weight"]
+        With `pretrained`, the default unless `source` is a configuration, the initial weights are those of the source.
+        `peft` is a configuration of adapters, such as `peft.LoraConfig(...)`. Only the adapters are then trained.
+        """
+        self.folder = find_folder(source, weights=pretrained is not False, revision=revision)
         if pretrained and self.folder is None:
             raise Refused("pretrained=True needs the folder of a checkpoint, not a configuration.")
-        self._stored = self._find_weights(self.folder) if self.folder and pretrained is not False else {}
+        self._origin = {"base_model_name_or_path": str(self.folder)}
+        if self.folder and is_on_hub(source):
+            self._origin = {"base_model_name_or_path": source, "revision": self.folder.name}  # The commit.
+        config = read_config(source, self.folder, settings)
+        self.skeleton = new_skeleton(config, dtype)
+        self._weights = Weights(self.folder, self.skeleton) if self.folder and pretrained is not False else None
+        if self.folder and self._weights and self._weights.has_own_head(dtype):
+            config.tie_word_embeddings = config.get_text_config(decoder=True).tie_word_embeddings = False
+            self.skeleton = new_skeleton(config, dtype)
+            self._weights = Weights(self.folder, self.skeleton)
+        with torch.random.fork_rng(devices=[]):  # The job's own draws must not depend on these.
+            self._outline = outline(self.skeleton)
+            self._adapters = Adapters(peft, self.skeleton, self._outline.blocks) if peft is not None else None
+        if self._weights:
+            self._weights.check()
+        self._paths = self._attributes_by_layer()
+        self.layers = [partial(self._build, index) for index in range(len(self._paths))]
+        self._full_names, self.tied = self._names_and_ties(self._adapters.skeleton if self._adapters else self.skeleton)
+        ties = self.skeleton.all_tied_weights_keys
+        self.names = {name: ties.get(full, full) for name, full in self._full_names.items()}
+        """Maps each weight's name in a run's checkpoints to its name in transformers. Tied weights map to one name."""
+
+    def loss(self, output: Output, labels: Tensor) -> tuple[Tensor, Tensor]:
+        """transformers' loss, for `Job.loss`: it shifts the labels, ignores -100, and adds any balance loss."""
+        if not self._outline.has_usual_loss:
+            raise Refused(
+                f"In transformers, the loss of {type(self.skeleton).__name__} is not the cross-entropy of each next "
+                "token. Use `token_loss` with targets that are shifted already, or a loss of your own."
+            )
+        return labels_loss(output, labels)
+
+    def check_batches(self, loss: Any, batches: Batches) -> None:
+        if getattr(self.skeleton.config, "is_causal", None) in (None, True):
+            pairs = ((model_inputs(inputs[0])["input_ids"], target) for inputs, target in batches)
+            check_labels(loss, pairs, self._outline.adds_loss)
+
+    def record(self) -> bytes:
+        files = companion_files(self.folder) | {CONFIG: config_file(self.skeleton)}
+        weights = (self._adapters.skeleton if self._adapters else self.skeleton).state_dict(keep_vars=True)
+        aliases = {f"{index % len(self.layers)}.{name}" for group in self.tied for index, name in group[1:]}
+        own = {name: weights[full] for name, full in self._full_names.items() if name not in aliases}
+        shapes = {name: list(weight.shape) for name, weight in own.items()}
+        if not self._adapters:
+            return ModelRecord(files, shapes, self.names).encode()
+        saved = self._adapters.saved_names()
+        adapter_names = {name: saved[full] for name, full in self._full_names.items() if full in saved}
+        if not self._weights:  # New weights exist nowhere else, so they are exported with the adapters.
+            config = self._adapters.config_file({"base_model_name_or_path": None})
+            return ModelRecord(files, shapes, self._names_without_adapters(), adapter_names, config).encode()
+        left_out = frozenset(name for name in own if isinstance(own[name], nn.Parameter) and name not in adapter_names)
+        config = self._adapters.config_file(self._origin)
+        return ModelRecord(files, shapes, {}, adapter_names, config, left_out).encode()
+
+    def _names_without_adapters(self) -> dict[str, str]:
+        own, ties = self.skeleton.state_dict(), self.skeleton.all_tied_weights_keys
+        unwrapped = {
+            name: full.replace(".base_layer.", ".").replace(".original_module.", ".")
+            for name, full in self.names.items()
+        }
+        return {name: ties.get(full, full) for name, full in unwrapped.items() if full in own}
+
+    def _attributes_by_layer(self) -> list[dict[str, str]]:
+        """For each layer, the paths of its parts by the names of its attributes. Checkpoints have these names."""
+        found, last = parts(self.skeleton, self._outline.blocks), len(self._outline.parts) - 1
+        tokens, logits = self.skeleton.get_input_embeddings(), self.skeleton.get_output_embeddings()
+        by_layer = []
+        for index, paths in enumerate(self._outline.parts):
+            named = {"block": f"{self._outline.blocks}.{index - 1}"} if 0 < index < last else {}
+            for path in paths:
+                part, name = found[path], path.rpartition(".")[2]
+                if part is tokens or part is logits:
+                    name = "tokens" if part is tokens else "logits"
+                elif index == 0 and isinstance(part, nn.Embedding) and (name == "wpe" or "position" in name):
+                    name = "positions"
+                elif index == last and "Norm" in type(part).__name__:
+                    name = "norm"
+                named[path.replace(".", "_") if name in named else name] = path
+            by_layer.append(named)
+        return by_layer
+
+    def _names_and_ties(self, skeleton: Any) -> tuple[dict[str, str], list[list[tuple[int, str]]]]:
+        """Each weight's name in `skeleton` by its name in checkpoints, and the uses of each weight that has several."""
+        layers_with: dict[str, list[tuple[int, str]]] = {}
+        for index, paths in enumerate(self._paths):
+            for attribute, path in paths.items():
+                layers_with.setdefault(path, []).append((index, attribute))
+        names, uses = {}, dict[Tensor, list[tuple[int, str]]]()
+        weights = skeleton.state_dict(keep_vars=True)
+        for path, holders in layers_with.items():
+            part = getattr(*place(skeleton, path))
+            keys = [""] if isinstance(part, Tensor) else [f".{key}" for key in part.state_dict()]
+            for (index, attribute), key in ((holder, key) for holder in holders for key in keys):
+                names[f"{index}.{attribute}{key}"] = path + key
+                if isinstance(weight := weights[path + key], nn.Parameter):
+                    uses.setdefault(weight, []).append((index, attribute + key))
+        last = len(self._paths) - 1
+        groups = (sorted(group, key=lambda use: use[0]) for group in uses.values() if len(group) > 1)
+        return names, [[(-1 if index == last else index, name) for index, name in group] for group in groups]
 
     def _build(self, index: int) -> nn.Module:
-        recipe = self._recipes[index]
-        modules = {name: copy.deepcopy(self.skeleton.get_submodule(path)) for name, path in recipe.modules.items()}
-        layer = recipe.kind(**modules).to_empty(device="cpu")
+        found, paths, block_index = self._outline, dict(self._paths[index]), index - 1
+        is_block = 0 < index < len(self._paths) - 1
+        model = hollow_copy(self.skeleton, found.blocks, [block_index] if is_block else [])
+        make_constants(model, found.blocks)
+        if self._weights:
+            self._load(model, paths, self._weights)
+        else:
+            _draw(model, paths, found.blocks)
+        if self._adapters:
+            self._adapters.add_to(model)
+        if found.passes_router_logits:
+            hook_routers(model)
+        if found.adds_loss:
+            model.loss_function = no_loss
+        block = model.get_submodule(paths.pop("block")) if is_block else None
+        shell = Shell(model, found.blocks, found.width, owned=paths.values())
+        if block is not None:
+            return Block(shell, found, paths, block_index, block).train()
+        return (Head(shell, found, paths) if index else Embed(shell, found, paths, self)).train()
+
+    def _load(self, model: Any, paths: Mapping[str, str], weights: Weights) -> None:
+        empty = _materialize(model, paths)
         with torch.no_grad():
-            for module in layer.modules():  # Only its constructor knows an activation's initial values.
-                if type(module).__module__ in _ACTIVATIONS and module.state_dict():
-                    module.load_state_dict(type(module)().state_dict())
-            for module in modules.values():
-                if not (self._stored and module.state_dict()):  # Checkpoints do not include rotary frequencies.
-                    module.apply(self.skeleton._init_weights)
-            for name, weight in layer.state_dict(prefix=f"{index}.").items() if self._stored else ():
-                file, key = self._stored[name]
-                with safe_open(file, "pt") as tensors:
-                    weight.copy_(tensors.get_tensor(key))
-        return layer
-
-    def _find_weights(self, folder: Path) -> dict[str, tuple[Path, str]]:
-        """Finds the file and key of each weight. Only the files' headers are read."""
-        listed, shapes, found = _list_tensors(folder), self.skeleton.state_dict(), {}
-        for name, hf_name in self.names.items():
-            # A checkpoint of the model without its head, such as the original GPT-2, has no prefix.
-            keys = [hf_name, hf_name.removeprefix(f"{self.skeleton.base_model_prefix}.")]
-            if (key := next((key for key in keys if key in listed), None)) is None:
-                raise Refused(f"The checkpoint in {folder} lacks {hf_name}. Does config.json match the weights?")
-            file, shape = listed[key]
-            if shape != (expected := list(shapes[hf_name].shape)):
-                raise Refused(f"{key} in {file} has shape {shape}, but config.json implies {expected}.")
-            found[name] = file, key
-        return found
+            for name, stored in weights.read(empty):
+                empty[name].copy_(stored)
+        for weight in empty.values():
+            if isinstance(weight, nn.Parameter) and weight.is_floating_point():
+                weight.requires_grad_()  # As after `from_pretrained`, even if the constructor froze it.
 
 
-def _read_config(folder: Path) -> Any:
-    if not (folder / "config.json").is_file():
-        raise Refused(f"There is no config.json in {folder}. Download the model first, and give its folder.")
-    config = AutoConfig.from_pretrained(folder, local_files_only=True, trust_remote_code=False)
-    if getattr(config, "quantization_config", None):
-        raise Refused(f"The model in {folder} is quantized. Give one with floating-point weights.")
-    return config
+def new_skeleton(config: Any, dtype: torch.dtype) -> Any:
+    """The whole model on the meta device."""
+    if type(config) not in MODEL_FOR_CAUSAL_LM_MAPPING:
+        raise Refused(f"transformers has no causal language model of type {config.model_type}. Give a decoder's.")
+    # transformers' default attention leaves out a cap on the scores. Otherwise the choice changes only the rounding.
+    is_capped = getattr(config.get_text_config(decoder=True), "attn_logit_softcapping", None)
+    attention = "eager" if is_capped and asks_for_eager_attention(config) else None
+    with torch.device("meta"), torch.random.fork_rng(devices=[]):
+        return AutoModelForCausalLM.from_config(config, dtype=dtype, attn_implementation=attention)
 
 
-def _has_own_head(folder: Path, dtype: torch.dtype) -> bool:
-    """Whether the files have a head that is not the embedding. transformers then unties the two."""
-    listed, head = _list_tensors(folder), "lm_head.weight"
-    embedding = next((key for key in listed if key.endswith(("embed_tokens.weight", "wte.weight"))), None)
-    if head not in listed or embedding is None:
-        return False
-    with safe_open(listed[head][0], "pt") as heads, safe_open(listed[embedding][0], "pt") as embeddings:
-        first, second, rows = heads.get_slice(head), embeddings.get_slice(embedding), listed[head][1][0]
-        blocks = (slice(row, min(row + _ROWS_AT_A_TIME, rows)) for row in range(0, rows, _ROWS_AT_A_TIME))
-        same_shape = listed[head][1] == listed[embedding][1]
-        return not (same_shape and all(torch.equal(first[part].to(dtype), second[part].to(dtype)) for part in blocks))
+def _materialize(model: Any, paths: Mapping[str, str]) -> dict[str, Tensor]:
+    """Gives memory to the weights of the parts at `paths`, and returns them by name. Their values are not set."""
+    made = {}
+    for path in paths.values():
+        part = getattr(*place(model, path))
+        for name in [path] if isinstance(part, Tensor) else part.state_dict(prefix=f"{path}."):
+            owner, attribute = place(model, name)
+            weight = getattr(owner, attribute)
+            made[name] = torch.empty_like(weight, device="cpu")
+            if isinstance(weight, nn.Parameter):
+                made[name] = nn.Parameter(made[name], weight.requires_grad)
+            setattr(owner, attribute, made[name])
+    return made
 
 
-def _list_tensors(folder: Path) -> dict[str, tuple[Path, list[int]]]:
-    single, index = folder / "model.safetensors", folder / "model.safetensors.index.json"
-    listed: dict[str, tuple[Path, list[int]]] = {}
-    try:
-        sharded = index.exists() and not single.exists()
-        names = set(json.loads(index.read_text())["weight_map"].values()) if sharded else {single.name}
-        for file in (folder / name for name in sorted(names)):
-            with safe_open(file, "pt") as tensors:
-                listed |= {key: (file, tensors.get_slice(key).get_shape()) for key in tensors.keys()}  # noqa: SIM118
-    except (OSError, SafetensorError, ValueError, KeyError) as error:
-        raise Refused(
-            f"Cannot read the safetensors checkpoint in {folder}: {error}. For new weights, pass pretrained=False."
-        ) from None
-    return listed
+@torch.no_grad()
+def _draw(model: Any, paths: Mapping[str, str], blocks: str) -> None:
+    """Gives the parts at `paths` new weights, as transformers does."""
+    weights = _materialize(model, paths)
+    for weight in weights.values():
+        weight.fill_(math.nan if weight.is_floating_point() else 0)
+    for path in paths.values():
+        part = getattr(*place(model, path))
+        for name, module in _children_first(part, path) if isinstance(part, nn.Module) else ():
+            is_activation = isinstance(module, nn.PReLU) or type(module).__module__ == "transformers.activations"
+            if is_activation and module.state_dict():
+                module.load_state_dict(type(module)().state_dict())  # Only its constructor knows its initial values.
+            initializer(model, name)(module)
+    initialize_ancestors(model, blocks)
+    for name in (name for name, weight in weights.items() if weight.isnan().any()):
+        raise Refused(f"transformers has no rule for a new {name} of {type(model).__name__}. Start from a checkpoint.")
+
+
+def _children_first(module: nn.Module, path: str) -> Iterator[tuple[str, nn.Module]]:
+    for name, child in module.named_children():
+        yield from _children_first(child, f"{path}.{name}")
+    yield path, module

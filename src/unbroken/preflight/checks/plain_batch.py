@@ -4,6 +4,7 @@ This shares no code with numerics/batches.py on purpose: a mistake that both mad
 """
 
 import time
+from collections.abc import Mapping
 from typing import Any
 
 from torch import Tensor
@@ -27,7 +28,10 @@ def plain_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> 
         indices.append(index := order.example(position))
         examples.append(_example(model, index, position, f"{when}, on example {index}"))
     with model.calls("collate", f"{when}, on examples {indices}", "collate", step, micro_batch):
-        inputs, target = (job.collate or default_collate)(examples)
+        collated = (job.collate or default_collate)(examples)
+        if isinstance(collated, Mapping):
+            collated = {name: collated[name] for name in collated if name != "labels"}, collated["labels"]
+        inputs, target = collated
     copies = {id(t): _transfer(model, t) for t in tree_leaves((inputs, target)) if isinstance(t, Tensor)}
     inputs, target = tree_map_only(Tensor, lambda t: copies[id(t)], (inputs, target))
     relations = batch_relations([t for t in tree_leaves((inputs, target)) if isinstance(t, Tensor)], inputs)

@@ -47,7 +47,7 @@ def assemble(
     profile = msgspec.structs.replace(profile, sparse_dims=probes[-1].sparse_dims)
     identity = JobIdentity(REVISION, file.arithmetic, profile.order, _settings(job, probes), rates, held)
     bits = BitsIdentity(*model.device.describe(), kernels, examples, {name: p.digest for name, p in by_name.items()})
-    return PreflightResult(profile, identity, bits, _sources(file), file=file)
+    return PreflightResult(profile, identity, bits, _sources(file), file=file, model_record=probes[0].model_record)
 
 
 def _settings(job: Job, probes: Sequence[LayerProbe]) -> dict[str, str]:

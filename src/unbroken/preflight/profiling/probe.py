@@ -18,6 +18,7 @@ from unbroken.numerics.model import Model
 from unbroken.numerics.optimizer_plan import ParameterSpec
 from unbroken.numerics.state import SCALARS
 from unbroken.numerics.tensors import Tensors
+from unbroken.preflight import model_library
 from unbroken.preflight.checks import counters
 from unbroken.preflight.checks import layers as checks
 from unbroken.preflight.checks.all_rates import scheduled_kinds, scheduler_hashes
@@ -84,6 +85,7 @@ class LayerProbe(msgspec.Struct, frozen=True):
     schedule_owners: dict[str, tuple[bytes, ...]] = {}
     """The layer states that they are from, with their `corner_values`."""
     has_random_rates: bool = False
+    model_record: bytes = b""
     sparse_dims: dict[str, int] = {}
     """`JobProfile.sparse_dims`, for this layer and all earlier ones."""
     counts: bool = False
@@ -124,6 +126,7 @@ def _probe(
 ) -> tuple[LayerProbe, Activations]:
     settings = checks.process_settings()
     build_layer(model, index)
+    model_record = model_library.examine(model) if index == 0 else b""
     signature = _signature(model, index, inputs)
     alike = sorted((probe.profile for probe in earlier if probe.signature == signature), key=lambda p: p.seconds)
     typical = alike[len(alike) // 2] if len(alike) >= FULL_PROBES else None
@@ -191,6 +194,7 @@ def _probe(
         schedules=schedules,
         schedule_owners={state.name: corner_values(state) for state in scheduled.values()},
         has_random_rates=model.has_random_rates,
+        model_record=model_record,
         sparse_dims=dict(model.sparse_dims),
         has_own_optimizer=not typical and any(state.has_own_optimizer for state in states),
     )

@@ -1,0 +1,34 @@
+"""Turns text files into flat files of token ids, for examples/smollm.py and examples/llama.py."""
+
+import argparse
+from pathlib import Path
+
+import numpy
+from transformers import AutoTokenizer
+
+SHARD_TOKENS = 1 << 19
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("tokenizer", help="a model's folder, or its name on the hub")
+    parser.add_argument("out", type=Path, help="a new folder for the shards")
+    parser.add_argument("texts", type=Path, nargs="+", help="one document each, in UTF-8")
+    args = parser.parse_args()
+    if any(args.out.glob("*.bin")):
+        parser.error(f"{args.out} has shards already, which a run may be reading. Choose another folder.")
+    args.out.mkdir(parents=True, exist_ok=True)
+    tokenizer = AutoTokenizer.from_pretrained(args.tokenizer)
+    kind = "uint16" if len(tokenizer) <= 1 << 16 else "uint32"
+    tokens: list[int] = []
+    shards = 0
+    for number, path in enumerate(args.texts, start=1):
+        tokens += [*tokenizer.encode(path.read_text("utf-8", "replace"), verbose=False), tokenizer.eos_token_id]
+        if len(tokens) >= SHARD_TOKENS or number == len(args.texts):
+            numpy.array(tokens, kind).tofile(args.out / f"{shards:05}.bin")
+            tokens, shards = [], shards + 1
+    print(f"wrote {shards} shards of {kind} to {args.out}")
+
+
+if __name__ == "__main__":
+    main()

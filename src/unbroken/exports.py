@@ -1,0 +1,47 @@
+"""Loads an export into a model, with the parts that `load_state_dict` cannot take from a safetensors file."""
+
+import json
+import os
+from pathlib import Path
+from typing import Any
+
+import torch
+from safetensors import SafetensorError
+from safetensors.torch import load_file
+from torch import Tensor, nn
+
+from unbroken.errors import Refused
+from unbroken.numerics import extra_state
+from unbroken.numerics.state import EXTRA, State, can_flatten, read_json, unflatten
+from unbroken.observe.export import EXTRA_STATE, INDEX, SINGLE
+
+
+def load_export(model: nn.Module, folder: str | os.PathLike[str]) -> None:
+    """Loads what `unbroken export` wrote into `nn.Sequential(*layers)`. Refuses a missing or spare weight.
+
+    Sparse buffers, and extra state that a checkpoint cannot hold, are constants. They stay as their builders made them.
+    """
+    tensors = _read(Path(folder))
+    state: dict[str, Any] = {name: tensor for name, tensor in tensors.items() if not name.startswith(EXTRA)}
+    constants = set()
+    for name, built in model.state_dict().items():
+        is_extra = name.endswith(extra_state.KEY)
+        if is_extra and EXTRA + name in tensors and can_flatten(built):
+            state[name] = unflatten(read_json(tensors[EXTRA + name]), tensors, torch.device("cpu"))[0]
+        elif (is_extra and not can_flatten(built)) or (isinstance(built, Tensor) and built.layout != torch.strided):
+            constants.add(name)
+        elif isinstance(built, Tensor) and built.dtype == torch.complex128 and name in state:
+            state[name] = torch.view_as_complex(state[name].double())  # safetensors has it as pairs of float64.
+    missing, unexpected = model.load_state_dict(state, strict=False)
+    if problems := [f"lacks {name}" for name in missing if name not in constants] + [f"has {n}" for n in unexpected]:
+        raise Refused(f"The export in {folder} does not fit this model: it {problems[0]}. Build the job's own layers.")
+
+
+def _read(folder: Path) -> State:
+    try:
+        index = folder / INDEX
+        names = set(json.loads(index.read_bytes())["weight_map"].values()) if index.exists() else {SINGLE}
+        names |= {EXTRA_STATE} if (folder / EXTRA_STATE).exists() else set()
+        return {name: tensor for file in sorted(names) for name, tensor in load_file(folder / file).items()}
+    except (OSError, SafetensorError, ValueError, KeyError) as error:
+        raise Refused(f"Cannot read an export in {folder}: {error}. Give the OUT of `unbroken export`.") from None

@@ -1,0 +1,72 @@
+"""Adds PEFT's adapters, such as LoRA's, to the blocks and modules that one layer holds."""
+
+import copy
+import json
+import warnings
+from collections.abc import Mapping
+from typing import Any
+
+import torch
+
+from unbroken.errors import Refused
+
+_METHODS = ("LORA", "IA3", "LOHA", "LOKR")
+"""These only wrap modules. Other methods share tensors among layers, or add to the model's inputs or loss."""
+_INITIALIZATIONS = (True, False, "gaussian", "orthogonal")
+"""The others change the model's own weights, or need a pass over the data."""
+
+
+class Adapters:
+    def __init__(self, config: Any, skeleton: Any, blocks: str) -> None:
+        """`skeleton` is the whole model on the meta device, and stays as it is. `blocks` is the path of its blocks."""
+        _check(config)
+        from peft import get_peft_model
+
+        self._config, self._blocks = copy.deepcopy(config), blocks
+        try:
+            self._wrapped = get_peft_model(copy.deepcopy(skeleton), copy.deepcopy(config))
+        except (ValueError, TypeError) as error:
+            raise Refused(f"peft cannot adapt {type(skeleton).__name__}: {error}") from None
+        self.skeleton = self._wrapped.get_base_model()
+        """The model with its adapters."""
+        pairs = enumerate(zip(skeleton.get_submodule(blocks), self.skeleton.get_submodule(blocks), strict=True))
+        self._adapted_blocks = {i: old for i, (old, new) in pairs if old.state_dict().keys() != new.state_dict().keys()}
+
+    def add_to(self, model: Any) -> None:
+        """Adds the adapters to a `hollow_copy` of the model, and freezes the model's own weights."""
+        from peft import get_peft_model
+
+        blocks = model.get_submodule(self._blocks)
+        if self._adapted_blocks and not any(blocks[index].state_dict() for index in self._adapted_blocks):
+            index, block = next(iter(self._adapted_blocks.items()))
+            blocks[index] = copy.deepcopy(block)  # peft refuses a model in which it finds nothing to adapt.
+        with warnings.catch_warnings():
+            warnings.simplefilter("ignore")  # They were given for the whole model.
+            get_peft_model(model, copy.deepcopy(self._config))
+
+    def saved_names(self) -> dict[str, str]:
+        """Maps the names of the weights that peft saves to their names in its file."""
+        from peft import get_peft_model_state_dict
+
+        weights = self._wrapped.state_dict()
+        numbered = {name: torch.full((1,), number) for number, name in enumerate(weights)}
+        saved = get_peft_model_state_dict(self._wrapped, state_dict=numbered, save_embedding_layers=False)
+        names = [name.removeprefix("base_model.model.") for name in weights]
+        return {names[int(number)]: name for name, number in saved.items()}
+
+    def config_file(self, origin: Mapping[str, str | None]) -> bytes:
+        """`origin` has the settings that say where peft finds the model without its adapters."""
+        settings = self._wrapped.peft_config["default"].to_dict()
+        settings |= {**origin, "inference_mode": True}
+        return json.dumps(settings, indent=2, sort_keys=True, default=sorted).encode()
+
+
+def _check(config: Any) -> None:
+    method = getattr(getattr(config, "peft_type", None), "value", None)
+    if method not in _METHODS:
+        raise Refused(f"`peft` takes a LoraConfig, IA3Config, LoHaConfig or LoKrConfig, not {type(config).__name__}.")
+    if getattr(config, "init_lora_weights", True) not in _INITIALIZATIONS:
+        raise Refused(f"init_lora_weights={config.init_lora_weights!r} needs the whole model. Leave it at True.")
+    for setting in ("alora_invocation_tokens", "layer_replication", "trainable_token_indices", "arrow_config"):
+        if getattr(config, setting, None):
+            raise Refused(f"peft's {setting} needs the whole model. Leave it out.")

@@ -1,0 +1,39 @@
+"""What a run records of its model, so that an export needs neither the job nor the folder that it began with."""
+
+import copy
+from typing import Any
+
+import msgspec
+
+from unbroken.errors import Damaged
+
+
+class ModelRecord(msgspec.Struct, frozen=True):
+    files: dict[str, bytes]
+    """By name: the configuration, the tokenizer's files and the settings for `generate`."""
+    shapes: dict[str, list[int]]
+    """Of all weights, by their names in checkpoints. A tied weight is there once."""
+    names: dict[str, str]
+    """From the names in checkpoints to those in transformers. Empty if adapters are trained on a pretrained model."""
+    adapter_names: dict[str, str] = {}
+    """From the names in checkpoints to those in peft's file."""
+    adapter_config: bytes | None = None
+    left_out: frozenset[str] = frozenset()
+    """The parameters that peft takes from the pretrained model, and that a run must not train."""
+
+    def encode(self) -> bytes:
+        return msgspec.msgpack.encode(self)
+
+    @staticmethod
+    def decode(data: bytes) -> "ModelRecord":
+        try:
+            return msgspec.msgpack.decode(data, type=ModelRecord)
+        except msgspec.DecodeError as error:
+            raise Damaged(f"The run's record of its model cannot be read: {error}. Upgrade Unbroken.") from None
+
+
+def config_file(skeleton: Any) -> bytes:
+    """The model's config.json."""
+    config = copy.deepcopy(skeleton.config)
+    config.architectures = [type(skeleton).__name__]
+    return str(config.to_json_string()).encode()

@@ -1,0 +1,75 @@
+"""Finds a model's folder, configuration and tokenizer, from what the user gave `CausalLM`."""
+
+import copy
+import os
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+from huggingface_hub import snapshot_download, try_to_load_from_cache
+from huggingface_hub.utils.tqdm import disable_progress_bars
+from transformers import AutoConfig, PreTrainedConfig
+
+from unbroken.errors import Refused
+
+Source = Any  # A folder with config.json, a model's name on the hub, or a transformers configuration.
+
+CONFIG = "config.json"
+_WEIGHT_FILES = ("model*.safetensors", "model.safetensors.index.json")
+_COMPANION_FILES = (
+    *("*tokenizer*", "tokenization_*.py", "*_tokens*.json", "*vocab*", "merges.txt", "tekken.json"),
+    *("*.model", "*.spm", "*.tiktoken", "bpe.codes", "dict.txt", "emoji.json", "byte_maps.json", "word_*.json"),
+    *("chat_template.*", "additional_chat_templates/*.jinja", "*processor_config.json", "generation_config.json"),
+)
+"""The files of transformers' tokenizers and processors, and the settings for `generate`."""
+
+
+def is_on_hub(source: Source) -> bool:
+    return isinstance(source, str) and not os.path.exists(os.path.expanduser(source))
+
+
+def find_folder(source: Source, weights: bool, revision: str | None = None) -> Path | None:
+    """None for a configuration. A model on the hub is downloaded to the usual cache, with its `weights` or without."""
+    if isinstance(source, PreTrainedConfig):
+        return None
+    if not isinstance(source, str | os.PathLike):
+        raise Refused(f"CausalLM takes a folder, a name on the hub or a configuration, not a {type(source).__name__}.")
+    if not is_on_hub(source):
+        return Path(source).expanduser().absolute()
+    patterns = [CONFIG, *_COMPANION_FILES, *(_WEIGHT_FILES if weights else ())]
+    try:
+        # A worker that restarts must build the same model, even if the hub has a newer one by then.
+        if isinstance(cached := try_to_load_from_cache(str(source), CONFIG, revision=revision), str):
+            with disable_progress_bars():
+                return Path(snapshot_download(str(source), revision=Path(cached).parent.name, allow_patterns=patterns))
+        return Path(snapshot_download(str(source), revision=revision, allow_patterns=patterns))
+    except Exception as error:
+        reason = str(error).strip().partition("\n")[0]
+        raise Refused(f"There is no folder {source}, and the Hugging Face hub gives no such model: {reason}") from None
+
+
+def read_config(source: Source, folder: Path | None, settings: Mapping[str, Any]) -> Any:
+    """A configuration of our own, with the `settings` applied."""
+    if folder and not (folder / CONFIG).is_file():
+        raise Refused(f"There is no {CONFIG} in {folder}. Give the folder of a whole model, as save_pretrained writes.")
+    try:
+        config = AutoConfig.from_pretrained(folder, trust_remote_code=False) if folder else copy.deepcopy(source)
+    except (OSError, ValueError) as error:
+        raise Refused(f"Cannot read {folder}/{CONFIG}: {error}") from None
+    if getattr(config, "quantization_config", None):
+        raise Refused(f"The model {folder or ''} is quantized. Give one with floating-point weights.")
+    for name, value in settings.items():
+        owner = config if hasattr(config, name) else config.get_text_config(decoder=True)
+        if not hasattr(owner, name):
+            raise Refused(f"CausalLM has no argument {name}, and {type(config).__name__} has no such setting.")
+        setattr(owner, name, value)
+    config.return_dict = True  # The layers read the model's outputs by name.
+    return config
+
+
+def companion_files(folder: Path | None) -> dict[str, bytes]:
+    """By name, the contents of the files that a trained model needs beside its weights and its configuration."""
+    if folder is None:
+        return {}
+    files = {file for pattern in _COMPANION_FILES for file in folder.glob(pattern) if file.is_file()}
+    return {file.relative_to(folder).as_posix(): file.read_bytes() for file in sorted(files)}

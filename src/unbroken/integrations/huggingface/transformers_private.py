@@ -1,0 +1,49 @@
+"""Every use of transformers' private API."""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from typing import Any
+
+from torch import Tensor, nn
+from transformers import PreTrainedModel
+from transformers.utils import output_capturing
+
+_ROUTER_LOGITS = "router_logits"
+
+
+def initializer(model: Any, path: str) -> Callable[[nn.Module], None]:
+    """The function that gives a module at `path` its first values: that of the innermost model around it."""
+    names = path.split(".") if path else []
+    around = (model.get_submodule(".".join(names[:depth])) for depth in range(len(names), -1, -1))
+    initialize: Callable[[nn.Module], None] = next(m for m in around if isinstance(m, PreTrainedModel))._init_weights
+    return initialize
+
+
+def is_collecting_router_logits() -> bool:
+    """Whether the model whose `forward` is running collects its routers' logits with transformers' hooks."""
+    return _ROUTER_LOGITS in (output_capturing._active_collector.get() or ())
+
+
+def collected_router_logits() -> list[Tensor]:
+    """The list from which the model whose `forward` is running will compute its balance loss."""
+    collected: list[Tensor] = output_capturing._active_collector.get()[_ROUTER_LOGITS]
+    return collected
+
+
+def hook_routers(model: Any) -> None:
+    output_capturing.maybe_install_capturing_hooks(model)
+
+
+@contextmanager
+def collecting_router_logits() -> Iterator[list[Tensor]]:
+    """Yields a list that gets the logits of each router that runs, after `hook_routers`."""
+    collected: list[Tensor] = []
+    token = output_capturing._active_collector.set({_ROUTER_LOGITS: collected})
+    try:
+        yield collected
+    finally:
+        output_capturing._active_collector.reset(token)
+
+
+def asks_for_eager_attention(config: Any) -> bool:
+    return bool(config._attn_implementation == "eager")

@@ -1,0 +1,58 @@
+"""Lets a library that made the job's layers, such as `unbroken.huggingface`, check the job and describe its model."""
+
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from typing import Any
+
+from unbroken.errors import JobFailed
+from unbroken.numerics.batches import load_batch, load_held_out
+from unbroken.numerics.model import Model
+
+Batches = Iterable[tuple[tuple[Any, ...], Any]]
+"""The first layer's arguments and the target, for each of some micro-batches. They are loaded on demand."""
+
+_MOST_MICRO_BATCHES = 16
+
+
+class LibraryModel:
+    """A module of the first layer has one as its attribute `library_model`."""
+
+    def check_batches(self, loss: Any, batches: Batches) -> None:
+        """Refuses data that does not suit the job's `loss`."""
+        raise NotImplementedError
+
+    def record(self) -> bytes:
+        """What an export needs beside a checkpoint. The run keeps it."""
+        raise NotImplementedError
+
+    def __deepcopy__(self, memo: object) -> "LibraryModel":
+        return self
+
+
+def examine(model: Model) -> bytes:
+    """Applies the library's checks, and returns its record. Empty without a library. `model` holds the first layer."""
+    for module in model.layers[0].modules():
+        if isinstance(library := vars(module).get("library_model"), LibraryModel):
+            # A layer of the user's own around the library's may take other inputs.
+            if module is model.layers[0]:
+                library.check_batches(model.job.loss, _training_batches(model))
+                library.check_batches(model.job.loss, _held_out_batches(model))
+            return library.record()
+    return b""
+
+
+def _training_batches(model: Model) -> Iterator[tuple[tuple[Any, ...], Any]]:
+    order = model.order
+    for number in range(min(_MOST_MICRO_BATCHES, model.job.steps * order.micro_batches)):
+        step, micro_batch = divmod(number, order.micro_batches)
+        with suppress(JobFailed):  # The run reports a bad example when it gets there.
+            batch = load_batch(model, order, step + 1, micro_batch)
+            yield batch.inputs, batch.target
+
+
+def _held_out_batches(model: Model) -> Iterator[tuple[tuple[Any, ...], Any]]:
+    size = 0 if model.job.eval_dataset is None else model.held_out_size
+    for micro_batch in range(min(_MOST_MICRO_BATCHES, -(-size // model.job.micro_batch))):
+        with suppress(JobFailed):
+            batch = load_held_out(model, micro_batch, "at set-up")
+            yield batch.inputs, batch.target

@@ -1,0 +1,69 @@
+"""Adapters train as in peft, and their export loads there."""
+
+import copy
+from pathlib import Path
+from typing import Any
+
+import pytest
+import torch
+from torch import nn
+from transformers import AutoModelForCausalLM
+
+from tests.integrations import tiny_models
+from tests.integrations.tiny_models import agree, examples, job_of, own_results, results, save_model, tiny_config
+from tests.support.harness import sets, unbroken
+from tests.support.inprocess import train
+from unbroken.errors import Refused
+from unbroken.huggingface import CausalLM, export
+from unbroken.numerics.model import empty_model
+from unbroken.numerics.reference import build_whole
+
+peft = pytest.importorskip("peft")
+JOB = Path(tiny_models.__file__)
+TOKENS = torch.stack([example["input_ids"] for example in examples("plain")])
+
+
+@pytest.mark.parametrize(
+    "adapters",
+    [
+        peft.LoraConfig(target_modules="all-linear", use_dora=True),
+        peft.LoraConfig(target_modules=["embed_tokens", "v_proj"], bias="lora_only"),
+        peft.LoraConfig(target_modules=["q_proj"], layers_to_transform=[1], modules_to_save=["lm_head"]),
+        peft.IA3Config(target_modules=["k_proj", "down_proj"], feedforward_modules=["down_proj"]),
+    ],
+)
+def test_adapters_train_as_in_peft(adapters: Any, tmp_path: Path) -> None:
+    original = save_model("qwen2", tmp_path, depth=2, tie_word_embeddings=True)
+    model, wrapped = CausalLM(tmp_path, adapters), peft.get_peft_model(original, copy.deepcopy(adapters))
+    build_whole(job := empty_model(job_of(model)))
+    initial = {model.names[name]: p for name, p in nn.Sequential(*job.layers.values()).named_parameters()}
+    trained = {name for name, p in wrapped.get_base_model().named_parameters() if p.requires_grad}
+    assert {name for name, p in initial.items() if p.requires_grad} == trained
+    wrapped.get_base_model().load_state_dict({name: initial[name] for name in trained}, strict=False)
+    assert agree(results(job_of(model)), own_results(wrapped))
+
+
+@pytest.mark.parametrize("pretrained", [True, False])
+def test_an_adapter_loads_in_peft(pretrained: bool, tmp_path: Path) -> None:
+    save_model("llama", folder := tmp_path / "model", depth=2, tie_word_embeddings=True)
+    lora = {"target_modules": ["q_proj", "up_proj"], "modules_to_save": ["norm"], "task_type": "CAUSAL_LM"}
+    given = {"source": str(folder), "lora": lora, "pretrained": pretrained}
+    unbroken("reference", JOB, *sets(**given), "--dir", tmp_path / "run")
+    export(str(tmp_path / "run"), str(out := tmp_path / "out"))
+    assert (out / "model.safetensors").exists() != pretrained
+    loaded = (peft.AutoPeftModelForCausalLM if pretrained else AutoModelForCausalLM).from_pretrained(out)
+    trained = nn.Sequential(*train(tiny_models.job(**given))[1].layers.values())
+    torch.testing.assert_close(loaded(TOKENS).logits, trained(TOKENS))
+
+
+@pytest.mark.parametrize(
+    ("adapters", "complaint"),
+    [
+        (peft.PromptTuningConfig(num_virtual_tokens=2), "not PromptTuningConfig"),
+        (peft.LoraConfig(init_lora_weights="pissa"), "needs the whole model"),
+        (peft.LoraConfig(target_modules=["nothing"]), "peft cannot adapt"),
+    ],
+)
+def test_other_adapters_are_refused(adapters: Any, complaint: str) -> None:
+    with pytest.raises(Refused, match=complaint):
+        CausalLM(tiny_config("llama"), adapters)
