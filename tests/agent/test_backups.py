@@ -6,16 +6,15 @@ import threading
 from collections.abc import Iterator
 from contextlib import nullcontext
 from functools import partial
-from itertools import count, takewhile
+from itertools import count
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
-import msgspec
 import pytest
 
-from tests.agent.test_going_back import advice, obeys, record_steps, standing_steps
-from tests.checkpoint.test_timelines import newest, save, seq
+from tests.agent.test_going_back import obeys, record_steps, standing_steps
+from tests.checkpoint.test_timelines import current, newest, save, seq
 from tests.simulation.store import Files
 from tests.support.checkpoint_runs import assert_exact, last, run, start, step_on
 from tests.support.harness import PATIENCE, Command
@@ -24,9 +23,7 @@ from unbroken import events
 from unbroken.agent import going_back
 from unbroken.agent.copies import CopyCheck
 from unbroken.agent.startup_checks import forgotten_timeline, register, require_one_cluster, require_registered_run
-from unbroken.checkpoint import catalog, timelines
-from unbroken.checkpoint.records import in_doubt
-from unbroken.checkpoint.records.logs import Evidence, history_log, read_recorded_results
+from unbroken.checkpoint.records.logs import Evidence, evidence_log, history_log, read_evidence, read_recorded_results
 from unbroken.checkpoint.store import StoreError
 from unbroken.comm.etcd import Etcd
 from unbroken.comm.sockets import Keys
@@ -86,7 +83,7 @@ def test_a_backup_goes_beyond_the_forgotten_timeline_once_and_spends_no_from_sav
     save(store := Files(), 0, 10, 20)
     for _ in range(2):
         going_back.resume_backup(store, STARTED, forgotten=2)
-        assert timelines.current(store) == 3 and newest(store) == (20, 0)
+        assert current(store) == 3 and newest(store) == (20, 0)
     save(store, 3, 30)
     assert obeys(store, 20) and not obeys(store, 20)
 
@@ -101,7 +98,11 @@ def test_the_logs_that_a_woken_host_writes_into_a_backup_do_not_count() -> None:
     assert max(read_recorded_results(store, 20, pytest.fail).steps) == 22
     kept, discarded = (Evidence("worker", step, 1, {}, {}, {}, {}) for step in (22, 23))
     anew = Evidence("worker", 23, seq(1, 0).generation, {}, {}, {}, {})
-    assert list(in_doubt.valid_evidence([kept, discarded, anew], timelines.read(store))) == [kept, anew]
+    log = evidence_log(store, "worker")
+    for record in (kept, discarded, anew):
+        log.append(record)
+    log.flush()
+    assert list(read_evidence(store)) == [kept, anew]
 
 
 def test_the_name_of_a_forgotten_checkpoint_lets_in_nothing_but_a_backup_of_that_run(
@@ -451,51 +452,3 @@ def test_a_copy_at_the_live_run_s_own_path_is_waited_for_like_a_late_mount(
         monkeypatch.setattr("unbroken.agent.copies.read_status", lambda _: SimpleNamespace(generation=1))
     with pytest.raises(StoreError, match="mounted") if waits else nullcontext():
         copy_check(etcd, store, "/run").refuse_a_copy()
-
-
-def older_run(monkeypatch: pytest.MonkeyPatch) -> Files:
-    monkeypatch.setattr(going_back, "read_run", lambda _: SimpleNamespace(job=SimpleNamespace(revision=1)))
-    save(store := Files(), 0, 10, 20)
-    return store
-
-
-def test_going_back_leaves_a_marker_that_stops_only_a_coordinator_of_an_older_version(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    store = older_run(monkeypatch)
-    assert obeys(store, 10)
-    assert "Upgrade" in msgspec.json.decode(store.get("in-doubt.json") or b"", type=events.Failed).message
-    assert in_doubt.marked(store) is None and in_doubt.marked(store, also=0) is None
-    in_doubt.mark(store, events.Failed(0, "A late finding.", 1, (5, 12)), [10], timeline=0)
-    assert in_doubt.marked(store) and advice(store, 5, 12) == 0
-
-
-def test_a_from_save_that_is_refused_leaves_the_run_open_to_older_versions(monkeypatch: pytest.MonkeyPatch) -> None:
-    store = older_run(monkeypatch)
-    with pytest.raises(Refused, match="no such checkpoint"):
-        obeys(store, 15)
-    assert store.get("in-doubt.json") is None
-
-
-def clean_up_as_fae5830_does(store: Files, kept: set[int]) -> None:
-    """It deletes the manifests of the other steps, and then their files, until it meets a name that it refuses."""
-    steps = {path: int(path.split("/")[1].removeprefix("step-")) for path in store.list("saves")}
-    for step in {*steps.values()} - kept:
-        store.delete(f"receipts/step-{step:09}")
-        store.delete(f"saves/step-{step:09}/manifest.json")
-    for path in takewhile(str.isprintable, (path for path, step in steps.items() if step not in kept)):
-        store.delete(path)
-
-
-@pytest.mark.parametrize("kept", [{400}, {1, 400}, {2, 400}], ids=str)
-@pytest.mark.parametrize("saved", [(), (15,)], ids=str)
-def test_a_timeline_s_checkpoints_are_out_of_an_older_version_s_reach(
-    monkeypatch: pytest.MonkeyPatch, saved: tuple[int, ...], kept: set[int]
-) -> None:
-    store = older_run(monkeypatch)
-    assert obeys(store, 10)
-    save(store, 1, *saved)
-    catalog.clean(store)
-    clean_up_as_fae5830_does(store, kept)
-    catalog.clean(store)
-    assert catalog.saved_steps(store) == [10, *saved] and newest(store) == ((15, 1) if saved else (10, 0))

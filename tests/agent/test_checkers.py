@@ -10,15 +10,16 @@ from pathlib import Path
 import psutil
 import zmq
 
+from tests.checkpoint.test_timelines import go_back, mark, save
 from tests.support.checkpoint_runs import last, start, step_on
 from tests.support.fault_trial import boss
 from tests.support.harness import JOBS, Command, sets, unbroken
 from tests.support.servers import EtcdCluster, eventually
 from unbroken.agent.fork_client import Child
 from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
-from unbroken.checkpoint import timelines
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.store import open_store
+from unbroken.comm.messages import Finding
 from unbroken.comm.settings import Cadence, Settings
 from unbroken.comm.sockets import encode
 from unbroken.comm.spot_checks import Unchecked
@@ -80,14 +81,19 @@ def test_a_user_who_may_not_raise_a_priority_loses_no_sample(tmp_path: Path) -> 
 
 
 def test_a_second_finding_soon_after_going_back_names_the_same_checkpoint(tmp_path: Path) -> None:
-    store = open_store(str(tmp_path))
-    assert in_doubt.mark(store, finding(5050, 5150), [5000, 5100, 5140]).message.endswith("--from-save 5000.")
-    timelines.begin(store, Started(0, "", 5000, None, 9000, True, timeline=1, retracts_from=5050))
-    again = in_doubt.mark(store, finding(4933, 5033), [5000, 5020, 5030], timeline=1)
+    def record(step: int, timeline: int) -> Failed:
+        return in_doubt.record(store, Finding("a host is wrong.", step, step), step, 9000, timeline)
+
+    save(store := open_store(str(tmp_path)), 0, 5000, 5100, 5140)
+    assert record(5149, timeline=0).message.endswith("--from-save 5000.")
+    go_back(store, Started(0, "", 5000, None, 9000, True, timeline=1, retracts_from=5050))
+    save(store, 1, 5020, 5030)
+    again = record(5032, timeline=1)
     assert again.in_doubt == (5001, 5033) and "steps 5001 to 5033" in again.message
     assert again.message.endswith("a host is wrong. Then resume with --timeline 2 --from-save 5000.")
-    timelines.begin(store, Started(0, "", 0, None, 9000, True, timeline=2, retracts_from=5001))
-    assert in_doubt.mark(store, finding(1, 33), [20, 30], timeline=2).message.endswith("--from-save 0.")
+    go_back(store, Started(0, "", 0, None, 9000, True, timeline=2, retracts_from=5001))
+    save(store, 2, 20, 30)
+    assert record(32, timeline=2).message.endswith("--from-save 0.")
 
 
 def test_a_coordinator_that_missed_a_finding_does_not_carry_the_run_on(tmp_path: Path) -> None:
@@ -96,7 +102,7 @@ def test_a_coordinator_that_missed_a_finding_does_not_carry_the_run_on(tmp_path:
     with start(directory, "--save-every", 2, "--keep-saves", 1000) as run:
         safe = run.wait_for("saved")["step"]
         step_on(run)
-        failure = in_doubt.mark(open_store(str(directory)), finding(safe + 1, last(run, "step")), [safe])
+        failure = mark(open_store(str(directory)), safe + 1, last(run, "step"))
         os.kill(boss(run.wait_for("layout")), signal.SIGKILL)
         (failed,) = run.wait(1).all("failed")
         assert (failed["message"], tuple(failed["in_doubt"])) == (failure.message, failure.in_doubt)

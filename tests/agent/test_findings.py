@@ -37,7 +37,7 @@ from unbroken.checkpoint.store.timeouts import ReadThreads
 from unbroken.comm.etcd import Etcd
 from unbroken.comm.messages import Finding
 from unbroken.comm.sample_files import new_file
-from unbroken.comm.settings import CHECK_LAG, CHECK_SECONDS, KEPT, Cadence, Credentials, Settings
+from unbroken.comm.settings import CHECK_LAG, CHECK_SECONDS, Cadence, Credentials, Settings
 from unbroken.comm.sockets import Keys, encode
 from unbroken.comm.spot_checks import SpotCheck, SpotCheckResult, UpdateKept, receive_with_file, send_with_file
 from unbroken.coordinator.binding import Binding, ClusterNotes
@@ -48,7 +48,7 @@ from unbroken.numerics.job_file import JobFile
 from unbroken.observe.export import export
 from unbroken.plan.layout import LayoutConfig
 
-OWED = unmarked.Unmarked(Finding("wrong", 290, 306), 300, 1000, KEPT, 0)
+OWED = unmarked.Unmarked(Finding("wrong", 290, 306), 300, 1000, 0)
 
 
 class Host:

@@ -2,26 +2,27 @@
 
 import re
 import signal
+import time
 from dataclasses import replace
 from pathlib import Path
 from queue import SimpleQueue
 
 import pytest
 
-from tests.agent.test_checkers import finding
-from tests.checkpoint.test_timelines import save
+from tests.checkpoint.test_timelines import clean, current, mark, reinstate, save
 from tests.simulation.store import Files
 from tests.simulation.test_findings import CoordinatorHarness
-from tests.support.checkpoint_runs import assert_exact, last, run, start
+from tests.support.checkpoint_runs import assert_exact, last, start
 from tests.support.harness import PATIENCE, Command
 from tests.support.servers import EtcdCluster, eventually
 from unbroken import events
 from unbroken.agent import going_back
 from unbroken.agent.resuming import _highest_term
-from unbroken.checkpoint import catalog, timelines
+from unbroken.checkpoint import catalog, ledger
+from unbroken.checkpoint.ledger.entries import entry_path
 from unbroken.checkpoint.records import in_doubt, logs
 from unbroken.checkpoint.records.results import RecordedResults
-from unbroken.checkpoint.store import Store, open_store
+from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import first_generation, first_term
 from unbroken.comm.settings import KEPT
 from unbroken.coordinator.coordinator import Coordinator
@@ -31,16 +32,17 @@ from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.observe.history_checks import check_steps, first_reports
 
 
-def obeys(store: Store, step: int, timeline: int | None = None) -> bool:
-    due = going_back.is_due(store, step, timeline)
-    assert due == bool(going_back.go_back(store, events.Started(0, "", step, None, 10**6), timeline))
-    catalog.settle(store)
-    return due
+def obeys(store: Store, step: int, timeline: int | None = None, **switches: bool) -> bool:
+    flags, before = going_back.FromSave(step, timeline, **switches), ledger.read(store, with_history=True)
+    began = going_back.go_back(store, events.Started(time.time(), "", step, None, 10**6), flags)
+    assert going_back._is_due(before, flags) == bool(began) == (current(store) > before.timeline)
+    return bool(began)
 
 
 def advice(store: Store, first: int, last: int) -> int:
     """Makes a spot check fail, and returns the --from-save of its message."""
-    failure = in_doubt.mark(store, finding(first, last), catalog.saved_steps(store), timelines.current(store))
+    failure = mark(store, first, last, current(store))
+    assert failure
     return int(failure.message.rpartition("--from-save ")[2].rstrip("."))
 
 
@@ -48,7 +50,7 @@ def test_a_flag_stays_spent_when_its_checkpoint_is_gone_and_after_another_flag()
     save(files := Files(), 0, 100, 200, 300)
     assert obeys(files, 100) and not obeys(files, 100)
     save(files, 1, 400, 500, 600, 700)
-    catalog.clean(files)
+    clean(files)
     assert 100 not in catalog.saved_steps(files) and not obeys(files, 100)
     assert obeys(files, 600) and not obeys(files, 100) and catalog.saved_steps(files)[-1] == 600
 
@@ -71,9 +73,9 @@ def test_a_return_to_a_checkpoint_that_was_set_aside_is_obeyed_once() -> None:
 def test_a_flag_is_not_spent_by_a_resume_that_was_refused() -> None:
     save(files := Files(), 0, 10, 20)
     assert obeys(files, 10)
-    catalog.reinstate(files)
+    reinstate(files)
     assert obeys(files, 10)
-    catalog.reinstate(files)
+    reinstate(files)
     save(files, 2, 30)
     assert not obeys(files, 10)
 
@@ -83,7 +85,7 @@ def test_a_scheduler_that_repeats_a_refused_resume_cannot_use_up_the_timelines()
     with pytest.raises(Refused, match="--from-save 10 --timeline 11"):
         for _ in range(11):
             assert obeys(files, 10)
-            catalog.reinstate(files)
+            reinstate(files)
     assert catalog.saved_steps(files) == [10, 20] and obeys(files, 10, timeline=11)
 
 
@@ -97,23 +99,23 @@ def test_the_advice_after_a_finding_works_each_time_but_an_old_flag_does_not() -
         again = re.findall(r"--timeline (\d+)", str(in_doubt.marked(files)))
         flags = 200, *map(int, again)
         assert obeys(files, *flags) and not obeys(files, *flags) and not in_doubt.marked(files)
-        catalog.reinstate(files)
+        reinstate(files)
         assert catalog.saved_steps(files) == [200]
 
 
 def test_a_late_finding_does_not_stop_the_new_timeline_but_its_checkpoints_never_come_back() -> None:
     save(files := Files(), 0, 100, 200, 300)
     assert obeys(files, 100)
-    in_doubt.mark(files, finding(250, 350), [100], timeline=0)
-    assert not in_doubt.marked(files) and in_doubt.first_doubted_aside(files) == 300
-    with pytest.raises(Refused, match="in doubt"):
+    mark(files, 250, 350, timeline=0)
+    assert not in_doubt.marked(files)
+    with pytest.raises(Refused, match="no such checkpoint"):
         obeys(files, 300)
     assert obeys(files, 200)
 
 
 def record_steps(store: Store, steps: range, *more: events.Event) -> None:
     """Adds a log to the current timeline. The hash of each step is that timeline's number."""
-    timeline = timelines.current(store)
+    timeline = current(store)
     log = logs.history_log(store, first_generation(first_term(timeline) + 1, 0))
     for event in (*(events.Stepped(0, step, 1.0, 1.0, 1, str(timeline), 1.0) for step in steps), *more):
         log.append(event)
@@ -123,8 +125,8 @@ def record_steps(store: Store, steps: range, *more: events.Event) -> None:
 def standing_steps(store: Store) -> list[int]:
     """The steps that a resume must reproduce. The other readers of the history must agree."""
     binding = sorted(logs.read_recorded_results(store, 0, pytest.fail).steps)
-    assert binding == [event.step for event in logs.read_steps(store, range(99))]
-    assert binding == sorted(first_reports(in_doubt.without_retracted(logs.read_terms(store))))
+    assert binding == [event.step for event in logs.read_steps(store, range(999))]
+    assert binding == sorted(first_reports(logs.read_terms(store)))
     return binding
 
 
@@ -134,13 +136,18 @@ def test_the_steps_of_a_late_finding_do_not_bind_the_new_timeline(earlier_findin
     record_steps(files, range(1, 31))
     assert obeys(files, advice(files, 25, 30) if earlier_finding else 10)
     for first in (15, 20):  # The second must not narrow the first.
-        in_doubt.mark(files, finding(first, 30), [10], timeline=0)
+        mark(files, first, 30, timeline=0)
         assert standing_steps(files) == list(range(1, 15)) and not in_doubt.marked(files)
     record_steps(files, range(11, 19))
     assert standing_steps(files) == list(range(1, 19))
-    evidence = [logs.Evidence("worker", step, 1, {}, {}, {}, {}) for step in (14, 15)]
-    history = [event for term in logs.read_terms(files) for event in term]
-    assert list(in_doubt.valid_evidence(evidence, history)) == evidence[:1]
+    evidence, log = (
+        [logs.Evidence("worker", step, 1, {}, {}, {}, {}) for step in (14, 15)],
+        logs.evidence_log(files, "w"),
+    )
+    for record in evidence:
+        log.append(record)
+    log.flush()
+    assert list(logs.read_evidence(files)) == evidence[:1]
 
 
 @pytest.mark.parametrize("how", ["a refused resume", "--from-save"])
@@ -150,14 +157,16 @@ def test_a_late_finding_stops_a_run_that_has_brought_its_steps_back(how: str) ->
     if how == "--from-save":
         assert obeys(files, 300)
     else:
-        catalog.reinstate(files)
-    save(files, timelines.current(files), 400, 500, 600, 700, 800)
-    catalog.clean(files)
+        reinstate(files)
+    save(files, current(files), 400, 500, 600, 700, 800)
+    clean(files)
     assert 300 not in catalog.saved_steps(files)
-    in_doubt.mark(files, finding(250, 350), [], timeline=0)
+    mark(files, 250, 350, timeline=0)
     with pytest.raises(Refused, match="in doubt"):
         in_doubt.refuse_if_in_doubt(files, None)
-    assert obeys(files, 0) and not in_doubt.marked(files) and timelines.read(files)[-1].retracts_from == 250
+    assert (
+        obeys(files, 0) and not in_doubt.marked(files) and ledger.read(files).timelines[-1].start.retracts_from == 250
+    )
 
 
 def test_a_late_finding_spares_a_return_to_a_checkpoint_that_was_computed_again() -> None:
@@ -165,7 +174,7 @@ def test_a_late_finding_spares_a_return_to_a_checkpoint_that_was_computed_again(
     assert obeys(files, 100)
     save(files, 1, 200, 300, 400)
     assert obeys(files, 200) and obeys(files, 400)
-    in_doubt.mark(files, finding(250, 350), [200], timeline=0)
+    mark(files, 250, 350, timeline=0)
     assert not in_doubt.marked(files)
 
 
@@ -173,7 +182,7 @@ def test_a_finding_after_the_end_retracts_the_end_too() -> None:
     record_steps(files := Files(), range(1, 6), events.Finished(0, 5, "0"))
     assert obeys(files, advice(files, 1, 5))
     record_steps(files, range(1, 6), events.Finished(0, 5, "1"))
-    terms = in_doubt.without_retracted(logs.read_terms(files))
+    terms = logs.read_terms(files)
     assert not list(check_steps(terms, first_reports(terms)))
     assert [event.hash for event in logs.read_backwards(files) if isinstance(event, events.Finished)] == ["1"]
 
@@ -182,29 +191,28 @@ def test_a_restore_of_a_retracted_step_is_retracted_too() -> None:
     record_steps(files := Files(), range(1, 6), events.Restored(0, 5))
     assert obeys(files, advice(files, 1, 5))
     record_steps(files, range(1, 3))
-    terms = in_doubt.without_retracted(logs.read_terms(files))
+    terms = logs.read_terms(files)
     assert not list(check_steps(terms, first_reports(terms)))
 
 
 def test_retract_is_obeyed_once_even_after_a_plain_going_back_and_vouches_for_no_step() -> None:
     save(files := Files(), 0, 10, 20, 30)
-    assert obeys(files, 20) and going_back.is_due(files, 20, None, retract=True)
-    start = going_back.go_back(files, events.Started(0, "", 20, None, 99, retract=True), None)
-    assert start and start.retracts_from == 21 and not going_back.is_due(files, 20, None, retract=True)
-    catalog.reinstate(files)
-    assert catalog.saved_steps(files) == [10, 20] and advice(files, 5, 25) == 0
+    assert obeys(files, 20) and obeys(files, 20, retract=True) and not obeys(files, 20, retract=True)
+    assert ledger.read(files).timelines[-1].start.retracts_from == 21
+    reinstate(files)
+    assert catalog.saved_steps(files) == [10, 20] and ledger.read(files).trusted == 0
 
 
 def test_retract_stays_spent_after_a_going_back_to_its_step_was_refused() -> None:
     save(files := Files(), 0, 10, 20, 30)
-    assert going_back.go_back(files, events.Started(0, "", 20, None, 99, retract=True), None)
+    assert obeys(files, 20, retract=True)
     save(files, 1, 30)
     assert obeys(files, 20, 2)
-    catalog.reinstate(files)
-    assert catalog.saved_steps(files)[-1] == 30 and not going_back.is_due(files, 20, None, retract=True)
+    reinstate(files)
+    assert catalog.saved_steps(files)[-1] == 30 and not obeys(files, 20, retract=True)
 
 
-def test_the_marker_alone_retracts_the_steps_in_doubt() -> None:
+def test_the_ledger_alone_retracts_the_steps_in_doubt() -> None:
     """The coordinator died before its `failed` event reached the history."""
     log = logs.history_log(files := Files(), 1)
     for step in range(1, 6):
@@ -213,17 +221,18 @@ def test_the_marker_alone_retracts_the_steps_in_doubt() -> None:
     assert obeys(files, advice(files, 3, 5))
     assert sorted(logs.read_recorded_results(files, 0, pytest.fail).steps) == [1, 2]
     assert [event.step for event in logs.read_steps(files, range(6))] == [1, 2]
-    assert [event.step for event in in_doubt.without_retracted(logs.read_terms(files))[0]] == [1, 2]
+    assert [event.step for event in logs.read_terms(files)[0]] == [1, 2]
 
 
 def test_a_flag_that_an_older_version_obeyed_is_spent() -> None:
-    save(files := Files(), 0, 10, 20, 30)
+    files = Files()
     for generation, step, ending in ((1, 10, ()), (2, 20, (events.Failed(0, "", Refused.status),))):
         log = logs.history_log(files, generation)
         layout = events.LaidOut(0, generation, events.Process("host", 1), (), "1f1b")
         for event in (events.Started(0, "", step, None, 99, from_save=True), layout, *ending):
             log.append(event)
         log.flush()
+    save(files, 0, 10, 20, 30)  # Its first entry converts the run.
     assert not obeys(files, 10) and obeys(files, 20)
 
 
@@ -239,19 +248,17 @@ def test_a_host_that_missed_a_finding_does_not_rejoin_by_itself() -> None:
 def test_nor_does_a_host_whose_own_finding_came_late() -> None:
     save(files := Files(), 0, 10)
     assert obeys(files, 10)
-    in_doubt.mark(files, finding(20, 30), [10], timeline=0)
+    mark(files, 20, 30, timeline=0)
     with pytest.raises(JobFailed, match="a spot check failed"):
         going_back.refuse_to_follow_after_a_finding(files, 0)
 
 
-def test_a_deleted_timeline_record_is_named_and_no_other_takes_its_place() -> None:
+def test_the_deleted_entry_of_a_timeline_is_named_and_no_other_takes_its_place() -> None:
     save(files := Files(), 0, 10, 20)
     assert obeys(files, 20)
-    save(files, 1, 30)
-    record_steps(files, range(21, 31))
-    files.delete(record := files.list("history")[0])
+    files.delete(entry := entry_path(ledger.read(files).head.number))
     for start_host in (lambda: _highest_term(files, 0), lambda: obeys(files, 10)):
-        with pytest.raises(Damaged, match=f"{record} is missing"):
+        with pytest.raises(Damaged, match=f"{entry} is missing"):
             start_host()
 
 
@@ -259,7 +266,7 @@ def test_a_flag_that_is_still_on_the_restart_line_does_not_lift_a_later_finding(
     save(files := Files(), 0, 100)
     assert obeys(files, 100)
     save(files, 1, 200)
-    in_doubt.mark(files, finding(150, 250), [100, 200], timeline=1)
+    mark(files, 150, 250, timeline=1)
     assert not obeys(files, 100)
 
 
@@ -268,23 +275,22 @@ def test_a_restart_line_cannot_lift_findings_again_and_again(timeline: int | Non
     save(files := Files(), 0, 100)
     assert obeys(files, 100, timeline)
     assert advice(files, 150, 250) == 100 and not obeys(files, 100, timeline)
-    following = timelines.current(files) + 1
+    following = current(files) + 1
     with pytest.raises(Refused, match=f"resume with --timeline {following} --from-save 100"):
         in_doubt.refuse_if_in_doubt(files, None)
     assert obeys(files, 100, following)
 
 
-def test_the_refusal_of_a_spent_flag_names_the_line_to_use_even_if_an_older_version_obeyed_it(tmp_path: Path) -> None:
+def test_the_refusal_of_a_spent_flag_names_the_line_to_use_even_if_an_older_version_obeyed_it() -> None:
     """The advice itself lacks --timeline then, since no timeline began at that step."""
-    run(tmp_path, steps=2)
-    log = logs.history_log(store := open_store(str(tmp_path)), first_generation(logs.highest_term(store) + 1, 0))
+    log = logs.history_log(files := Files(), first_generation(1, 0))
     log.append(events.Started(0, "", 0, None, 2, from_save=True))
     log.append(events.LaidOut(0, 1, events.Process("host", 1), (), "1f1b"))
     log.flush()
-    assert advice(store, 1, 2) == 0
-    errors = run(tmp_path, "--from-save", 0, status=2, steps=2).errors
-    assert errors.rstrip().endswith("resume with --timeline 1 --from-save 0.") and in_doubt.marked(store)
-    assert sorted(run(tmp_path, "--timeline", 1, "--from-save", 0, steps=2).bits()) == [1, 2]
+    assert advice(files, 1, 2) == 0
+    with pytest.raises(Refused, match=r"resume with --timeline 1 --from-save 0\.$"):
+        going_back.check(files, going_back.FromSave(0))
+    assert going_back.check(files, going_back.FromSave(0, 1)) and obeys(files, 0, 1) and not in_doubt.marked(files)
 
 
 def test_a_late_finding_frees_a_coordinator_that_has_read_the_history(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -301,9 +307,9 @@ def test_a_late_finding_frees_a_coordinator_that_has_read_the_history(monkeypatc
     for _ in range(2):  # A restore asks again when its workers have loaded the checkpoint.
         storage.submit(FindCheckpoint())
         found.get(timeout=PATIENCE)
-        in_doubt.mark(files, finding(15, 30), [10], timeline=0)
+        mark(files, 15, 30, timeline=0)
     assert max(binding[-1].steps) == 14
-    in_doubt.mark(files, finding(12, 30), [10], timeline=0)  # While the run trains, it asks the store for nothing.
+    mark(files, 12, 30, timeline=0)  # While the run trains, it asks the store for nothing.
     eventually(lambda: max(binding[-1].steps) == 11, "the history to be read again")
     storage.close(PATIENCE)
 

@@ -13,6 +13,7 @@ from tests.support.checkpoint_runs import run, start
 from tests.support.fault_trial import DEADLINE, Trial, settled
 from tests.support.servers import EtcdCluster, eventually
 from unbroken.agent.last_failure import resume_after_failure, shared_failure
+from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.records.run import Status, read_status, standing_failure
 from unbroken.checkpoint.records.status_writer import StatusWriter
 from unbroken.checkpoint.store import Store, open_store
@@ -27,31 +28,31 @@ FAILED = replace(PAUSED, time=1000.0, state="failed", generation=first_generatio
 
 @pytest.fixture
 def store(tmp_path: Path) -> Store:
-    StatusWriter(store := open_store(str(tmp_path), make=True)).write(FAILED)
+    StatusWriter(Ledger(store := open_store(str(tmp_path), make=True))).write(FAILED)
     return store
 
 
 @pytest.mark.parametrize("state", ["paused", "stopped"])
 def test_a_coordinator_that_has_missed_the_failure_does_not_hide_it(state: str, store: Store) -> None:
-    StatusWriter(store).write(replace(PAUSED, state=state, step=21, stepped_at=999.0))
+    StatusWriter(Ledger(store)).write(replace(PAUSED, state=state, step=21, stepped_at=999.0))
     assert read_status(store) == standing_failure(store) == FAILED
 
 
 @pytest.mark.parametrize("progress", [{"step": 21, "stepped_at": 1005.0}, {"saved": 30}, {"state": "finished"}])
 def test_a_failure_of_one_partition_lapses_if_another_goes_on(progress: dict[str, object], store: Store) -> None:
-    StatusWriter(store).write(later := replace(PAUSED, **progress))
+    StatusWriter(Ledger(store)).write(later := replace(PAUSED, **progress))
     assert read_status(store) == later and standing_failure(store) is None
 
 
 def test_only_a_host_that_was_launched_before_the_failure_shares_in_it(store: Store) -> None:
     assert shared_failure(store, launched=999.0) == FAILURE and shared_failure(store, launched=1001.0) is None
     assert resume_after_failure(store) == FAILURE
-    StatusWriter(store).write(PAUSED)
+    StatusWriter(Ledger(store)).write(PAUSED)
     assert read_status(store) == PAUSED and shared_failure(store, launched=999.0) is None
 
 
 def test_a_clock_that_is_behind_does_not_prevent_a_restart(store: Store) -> None:
-    StatusWriter(store).write(replace(FAILED, failure=replace(FAILURE, time=time.time() + 3600)))
+    StatusWriter(Ledger(store)).write(replace(FAILED, failure=replace(FAILURE, time=time.time() + 3600)))
     assert shared_failure(store, launched=time.time()) is None
 
 

@@ -277,8 +277,8 @@ def test_a_run_confirms_its_last_checkpoint_and_reference_leaves_that_run_alone(
     run(tmp_path, "--save-every", 2, "--keep-saves", 9, steps=10)
     store = open_store(str(tmp_path))
     assert (record := read_run(store)) and catalog.read_manifest(store, 10).run == record.id
-    (receipt := max(tmp_path.glob("receipts/*"))).unlink()  # As if the coordinator had died before it was synced.
-    assert run(tmp_path, steps=10).all("finished") and receipt.exists()
+    (snapshot := tmp_path / "ledger/snapshot.json").unlink()  # As if the last entry had not been synced.
+    assert run(tmp_path, steps=10).all("finished") and snapshot.exists()
     before = store.list("")
     assert "another --dir" in unbroken("reference", JOB, "--dir", tmp_path, *sets(steps=10), status=2).errors
     assert store.list("") == before

@@ -20,7 +20,9 @@ from tests.support.fault_trial import Trial, boss, pids, settled
 from tests.support.harness import Command
 from tests.support.servers import S3Server, eventually
 from unbroken.checkpoint import attempts, catalog
-from unbroken.checkpoint.manifest import Manifest, folder, manifest_path, shard_prefix
+from unbroken.checkpoint.ledger import Ledger
+from unbroken.checkpoint.ledger.changes import GoBack
+from unbroken.checkpoint.manifest import Manifest, folder, shard_prefix
 from unbroken.checkpoint.store import Store, open_store
 from unbroken.comm.messages import SequenceNumber, Shard, first_generation, first_term
 from unbroken.comm.settings import KEPT
@@ -39,8 +41,17 @@ def written(store: Store, step: int, seq: SequenceNumber) -> Manifest:
     return Manifest(step, {}, shards, {})
 
 
+def commit(store: Store, manifest: Manifest, seq: SequenceNumber, keep: int = 10**6) -> int:
+    """Returns the newest saved step. By default it prunes nothing."""
+    return attempts.commit(Ledger(store), manifest, seq, attempts.Retention(keep)).newest
+
+
+def clean_up(store: Store, current: SequenceNumber, keep: int = KEPT) -> None:
+    attempts.clean_up(Ledger(store), current, attempts.Retention(keep))
+
+
 def folders(store: Store) -> set[str]:
-    return {path.rpartition("/")[0] for path in store.list("saves")}
+    return {path.rpartition("/")[0] for path in store.list("saves") if path.endswith(".safetensors")}
 
 
 class Stalled(Exception):
@@ -74,9 +85,9 @@ class Client:
 def race(stalls: tuple[int, ...]) -> bool:
     """A coordinator commits while two successors clean up, and each stalls once. True if it may report `saved`."""
     files = Files()
-    attempts.commit(files, written(files, 1, SequenceNumber(OLD.generation, 2)), SequenceNumber(OLD.generation, 2))
-    committer = Client(files, partial(attempts.commit, manifest=written(files, 2, OLD), seq=OLD))
-    first, second = (Client(files, partial(attempts.clean_up, keep=KEPT, current=seq)) for seq in (NEW, NEWER))
+    commit(files, written(files, 1, SequenceNumber(OLD.generation, 2)), SequenceNumber(OLD.generation, 2))
+    committer = Client(files, partial(commit, manifest=written(files, 2, OLD), seq=OLD))
+    first, second = (Client(files, partial(clean_up, current=seq)) for seq in (NEW, NEWER))
     files.changed = lambda _: catalog.newest_checkpoint(files)  # It raises if a power loss now would leave damage.
     for client, requests in zip((committer, first, committer, second), stalls, strict=True):
         client.go(requests)
@@ -87,45 +98,48 @@ def race(stalls: tuple[int, ...]) -> bool:
 
 
 def test_a_checkpoint_is_committed_or_removed_and_never_both() -> None:
-    assert set(map(race, itertools.product(range(6), range(20), range(6), (0, 7, 1000)))) == {True, False}
+    assert set(map(race, itertools.product(range(0, 18, 2), range(0, 28, 2), (0, 1, 3, 6), (0, 7, 1000)))) == {
+        True,
+        False,
+    }
 
 
 @pytest.mark.parametrize("successor_checkpoints", [(), (2,), (3, 4, 5, 6)])
 def test_shards_that_a_successor_removes_are_never_reported_as_lost(successor_checkpoints: tuple[int, ...]) -> None:
     def successor(store: Store) -> None:
         for step in successor_checkpoints:
-            attempts.commit(store, written(store, step, NEW), NEW)
-        attempts.clean_up(store, KEPT, NEWER)
+            commit(store, written(store, step, NEW), NEW)
+        clean_up(store, NEWER)
 
-    for before, looks in itertools.product(range(50), range(6)):
+    def check(store: Store, manifest: Manifest) -> None:
+        attempts.check_shards_visible(Ledger(store), manifest, OLD)
+
+    for before, looks in itertools.product(range(110), range(7)):
         files = Files()
-        ours = Client(files, partial(attempts.check_shards_visible, manifest=written(files, 2, OLD), seq=OLD))
+        Ledger(files).append()
+        ours = Client(files, partial(check, manifest=written(files, 2, OLD)))
         (theirs := Client(files, successor)).go(before)
         ours.go(looks)
         theirs.go()
         ours.go()
 
 
-def test_a_successor_commits_what_a_dead_coordinator_had_claimed_but_not_after_from_save() -> None:
-    files = Files()
-    Client(files, partial(attempts.commit, manifest=written(files, 2, OLD), seq=OLD)).go(1)
-    assert files.get(manifest_path(2)) is None
-    attempts.clean_up(files, KEPT, NEW)
-    assert catalog.saved_steps(files) == [2]
-    catalog.go_back(files, BACK_TO_0)
-    attempts.clean_up(files, KEPT, AFTERWARDS)
-    assert catalog.saved_steps(files) == [] and [manifest.step for manifest in catalog.set_aside(files)] == [2]
-    attempts.commit(files, again := written(files, 2, AFTERWARDS), AFTERWARDS)
-    attempts.clean_up(files, KEPT, AFTERWARDS)
-    assert set(files.list("saves")) == {manifest_path(2), *(shard.path for shard in again.shards)}
+def test_a_checkpoint_that_was_set_aside_makes_room_once_its_step_is_saved_again() -> None:
+    commit(files := Files(), written(files, 2, OLD), OLD)
+    Ledger(files).append(GoBack(BACK_TO_0))
+    clean_up(files, AFTERWARDS)
+    assert catalog.saved_steps(files) == [] and catalog.read_manifest(files, 2) and folders(files)
+    commit(files, again := written(files, 2, AFTERWARDS), AFTERWARDS)
+    clean_up(files, AFTERWARDS)
+    assert set(files.list("saves")) == {catalog.read_manifest(files, 2).path, *(shard.path for shard in again.shards)}
 
 
 def test_from_save_does_not_let_a_coordinator_that_wakes_commit_an_aborted_attempt() -> None:
     files = Files()
     manifest = written(files, 2, OLD)
-    attempts.clean_up(files, KEPT, NEW)
-    catalog.go_back(files, BACK_TO_0)
-    attempts.commit(files, manifest, OLD)
+    clean_up(files, NEW)
+    Ledger(files).append(GoBack(BACK_TO_0))
+    commit(files, manifest, OLD)
     assert catalog.saved_steps(files) == []
 
 
@@ -134,7 +148,7 @@ def test_an_aborted_checkpoint_leaves_no_shards_behind() -> None:
     wanted = [shard.path for seq in (NEW, NEWER) for shard in written(files, 3, seq).shards]
     for _ in ("prompt", "slow"):
         written(files, 3, SequenceNumber(NEW.generation, NEW.number - 1))
-        attempts.clean_up(files, KEPT, NEW)
+        clean_up(files, NEW)
         assert files.list("saves") == wanted
 
 

@@ -17,9 +17,10 @@ from tests.support.clusters import cluster
 from tests.support.fault_trial import Trial
 from tests.support.harness import PATIENCE, Command, unbroken
 from tests.support.servers import S3Server, eventually
-from unbroken.checkpoint.catalog import KEPT, read_manifest, saved_steps
+from unbroken.checkpoint.catalog import read_manifest, saved_steps
 from unbroken.checkpoint.manifest import manifest_path
 from unbroken.checkpoint.store import Store, open_store
+from unbroken.comm.settings import KEPT
 from unbroken.observe.promises import Promise
 from unbroken.observe.status import status
 from unbroken.observe.verify import verify

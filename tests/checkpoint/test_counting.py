@@ -3,29 +3,28 @@
 import errno
 import json
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from queue import SimpleQueue
 
 import pytest
 from msgspec.structs import replace
 
-from tests.checkpoint.test_capacity import NEW, OLD, folders, written
+from tests.checkpoint.test_capacity import NEW, OLD, Client, clean_up, commit, folders, written
+from tests.checkpoint.test_timelines import Recording, go_back, seq, start
 from tests.simulation.store import Files
 from tests.simulation.test_findings import CoordinatorHarness
 from tests.support.harness import PATIENCE
-from unbroken.checkpoint import attempts, catalog
+from unbroken.checkpoint import catalog
+from unbroken.checkpoint.ledger.entries import SNAPSHOT, entry_path
 from unbroken.checkpoint.manifest import Manifest, decode_manifest, folder, manifest_path
-from unbroken.checkpoint.records.logs import history_log
 from unbroken.checkpoint.records.open_checks import read_open_checks, write_open_checks
 from unbroken.checkpoint.store import NoRoom, StoreError, open_store, temp_files
-from unbroken.comm.messages import OpenChecks, first_generation, first_term
+from unbroken.comm.messages import OpenChecks
 from unbroken.comm.settings import FEWEST_KEPT as KEPT
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint
 from unbroken.coordinator.storage_thread import StorageThread
 from unbroken.errors import Damaged
-from unbroken.events import Event, Saved, Started
-
-_HINT = "newest-save.json"
 
 
 class Unreliable(Files):
@@ -45,15 +44,8 @@ class Unreliable(Files):
 
 def save(files: Files, *steps: int) -> None:
     for step in steps:
-        attempts.commit(files, written(files, step, OLD), OLD)
-        attempts.clean_up(files, KEPT, NEW)
-
-
-def record(files: Files, *events: Event) -> None:
-    log = history_log(files, OLD.generation)
-    for event in events:
-        log.append(event)
-    log.flush()
+        commit(files, written(files, step, OLD), OLD, KEPT)
+        clean_up(files, NEW)
 
 
 def lose(files: Files, *words: str) -> None:
@@ -65,12 +57,8 @@ def newest(files: Files) -> int:
     return checkpoint.step if (checkpoint := catalog.newest_checkpoint(files)) else 0
 
 
-@pytest.mark.parametrize("witness", ["hint", "history"])
-def test_a_reported_checkpoint_is_found_by_name_or_is_missed(witness: str) -> None:
+def test_a_reported_checkpoint_is_found_by_name_or_is_missed() -> None:
     save(files := Unreliable(), 10, 20, 30)
-    if witness == "history":  # As in a directory of an older version.
-        record(files, Saved(0, 30, manifest_path(30)))
-        files.delete(_HINT)
     files.hidden = "step-000000030"
     assert newest(files) == 30
     for gone in ("step-000000030", "step-"):
@@ -81,43 +69,31 @@ def test_a_reported_checkpoint_is_found_by_name_or_is_missed(witness: str) -> No
 
 @pytest.mark.parametrize("timeline", [0, 1])
 @pytest.mark.parametrize("late", [20, 30, 390])
-def test_the_newest_checkpoint_is_found_although_the_hint_was_set_back_and_listings_are_stale(
+def test_the_newest_checkpoint_is_found_although_the_snapshot_was_set_back_and_listings_are_stale(
     late: int, timeline: int
 ) -> None:
     """The simulation's seed 41000000245."""
     save(files := Unreliable(), 10)
     if timeline:
-        catalog.go_back(files, Started(0, "", 10, None, 999, from_save=True, timeline=1))
-    seq = OLD._replace(generation=first_generation(first_term(timeline) + 1, 0))
+        go_back(files, start(1, 10))
+    snapshots = {}
     for step in range(20, 410, 10):
-        catalog.commit(files, written(files, step, seq))
-        catalog.clean(files)
-    files.put("newest-save.1.json" if timeline else _HINT, b"%d\n" % late)
-    files.hidden = "step-"
+        commit(files, written(files, step, seq(timeline, step)), seq(timeline, step), KEPT)
+        snapshots[step] = files.data[SNAPSHOT]
+    files.put(SNAPSHOT, snapshots[late])
+    files.hidden = "/"
     assert newest(files) == 400
 
 
-def test_the_late_end_of_an_overtaken_commit_does_not_hide_the_newer_checkpoint() -> None:
+def test_an_overtaken_commit_does_not_hide_the_newer_checkpoint() -> None:
     save(files := Unreliable(), 10)
-    catalog.commit(files, written(files, 30, NEW))
-    catalog._write_receipt(files, written(files, 20, OLD), ())  # Its coordinator had frozen just before this.
-    files.hidden = "step-"
-    assert newest(files) == 30
-
-
-@pytest.mark.parametrize("link", [b"", b"5\n", b"99\n"])
-def test_a_damaged_link_stops_neither_a_commit_nor_a_restore(link: bytes) -> None:
-    save(files := Files(), 10)
-    files.put("next-save/step-000000010", link)
-    assert newest(files) == 10
-    save(files, 20, 30)
-    assert newest(files) == 30
+    commit(files, written(files, 30, NEW), NEW)
+    assert commit(files, written(files, 20, OLD), OLD) == newest(files) == 30
 
 
 def test_going_back_forgets_the_reported_checkpoints_but_not_its_own() -> None:
     save(files := Files(), 10, 20, 30)
-    record(files, Saved(0, 30, manifest_path(30)))
-    assert catalog.go_back(files, Started(0, "", 20, None, 99, from_save=True, timeline=1))
+    go_back(files, start(1, 20))
     assert newest(files) == 20
     lose(files, "step-000000020")
     with pytest.raises(Damaged, match=f"{manifest_path(20)} is missing"):
@@ -125,45 +101,56 @@ def test_going_back_forgets_the_reported_checkpoints_but_not_its_own() -> None:
 
 
 @pytest.mark.parametrize("step", [20, 30])
-def test_a_clean_up_deletes_no_checkpoint_whose_manifest_and_receipt_are_not_listed(step: int) -> None:
+def test_a_clean_up_deletes_no_checkpoint_whose_manifest_and_entry_are_not_listed(step: int) -> None:
     class Stale(Files):
         def list(self, prefix: str) -> list[str]:
-            return [p for p in super().list(prefix) if p not in (manifest_path(step), f"receipts/step-{step:09}")]
+            return [p for p in super().list(prefix) if p != manifest_path(step) and "ledger" not in p]
 
     save(files := Files(), 10, 20, 30)
     stale = Stale()
     stale.data = dict(files.data)
-    attempts.clean_up(stale, KEPT, OLD._replace(number=99))
+    clean_up(stale, OLD._replace(number=99))
     assert stale.data == files.data
 
 
-@pytest.mark.parametrize("late", [("manifest",), ("receipts",), ("manifest", "receipts")])
-def test_a_write_that_arrives_after_its_checkpoint_was_pruned_displaces_no_other(late: tuple[str, ...]) -> None:
+def test_a_write_that_arrives_after_its_checkpoint_was_pruned_displaces_no_other() -> None:
     save(files := Files(), *range(10, 160, 10))
-    delayed = {path: data for path, data in files.data.items() if "150" in path and any(w in path for w in late)}
+    delayed = {path: data for path, data in files.data.items() if "150" in path}
     save(files, *range(160, 270, 10))
+    kept = catalog.saved_steps(files)
     files.data |= delayed
-    assert len(late) == 2 or catalog.saved_steps(files) == [100, 200, 260]
+    assert catalog.saved_steps(files) == kept and 150 not in kept
     save(files, 270)
-    assert catalog.saved_steps(files) == [100, 200, 270] and not delayed.keys() & files.data.keys()
+    assert not delayed.keys() & files.data.keys()
 
 
-def test_a_manifest_that_was_never_synced_displaces_no_reported_checkpoint() -> None:
+@pytest.mark.parametrize("unsynced", [manifest_path(260), entry_path(5)])
+def test_a_write_that_was_never_synced_displaces_no_reported_checkpoint(unsynced: str) -> None:
     save(files := Unreliable(), 100, 200, 250)
-    files.failing = manifest_path(260)
+    files.failing, before = unsynced, set(files.list("saves"))
+    with pytest.raises(StoreError):
+        commit(files, written(files, 260, OLD), OLD, keep=1)
     with suppress(StoreError):
-        attempts.commit(files, written(files, 260, OLD), OLD)
-    with suppress(StoreError):
-        attempts.clean_up(files, KEPT, NEW)
-    files.delete(manifest_path(260))  # The power fails.
-    assert newest(files) == 250
+        clean_up(files, NEW)
+    files.delete(unsynced)  # The power fails.
+    assert newest(files) == 250 and before <= files.data.keys()
 
 
 def test_a_step_is_not_saved_by_an_earlier_manifest_whose_shards_are_gone() -> None:
     save(files := Files(), 10)
     lose(files, "-a-0.safetensors")
     with pytest.raises(Damaged, match="is missing"):
-        catalog.commit(files, written(files, 10, NEW))
+        commit(files, written(files, 10, NEW), NEW)
+
+
+def test_a_commit_that_loses_to_a_checkpoint_which_is_then_pruned_is_no_damage() -> None:
+    for requests in range(20):
+        save(files := Files(), 2)
+        (late := Client(files, partial(commit, manifest=written(files, 2, NEW), seq=NEW))).go(requests)
+        commit(files, written(files, 8, NEW), NEW, keep=1)
+        clean_up(files, NEW)
+        late.go()
+        assert late.result in (2, 8) and catalog.saved_steps(files) == [8]
 
 
 def _store_of(run: str, *layer_states: str) -> Files:
@@ -174,7 +161,7 @@ def _store_of(run: str, *layer_states: str) -> Files:
 
 def test_a_checkpoint_that_was_copied_from_another_run_is_not_loaded() -> None:
     theirs, ours = _store_of("theirs"), _store_of("ours")
-    catalog.commit(theirs, replace(written(theirs, 10, OLD), run="theirs"))
+    commit(theirs, replace(written(theirs, 10, OLD), run="theirs"), OLD)
     ours.data = theirs.data | ours.data
     with pytest.raises(Damaged, match="belongs to run theirs"):
         newest(ours)
@@ -184,7 +171,7 @@ def test_the_last_write_of_the_run_that_had_this_path_before_neither_counts_nor_
     save(files := _store_of("ours"), 10)
     files.put(manifest_path(20), replace(written(Files(), 20, OLD), run="theirs").encode())
     assert newest(files) == 10
-    assert catalog.commit(files, replace(written(files, 20, NEW), run="ours")) == newest(files) == 20
+    assert commit(files, replace(written(files, 20, NEW), run="ours"), NEW) == newest(files) == 20
 
 
 def test_a_manifest_must_list_every_layer_state() -> None:
@@ -202,13 +189,16 @@ def test_a_manifest_without_a_run_keeps_its_encoding_and_one_with_a_run_has_it_u
         decode_manifest(data.replace(b"ours", b"mine"), 1)
 
 
-def test_a_disk_that_filled_up_before_a_receipt_is_pruned_but_keeps_the_last_reported_checkpoint(
+def test_a_disk_that_filled_up_after_an_entry_is_pruned_all_the_same(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    """The coordinator died before it wrote the snapshot, and had begun one more attempt."""
     store, write = open_store(str(tmp_path)), temp_files.write
-    for step in (100, 200, 260):
-        attempts.commit(store, written(store, step, OLD), OLD)
-    store.put(manifest_path(270), written(store, 270, OLD).encode())
+    for step in range(100, 100 * KEPT + 101, 100):
+        snapshot = store.get(SNAPSHOT) or b""
+        commit(store, written(store, step, OLD), OLD, KEPT)
+    store.put(SNAPSHOT, snapshot)
+    written(store, 1000, OLD)
     room = len(store.list(""))
 
     def write_if_there_is_room(folder: int, data: bytes) -> object:
@@ -217,22 +207,21 @@ def test_a_disk_that_filled_up_before_a_receipt_is_pruned_but_keeps_the_last_rep
         return write(folder, data)
 
     monkeypatch.setattr(temp_files, "write", write_if_there_is_room)
-    attempts.clean_up(store, KEPT, NEW)
-    assert catalog.saved_steps(store) == [100, 260, 270] and len(store.list("receipts")) == 3
+    clean_up(store, NEW)
+    assert folders(store) == set(map(folder, steps := catalog.saved_steps(store))) and len(steps) == KEPT
 
 
-@pytest.mark.parametrize("no_room_for", ["receipts/step-000000270", _HINT])
-def test_a_coordinator_makes_room_for_the_end_of_its_commit(no_room_for: str, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_coordinator_ends_its_commit_although_the_snapshot_has_no_room(monkeypatch: pytest.MonkeyPatch) -> None:
     class Full(Files):
         def put(self, path: str, data: bytes) -> None:
-            if path == no_room_for and len(folders(self)) > KEPT:
+            if path == SNAPSHOT and len(folders(self)) > KEPT:
                 raise NoRoom(f"No space is left for {path}.")
             super().put(path, data)
 
         def list(self, prefix: str) -> list[str]:
             return sorted(path for path in self.data.copy() if path.startswith(f"{prefix}/"))  # Two threads write.
 
-    save(files := Full(), 100, 200, 260)
+    save(files := Full(), *range(260 - 10 * KEPT, 270, 10)[1:])
     machine, committed, cleaned = CoordinatorHarness().machine, SimpleQueue[int](), SimpleQueue[object]()
     monkeypatch.setattr(machine, "checkpoint_committed", lambda _, step: committed.put(step))
     monkeypatch.setattr(machine, "cleaned_up", lambda _, error: cleaned.put(error))
@@ -244,30 +233,23 @@ def test_a_coordinator_makes_room_for_the_end_of_its_commit(no_room_for: str, mo
         assert committed.get(timeout=PATIENCE) == newest(files) == 270
     finally:
         storage.close(PATIENCE)
-    assert files.get(_HINT) == b"270\n" and len(catalog.saved_steps(files)) == KEPT
+    assert len(folders(files)) == len(catalog.saved_steps(files)) == KEPT
 
 
 def test_no_late_request_of_a_commit_takes_the_manifest_that_replaced_another_runs() -> None:
     save(files := _store_of("ours"), 10)
     files.put(manifest_path(20), replace(written(Files(), 20, OLD), run="theirs").encode())
-    manifest, late = replace(written(files, 20, NEW), run="ours"), []
-
-    class Repeating:
-        def __getattr__(self, method: str) -> object:
-            def request(*arguments: object) -> object:
-                late.append((method, arguments))
-                return getattr(files, method)(*arguments)
-
-            return request
-
-    assert catalog.commit(Repeating(), manifest) == 20
-    for method, arguments in late:
-        getattr(files, method)(*arguments)
+    store = Recording(files)
+    assert commit(store, replace(written(files, 20, NEW), run="ours"), NEW) == 20
+    clean_up(store, NEW)
+    for late in store.writes:
+        late()
         assert newest(files) == 20
 
 
 def test_a_clean_up_mends_the_open_checks_after_a_late_write(monkeypatch: pytest.MonkeyPatch) -> None:
     files, machine, cleaned = Files(), CoordinatorHarness().machine, SimpleQueue[object]()
+    save(files, 5)
     monkeypatch.setattr(files, "list", lambda _: [])  # Two threads write.
     monkeypatch.setattr(machine, "cleaned_up", lambda _, error: cleaned.put(error))
     storage, lost = StorageThread(files, machine, lambda call: call(), KEPT), (OpenChecks("lost", 10, 0.0),)

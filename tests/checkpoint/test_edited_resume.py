@@ -9,17 +9,20 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from tests.checkpoint.test_ledger import undo_last_entry
+from tests.checkpoint.test_timelines import go_back, reinstate
 from tests.support.checkpoint_runs import start
 from tests.support.harness import JOBS, Command, sets, unbroken
 from tests.support.servers import EtcdCluster, eventually
 from unbroken import events
-from unbroken.checkpoint.catalog import KEPT, go_back, reinstate, saved_steps
+from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.manifest import folder
 from unbroken.checkpoint.records import logs
 from unbroken.checkpoint.records.mends import Mend
 from unbroken.checkpoint.records.results import binding_results
 from unbroken.checkpoint.records.run import read_status
 from unbroken.checkpoint.store import open_store
+from unbroken.comm.settings import KEPT
 from unbroken.errors import Damaged, Refused
 from unbroken.numerics.data_order import DataOrder
 from unbroken.observe.export import export
@@ -121,8 +124,8 @@ def test_a_plain_resume_checks_the_steps_after_its_checkpoint_also_without_hashe
     """As if an older version had been killed before its last checkpoint."""
     store = open_store(str(run))
     shutil.rmtree(run / folder(STEPS))
-    max(run.glob("receipts/*")).unlink()
-    (run / "newest-save.json").unlink()
+    while STEPS in saved_steps(store):
+        undo_last_entry(store)
     (path,), (history,) = store.list("history"), logs.read_terms(store)
     store.delete(path)
     log = logs.Log(store, path.rpartition("-")[0])

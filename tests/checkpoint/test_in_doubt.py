@@ -10,7 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.checkpoint.test_capacity import written
+from tests.agent.test_going_back import obeys, record_steps, standing_steps
+from tests.checkpoint.test_capacity import commit, written
 from tests.checkpoint.test_timelines import save, seq
 from tests.simulation.store import Files
 from tests.simulation.test_findings import CoordinatorHarness
@@ -18,7 +19,7 @@ from tests.support.checkpoint_runs import start
 from tests.support.harness import PATIENCE
 from tests.support.servers import eventually
 from unbroken.agent import going_back
-from unbroken.checkpoint import catalog
+from unbroken.checkpoint import catalog, ledger
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.run import read_status
 from unbroken.checkpoint.store import StoreError, open_store
@@ -26,7 +27,8 @@ from unbroken.comm.messages import Finding, HostChecks, OpenChecks, Peer, Quiesc
 from unbroken.comm.settings import CHECK_LAG, DOUBT_STEPS, FEWEST_KEPT, KEPT
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, MarkInDoubt
 from unbroken.coordinator.storage_thread import StorageThread
-from unbroken.events import Failed, Finished, Started, Stepped
+from unbroken.errors import Refused
+from unbroken.events import Failed, Finished
 from unbroken.worker.protocol import WorkerProtocol
 
 
@@ -34,8 +36,12 @@ def finding(step: int) -> Finding:
     return Finding(f"step {step} is wrong.", step, step + CHECK_LAG)
 
 
+def advises(failure: Failed, step: int) -> bool:
+    return failure.message.endswith(f" --from-save {step}.")
+
+
 def record(files: Files, step: int, reached: int, timeline: int = 0) -> Failed:
-    return in_doubt.record(files, finding(step), reached, 10**6, 1000, timeline)
+    return in_doubt.record(files, finding(step), reached, 10**6, timeline)
 
 
 def test_the_doubt_of_a_late_answer_is_counted_from_its_sample_and_widens_an_earlier_mark() -> None:
@@ -51,7 +57,6 @@ def test_the_doubt_of_a_late_answer_is_counted_from_its_sample_and_widens_an_ear
 
 def test_a_slow_write_does_not_undo_a_wider_mark() -> None:
     save(files := Files(), 0, 100, 200, 300, 400, 500)
-    record(files, 505, 510)
     put, create = files.put, files.create
 
     def overtaken(write: Callable[[str, bytes], object], path: str, data: bytes) -> object:
@@ -62,8 +67,8 @@ def test_a_slow_write_does_not_undo_a_wider_mark() -> None:
         return write(path, data)
 
     files.put, files.create = partial(overtaken, put), partial(overtaken, create)
-    assert record(files, 505, 512).in_doubt == (207, 513)
-    assert (marked := in_doubt.marked(files)) and marked.in_doubt == (207, 513) and in_doubt.advises(marked, 200)
+    assert record(files, 505, 512).in_doubt == (207, 511)
+    assert (marked := in_doubt.marked(files)) and marked.in_doubt == (207, 511) and advises(marked, 200)
 
 
 @pytest.mark.parametrize(("step", "timeline", "advised"), [(220, 1, 200), (190, 0, 100)])
@@ -71,8 +76,7 @@ def test_going_back_to_an_old_checkpoint_keeps_it_beyond_doubt_unless_a_sample_s
     step: int, timeline: int, advised: int
 ) -> None:
     save(files := Files(), 0, 100, 200, 300, 320)
-    assert going_back.go_back(files, Started(0, "", 200, None, 10**6), None)
-    catalog.settle(files)
+    assert obeys(files, 200)
     assert record(files, step, 220, timeline).message.endswith(f"--from-save {advised}.") and in_doubt.marked(files)
 
 
@@ -131,7 +135,7 @@ def test_a_fourth_checkpoint_is_kept_for_the_hosts_that_were_silent_for_over_an_
     if keep > FEWEST_KEPT:
         assert 0 < kept[0] <= 600 - DOUBT_STEPS
         for step in (1200, 600):
-            assert in_doubt.advises(in_doubt.record(files, finding(step), 2000, 10**6, keep), kept[0])
+            assert advises(in_doubt.record(files, finding(step), 2000, 10**6), kept[0])
 
 
 def test_the_mark_does_not_wait_for_a_clean_up() -> None:
@@ -151,10 +155,10 @@ def test_the_mark_names_a_checkpoint_that_a_clean_up_for_a_lost_host_will_keep()
     files.delete = lambda path: (deleting.set(), may_go_on.wait(), delete(path))
     (storage := Storage(files)).thread.clean_up(CleanUp(seq(0, 1001), 250, (OpenChecks("a", 250, 0.0),)))
     assert deleting.wait(PATIENCE)
-    failure = in_doubt.record(files, finding(1001), 1001, 10**6, KEPT)
+    failure = in_doubt.record(files, finding(1001), 1001, 10**6)
     may_go_on.set()
     storage.thread.close(PATIENCE)
-    assert catalog.saved_steps(files) == [100, 200, 950, 1000] and in_doubt.advises(failure, 200)
+    assert catalog.saved_steps(files) == [100, 200, 950, 1000] and advises(failure, 200)
 
 
 def test_a_restarted_run_still_waits_for_a_host_that_was_lost_before() -> None:
@@ -198,7 +202,8 @@ def test_a_worker_passes_a_finding_that_it_was_told_of_to_the_next_coordinator()
 
 
 def test_a_full_store_is_cleaned_up_although_the_open_checks_cannot_be_written() -> None:
-    save(files := Files(), 0, 1, 2, 3, 4, 5)
+    save(files := Files(), 0, 1, 2, 3, 4)
+    commit(files, written(files, 5, seq(0, 5)), seq(0, 5), KEPT)
     deleting = threading.Event()
 
     def full(path: str, _: bytes) -> bool:
@@ -211,16 +216,22 @@ def test_a_full_store_is_cleaned_up_although_the_open_checks_cannot_be_written()
     storage.thread.close(0)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/gap-after-deleted-marks.md")
-def test_the_history_has_the_steps_of_a_checkpoint_that_returns_after_its_mark_was_deleted() -> None:
+def test_the_history_has_the_steps_of_a_checkpoint_that_returns_after_its_doubt_was_accepted() -> None:
     save(files := Files(), 0, 100, 200)
-    failure = record(files, 205, 210)
-    files.delete("in-doubt.json")
-    starts = []
-    for step in (0, 200):
-        starts.append(going_back.go_back(files, Started(0, "", step, None, 10**6), None))
-        catalog.settle(files)
-    assert all(starts) and catalog.saved_steps(files)[-1] == 200
-    stepped = Stepped(0, 200, 1.0, 1.0, 1, "", 1.0)
-    if stepped not in in_doubt.without_retracted([[stepped, failure], list(filter(None, starts))])[0]:
-        pytest.fail("the history lacks the steps of the checkpoint")
+    record_steps(files, range(1, 211), record(files, 205, 210))
+    with pytest.raises(Refused, match="in doubt"):
+        obeys(files, 200)
+    assert obeys(files, 200, accept_doubt=True) and not obeys(files, 200, accept_doubt=True)
+    record(files, 205, 209)  # A host had the same finding in its notes.
+    assert obeys(files, 0) and obeys(files, 200, timeline=3) and not in_doubt.marked(files)
+    assert catalog.saved_steps(files)[-1] == 200 and standing_steps(files) == list(range(1, 201))
+    assert [doubt.first for doubt in ledger.read(files).accepted] == [111]
+
+
+def test_a_spent_accept_doubt_accepts_no_later_finding() -> None:
+    save(files := Files(), 0, 100, 200)
+    record(files, 205, 210)
+    assert obeys(files, 200, accept_doubt=True)
+    record(files, 220, 230, timeline=1)
+    with pytest.raises(Refused, match="in doubt"):
+        going_back.check(files, going_back.FromSave(200, accept_doubt=True))

@@ -50,6 +50,12 @@ def saved(*steps: int) -> Files:
     return files
 
 
+def undo_last_entry(store: Store) -> None:
+    """As if its writer had been killed just before."""
+    store.delete(entry_path(ledger.read(store).head.number))
+    store.delete(SNAPSHOT)
+
+
 class Counting:
     def __init__(self, files: Files) -> None:
         self.files, self.requests = files, Counter[str]()
@@ -62,7 +68,7 @@ class Counting:
 def test_a_long_ledger_is_read_with_four_requests() -> None:
     writer = Ledger(files := Files())
     for step in range(1, 3001):
-        writer.append(save(step), c.Prune((step - 3,)))
+        writer.append(save(step), c.Prune((step - 3,) if step > 3 else ()))
     assert ledger.read(counting := Counting(files)).saved_steps == [2998, 2999, 3000]
     assert counting.requests == {"get": 4}
     assert len(files.data[SNAPSHOT]) < 1000 and entries.replay(files) == ledger.read(files)

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.simulation.store import Files
+from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.records.run import RunState, Status, read_status
 from unbroken.checkpoint.records.status_writer import StatusWriter
 from unbroken.comm.messages import first_generation, first_term
@@ -13,7 +14,7 @@ OLD, NEW, NEXT_TIMELINE = (first_generation(term, 0) for term in (1, 2, first_te
 class Rivals:
     def __init__(self) -> None:
         self.files, self.now = Files(), 0.0
-        self._writers = {g: StatusWriter(self.files, lambda: self.now) for g in (OLD, NEW, NEXT_TIMELINE)}
+        self._writers = {g: StatusWriter(Ledger(self.files), lambda: self.now) for g in (OLD, NEW, NEXT_TIMELINE)}
 
     def write(self, generation: int, state: RunState, step: int, steps: int = 100) -> tuple[RunState, int]:
         """Returns what a reader then sees."""

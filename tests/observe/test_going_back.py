@@ -6,13 +6,12 @@ import pytest
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 from tests.agent.test_checkers import finding
+from tests.checkpoint import test_timelines
 from tests.observe.test_tensorboard import read_back
 from tests.support.checkpoint_runs import run
 from tests.support.harness import JOBS, unbroken
 from unbroken import events
-from unbroken.checkpoint import timelines
 from unbroken.checkpoint.catalog import saved_steps
-from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import history_log
 from unbroken.checkpoint.store import Store, open_store
 from unbroken.comm.messages import first_generation, first_term
@@ -35,7 +34,7 @@ def train(store: Store, timeline: int, steps: range, value: float, term: int = 1
 
 
 def go_back(store: Store, step: int, retracts_from: int = 0) -> None:
-    timelines.begin(store, events.Started(200, "", step, None, 99, True, 1, retracts_from))
+    test_timelines.go_back(store, events.Started(200, "", step, None, 99, True, 1, retracts_from))
 
 
 def shown(dashboard: reader.StoreReader) -> View:
@@ -51,7 +50,8 @@ def always_fresh(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 def test_retracted_steps_give_way_to_the_recomputed_ones(tmp_path: Path) -> None:
-    train(store := open_store(str(tmp_path)), 0, range(1, 9), 1.0)
+    test_timelines.save(store := open_store(str(tmp_path)), 0, 2)
+    train(store, 0, range(1, 9), 1.0)
     update_event_files(store)
     dashboard, running = reader.StoreReader(str(tmp_path)), EventAccumulator(str(tmp_path / FOLDER)).Reload()
     assert shown(dashboard).step == 8
@@ -67,12 +67,13 @@ def test_retracted_steps_give_way_to_the_recomputed_ones(tmp_path: Path) -> None
 
 
 def test_the_steps_of_a_finding_that_is_marked_late_give_way_too(tmp_path: Path) -> None:
-    train(store := open_store(str(tmp_path)), 0, range(1, 9), 1.0)
+    test_timelines.save(store := open_store(str(tmp_path)), 0, 2)
+    train(store, 0, range(1, 9), 1.0)
     go_back(store, 2)
     train(store, 1, range(3, 4), 1.0)
     update_event_files(store)
     assert len(shown(dashboard := reader.StoreReader(str(tmp_path))).recent) == 8
-    in_doubt.mark(store, finding(4, 9), [2], timeline=0)
+    test_timelines.mark(store, 4, 9, timeline=0)
     train(store, 1, range(4, 7), 2.0, term=2)
     update_event_files(store)
     losses = [(step, 1.0 if step < 4 else 2.0) for step in range(1, 7)]
@@ -81,7 +82,9 @@ def test_the_steps_of_a_finding_that_is_marked_late_give_way_too(tmp_path: Path)
 
 
 @pytest.mark.parametrize("has_files", [False, True])
-def test_steps_that_an_older_version_retracted_give_way_too(tmp_path: Path, has_files: bool) -> None:
+def test_steps_that_an_older_version_retracted_give_way_too(
+    tmp_path: Path, has_files: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
     store, resumed = open_store(str(tmp_path)), events.Started(110, "", 2, None, 99, from_save=True)
     train(store, 0, range(1, 9), 1.0)
     for term, event in enumerate((finding(4, 9), resumed), 2):
@@ -91,7 +94,9 @@ def test_steps_that_an_older_version_retracted_give_way_too(tmp_path: Path, has_
     train(store, 0, range(3, 4), 1.0, term=4)
     train(store, 0, range(4, 7), 2.0, term=5)
     if has_files:
-        (data,) = tensorboard._files(store, tensorboard._Cursor(), purge=False)  # As that version wrote it.
+        with monkeypatch.context() as patch:  # As that version wrote it.
+            patch.setattr("unbroken.checkpoint.records.logs._first_retracted", lambda *_: 99)
+            (data,) = tensorboard._files(store, tensorboard._Cursor(), purge=False)
         store.put(f"{tensorboard._PREFIX}{0:08}", data)
     assert update_event_files(store) == 6
     files = store.list(FOLDER)

@@ -28,7 +28,7 @@ def job():
         shuffle=False,
     )
 """
-CLEANING = "from unbroken.checkpoint import catalog\nfrom unbroken.checkpoint.store import open_store"
+CLEANING = "from unbroken.checkpoint import attempts, ledger\nfrom unbroken.checkpoint.store import open_store"
 
 
 def test_steps_are_replayed_from_the_checkpoints_that_were_kept(tmp_path: Path) -> None:
@@ -75,7 +75,7 @@ def test_a_job_path_is_not_trusted_if_others_can_rename_files_to_run_json(tmp_pa
 def test_a_checkpoint_that_is_cleaned_up_while_the_job_loads_is_not_called_damaged(tmp_path: Path) -> None:
     for steps in (2, 4):
         unbroken("reference", JOB, "--dir", tmp_path / "run", *sets(steps=steps))
-    clean = f"catalog.clean(open_store({str(tmp_path / 'run')!r}), keep=1)"
+    clean = f"attempts.clean_up(ledger.Ledger(open_store({str(tmp_path / 'run')!r})), (0, 0), attempts.Retention(1))"
     (job := tmp_path / "cleaning.py").write_text(f"{JOB.read_text()}\n{CLEANING}\n{clean}")
     errors = unbroken("replay", tmp_path / "run", "--step", 3, "--job", job, *sets(steps=4), status=2).errors
     assert "cleaned up the checkpoint of step 2" in errors

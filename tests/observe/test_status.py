@@ -8,6 +8,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from tests.checkpoint.test_ledger import undo_last_entry
 from tests.support.checkpoint_runs import run, start
 from tests.support.harness import PATIENCE
 from tests.support.servers import eventually
@@ -122,7 +123,7 @@ def test_another_run_on_the_same_port_is_no_sign_of_life(
             assert retry_until_available(lambda: election.take(Claim(1, address), 0, 0), PATIENCE, print)
             write_status(store, replace(written, etcd=server.endpoint))
         else:
-            store.delete("ending.json")  # It would be the later status.
+            undo_last_entry(store)  # Its ending would be the later status.
             write_status(store, replace(written, time=psutil.Process().create_time() - 5))
         eventually(lambda: status(str(tmp_path)).state == "dead", "the state", 30)
 
@@ -132,7 +133,7 @@ def test_a_run_that_was_killed_before_its_last_status_is_finished_all_the_same(
 ) -> None:
     run(tmp_path, steps=2)
     if written := read_status(store := open_store(str(tmp_path))):
-        store.delete("ending.json")
+        undo_last_entry(store)
         write_status(store, replace(written, state="training", coordinator="", etcd=""))
     monkeypatch.setattr("unbroken.observe.status._WAIT_SECONDS", 0.2)
     assert status(str(tmp_path)).state == "finished"

@@ -15,20 +15,23 @@ import pytest
 import safetensors.torch
 import torch
 
+from tests.checkpoint.test_ledger import undo_last_entry
+from tests.checkpoint.test_timelines import current, go_back
 from tests.jobs import keepsake
 from tests.support.checkpoint_runs import JOB, run
 from tests.support.harness import sets, unbroken
 from unbroken import events
-from unbroken.checkpoint import timelines
-from unbroken.checkpoint.catalog import go_back, read_manifest, read_shard, saved_steps
-from unbroken.checkpoint.manifest import manifest_path
+from unbroken.checkpoint import ledger
+from unbroken.checkpoint.catalog import read_manifest, read_shard, saved_steps
+from unbroken.checkpoint.ledger.entries import SNAPSHOT, entry_path, seal
+from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records.logs import Evidence, read_evidence, read_terms
 from unbroken.checkpoint.shards import write_shard
 from unbroken.checkpoint.store import Store, open_store
 from unbroken.device.host import tensor_digest
 from unbroken.errors import Damaged, Refused
 from unbroken.events import HASHES_DIFFER, Evicted, LaidOut, Restored
-from unbroken.numerics.digests import combine
+from unbroken.numerics.digests import combine, digest
 from unbroken.observe import export
 from unbroken.observe.evidence_checks import EvidenceCheck
 from unbroken.observe.history import open_run
@@ -92,9 +95,15 @@ def forge_checkpoint(directory: Path, depth: int) -> None:
     shards = tuple(new if shard is old else shard for shard in manifest.shards)
     state = combine({name: hashed for shard in shards for name, hashed in shard.tensors.get("4", {}).items()})
     layer_states["4"] = msgspec.structs.replace(layer_states["4"], state=state)
-    store.put(
-        manifest_path(STEPS), msgspec.structs.replace(manifest, shards=shards, layer_states=layer_states).encode()
-    )
+    forge_manifest(store, msgspec.structs.replace(manifest, shards=shards, layer_states=layer_states))
+
+
+def forge_manifest(store: Store, manifest: Manifest) -> None:
+    """Also fixes the newest checkpoint's checksum in the ledger's snapshot, which is what readers go by."""
+    store.put(manifest.path, manifest.encode())
+    *older, newest = (state := ledger.read(store)).checkpoints
+    newest = msgspec.structs.replace(newest, checksum=digest(manifest.encode()))
+    store.put(SNAPSHOT, seal(msgspec.structs.replace(state, checkpoints=(*older, newest)))[1])
 
 
 def reinterpret(directory: Path, change: Callable[[torch.Tensor], torch.Tensor]) -> None:
@@ -107,12 +116,13 @@ def reinterpret(directory: Path, change: Callable[[torch.Tensor], torch.Tensor])
     contents = {name: owner for owner, names in old.tensors.items() for name in names}
     new = write_shard(store, old.path, safetensors.torch.save(tensors), contents)
     shards = tuple(new if shard is old else shard for shard in manifest.shards)
-    store.put(manifest_path(STEPS), msgspec.structs.replace(manifest, shards=shards).encode())
+    forge_manifest(store, msgspec.structs.replace(manifest, shards=shards))
 
 
 def lose_newest_checkpoint(directory: Path) -> None:
     shutil.rmtree(max(directory.glob("saves/*")))
-    max(directory.glob("receipts/*")).unlink()
+    while STEPS in saved_steps(store := open_store(str(directory))):
+        undo_last_entry(store)
 
 
 def cut_short(path: Path) -> None:
@@ -157,7 +167,10 @@ TAMPERING: list[tuple[Callable[[Path], object], Promise, str]] = [
         (lambda d, name=name: (d / "fingerprints" / name).write_text("["), CHECKPOINTS, f"{name} cannot be read")
         for name in ("rates.json", "hashing.json", "steps-000000000.json", "held-out-000000000.json")
     ),
-    (lambda d: (d / "newest-save.json").write_text("56\n"), CHECKPOINTS, "newest-save.json names step 56"),
+    (lambda d: (d / entry_path(2)).unlink(), CHECKPOINTS, f"{entry_path(2)} is missing"),
+    (lambda d: cut_short(d / entry_path(2)), CHECKPOINTS, f"{entry_path(2)} does not match"),
+    (lambda d: max(d.glob("ledger/0*")).unlink(), CHECKPOINTS, "The run's ledger is damaged"),
+    (lambda d: shutil.rmtree(d / "ledger"), CHECKPOINTS, "The run's ledger is missing"),
     (lose_newest_checkpoint, CHECKPOINTS, f"step {STEPS} was reported as saved"),
 ]
 
@@ -264,7 +277,7 @@ def export_refuses_a_changed_type_and_an_empty_manifest(honest: Path, tmp_path: 
     with pytest.raises(Damaged, match=r"as torch\.int32"):
         export.export(str(copy), str(tmp_path / "nothing"))
     empty = msgspec.structs.replace(read_manifest(store := open_store(str(copy)), STEPS), layer_states={}, shards=())
-    store.put(manifest_path(STEPS), empty.encode())
+    forge_manifest(store, empty)
     with pytest.raises(Damaged):
         export.export(str(copy), str(tmp_path / "nothing"))
 
@@ -280,8 +293,8 @@ def export_gives_up_on_a_run_that_outpaces_it(honest: Path, out: Path) -> None:
 
 def a_going_back_meanwhile_is_no_loss(honest: Path, copy: Path) -> None:
     def read_late(store: Store) -> Iterator[Evidence]:
-        if not timelines.current(store):
-            assert go_back(store, events.Started(time.time(), "", 0, None, STEPS, True, timeline=1))
+        if not current(store):
+            go_back(store, events.Started(time.time(), "", 0, None, STEPS, True, timeline=1))
         return read_evidence(store)
 
     with pytest.MonkeyPatch.context() as patch:

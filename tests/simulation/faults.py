@@ -538,8 +538,8 @@ class FaultInjector:
         if checks.saved and not checks.damaged and catalog.saved_steps(files)[-1] == checks.saved:
             self.power_loss()
             checks.damaged = True
-            shards = catalog.read_manifest(files, checks.saved).shards
-            path = self._draw.choice([catalog.manifest_path(checks.saved), *(shard.path for shard in shards)])
+            manifest = catalog.read_manifest(files, checks.saved)
+            path = self._draw.choice([manifest.path, *(shard.path for shard in manifest.shards)])
             files.delete(path) if self._world.chance(0.5) else files.put(path, files.data[path][:-1])
 
     # Going back with --from-save.

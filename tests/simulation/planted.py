@@ -8,7 +8,8 @@ import msgspec
 
 from tests.simulation.store import Files
 from unbroken.checkpoint import attempts, catalog
-from unbroken.checkpoint.manifest import shard_prefix
+from unbroken.checkpoint.ledger import state as ledger_state
+from unbroken.checkpoint.manifest import attempt_of, shard_prefix
 from unbroken.checkpoint.shards import write_shard
 from unbroken.checkpoint.writer import Writer
 from unbroken.comm import messages as m
@@ -108,11 +109,23 @@ def _fall_back(real: Any, store: Any) -> Any:
         return catalog.read_manifest(store, older[-1]) if older else None
 
 
-def _clean_all_orphans(real: Any, store: Any, *arguments: Any, **named: Any) -> int:
-    newest = catalog.folder(max(catalog.saved_steps(store), default=0))
-    for path in (path for path in store.list("saves") if path > newest + "0"):
-        store.delete(path)
-    return real(store, *arguments, **named)
+def _clean_all_orphans(real: Any, ledger: Any, *arguments: Any) -> None:
+    newest = catalog.folder(ledger.read().newest_step)
+    for path in (path for path in ledger.store.list("saves") if path > newest + "0"):
+        ledger.store.delete(path)
+    real(ledger, *arguments)
+
+
+def _keep_abandoned(real: Any, state: Any, change: Any) -> Any:
+    return msgspec.structs.replace(real(state, change), checkpoints=state.checkpoints, set_aside=())
+
+
+def _abort_without_an_entry(real: Any, ledger: Any, current: m.SequenceNumber, *arguments: Any) -> None:
+    newest = ledger.read().newest_step
+    for path in ledger.store.list("saves"):
+        if (attempt := attempt_of(path)) and attempt[0] > newest and attempt[1] < current:
+            ledger.store.delete(path)
+    real(ledger, current, *arguments)
 
 
 def _clean_up_early(real: Any, checkpointing: Checkpointing) -> Any:
@@ -123,10 +136,6 @@ def _clean_up_early(real: Any, checkpointing: Checkpointing) -> Any:
 
 def _permit_early(real: Any, checkpointing: Checkpointing, writing: m.Writing | None) -> Any:
     return m.Permit(writing.seq, writing.asks, granted=True) if writing and writing.asks else None
-
-
-def _claim_nothing(real: Any, store: Any, step: int, seq: m.SequenceNumber, claim: bytes) -> bytes:
-    return claim
 
 
 def _skip_one(real: Any, quotas: Any, pipelines: int, returning: bool = False) -> list[int]:
@@ -238,9 +247,11 @@ BUGS = {
     "a silent fall back to an older checkpoint": Bug(
         catalog, "newest_checkpoint", _fall_back, "checkpoints", "damage_checkpoint"
     ),
-    "shards of an unfinished checkpoint cleaned up": Bug(catalog, "clean", _clean_all_orphans, "checkpoints"),
-    "abandoned checkpoints count": Bug(catalog, "is_abandoned", lambda *_: False, "timelines", "go_back_past_a_write"),
-    "a lost coordinator's shards go unclaimed": Bug(attempts, "_claim", _claim_nothing, "checkpoints", "hold_commit"),
+    "shards of an unfinished checkpoint cleaned up": Bug(attempts, "clean_up", _clean_all_orphans, "checkpoints"),
+    "abandoned checkpoints count": Bug(ledger_state, "_go_back", _keep_abandoned, "timelines", "go_back_past_a_write"),
+    "a lost coordinator's shards go unclaimed": Bug(
+        attempts, "clean_up", _abort_without_an_entry, "checkpoints", "hold_commit"
+    ),
     "uploads need no room": Bug(Checkpointing, "answer", _permit_early, "capacity"),
     "uploads to an aborted checkpoint are not awaited": Bug(
         Checkpointing, "clean_up_if_due", _clean_up_early, "capacity"

@@ -18,7 +18,7 @@ from unbroken.checkpoint import catalog
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.store import StoreError
 from unbroken.comm import messages as m
-from unbroken.comm.settings import CHECK_LAG, DOUBT_STEPS, KEPT
+from unbroken.comm.settings import CHECK_LAG, DOUBT_STEPS
 from unbroken.coordinator.effects import CommitCheckpoint, Effect, Emit
 
 if TYPE_CHECKING:
@@ -108,7 +108,7 @@ class SpotChecks:
         if finding and not marked:
             with suppress(StoreError):
                 store, reached = Client(self._run.storage, host), max(self._run.checks.saved, finding.step)
-                marked = in_doubt.record(store, finding, reached, self._run.profile.steps, KEPT)
+                marked = in_doubt.record(store, finding, reached, self._run.profile.steps)
             self._world.paths["a finding waited for the store"] += marked is None
         dues = [check.finding.due for check in self._open if check.host is host]
         return m.HostChecks(min(dues, default=0), bool(dues), finding, marked)

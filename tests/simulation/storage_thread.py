@@ -1,4 +1,4 @@
-"""A stand-in for coordinator/storage_thread.py. It runs the real catalog and the real history log."""
+"""A stand-in for coordinator/storage_thread.py. It runs the real ledger and the real history log."""
 
 from collections.abc import Callable
 from contextlib import suppress
@@ -9,8 +9,9 @@ from tests.simulation.scenario import HUNG_REQUESTS
 from tests.simulation.store import Client
 from tests.simulation.system import SimulatedSystem
 from tests.simulation.world import DEADLINE, Process, Thread
-from unbroken.checkpoint import attempts, catalog, timelines
-from unbroken.checkpoint.manifest import Manifest, claim_path
+from unbroken.checkpoint import attempts, catalog
+from unbroken.checkpoint.ledger import FencedStore, Ledger
+from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import history_log, read_recorded_results
 from unbroken.checkpoint.store import Store, StoreError
@@ -46,7 +47,8 @@ class StorageThread:
         self._timeline = timeline_of(leader.machine.config.generation)
         self._threads = ReadThreads(SimulatedSystem(leader))
         self._lender: Process | None = None
-        self._log = history_log(self._fence(_Borrowing(self)), leader.machine.config.generation)
+        self._ledger = Ledger(_Borrowing(self), timeline=self._timeline)
+        self._log = history_log(FencedStore(self._through(_Borrowing(self))), leader.machine.config.generation)
         self._events: list[Event] = []
         self._requests: list[FindCheckpoint | CommitCheckpoint] = []
         self._logged = self._evictions = 0
@@ -95,7 +97,7 @@ class StorageThread:
         """The status itself is not simulated, only that writing it shows whether the run has gone back."""
         with suppress(StoreError):
             try:
-                timelines.Fenced(Client(self._storage, self._leader), self._timeline).check()
+                self._ledger.through(Client(self._storage, self._leader)).read()
             except WentBack:
                 self._leader.post(self._machine.went_back)
 
@@ -104,13 +106,13 @@ class StorageThread:
         self._wake()
         self._leader.world.after(seconds, self._leader, self._exit)
 
-    def _fence(self, store: Store) -> timelines.Fenced:
+    def _through(self, store: Store) -> Ledger:
         """A thread for each request is slow, so only runs in which a request can hang have them."""
         leader = self._leader
         if leader.world.seed in HUNG_REQUESTS:
             on_overdue = partial(leader.post, self._machine.store_silent)
             store = RepeatingStore(store, request_seconds(DEADLINE), on_overdue, self._threads)
-        return timelines.Fenced(store, self._timeline)
+        return self._ledger.through(store)
 
     def _exit(self) -> None:
         self._leader.lease.give_up()
@@ -161,59 +163,69 @@ class StorageThread:
             if storage.holds_a_commit:
                 self._die_during_commit(commit)
                 return
-            newest = self._ask(partial(attempts.commit, manifest=commit.manifest, seq=commit.seq))
+            retention = attempts.Retention(KEPT, [self._horizon])
+            work = partial(attempts.commit, manifest=commit.manifest, seq=commit.seq, retention=retention)
+            manifest, newest = self._ask(work)
+            if newest == attempts.ABORTED and storage.run(self.client(), partial(self._ends_in_doubt, [commit])):
+                continue
             self._needs_clean_up = True
             self._cleaner.wake()
             self._requests.remove(commit)
             leader.world.paths["checkpoint commit overtaken by a rival's"] += newest > commit.manifest.step
-            leader.world.paths["checkpoint commit forestalled by a successor's claim"] += newest == 0
-            leader.post(machine.checkpoint_committed, commit.manifest, newest)
+            leader.world.paths["checkpoint commit forestalled by a successor's abort"] += newest == 0
+            leader.post(machine.checkpoint_committed, manifest, newest)
 
-    def _ask(self, work: Callable[[timelines.Fenced], T]) -> T:
-        return self._storage.run(self.client(), lambda store: work(self._fence(store)))
+    def _ask(self, work: Callable[[Ledger], T]) -> T:
+        return self._storage.run(self.client(), lambda store: work(self._through(store)))
 
     def _ends_in_doubt(self, requests: list[object], store: Store) -> bool:
         failure, steps = None, self._machine.config.profile.steps
         for mark in (request for request in requests if isinstance(request, MarkInDoubt)):
-            failure = in_doubt.record(store, mark.finding, mark.reached, steps, KEPT)
+            failure = in_doubt.record(store, mark.finding, mark.reached, steps, self._timeline)
         if failure := failure or in_doubt.marked(store):
             self._requests = [request for request in self._requests if request not in requests]
             self._leader.post(self._machine.found_doubt, failure)
         return failure is not None
 
     def _die_during_commit(self, commit: CommitCheckpoint) -> None:
-        """Kills the coordinator before or after it claims the checkpoint. The rest of its commit lands much later."""
-        storage, manifest = self._storage, commit.manifest
-        if storage.world.chance(0.5):
-            storage.world.note(self._leader.name, "lost between claim and manifest")
-            storage.files.create(claim_path(manifest.step, commit.seq), manifest.encode())
+        """Kills the coordinator before or after it writes the manifest. The rest of its commit lands much later."""
+        storage, ledger = self._storage, self._ledger.through(self._storage.files)
+        with suppress(WentBack):
+            if storage.world.chance(0.5):
+                storage.world.note(self._leader.name, "lost between manifest and entry")
+                attempts._write_manifest(ledger, ledger.update(lambda _: ()), commit.manifest, commit.seq)
+
+        def finish() -> None:
+            with suppress(WentBack):
+                attempts.commit(ledger, commit.manifest, commit.seq, attempts.Retention(KEPT, [self._horizon]))
+
         storage.holds_a_commit = False
-        storage.delayed.append(partial(attempts.commit, storage.files, manifest, commit.seq))
+        storage.delayed.append(finish)
         self._leader.kill()
 
-    def _find(self, store: timelines.Fenced) -> Manifest | UnbrokenError | None:
+    def _find(self, ledger: Ledger) -> Manifest | UnbrokenError | None:
+        store = ledger.store
         try:
-            catalog.settle(store)
             checkpoint = catalog.newest_checkpoint(store)
             self._machine.store_reached()
             if checkpoint and checkpoint.step == self._machine.config.profile.steps:
                 for shard in checkpoint.shards:
                     catalog.read_shard(store, shard)
-                catalog.confirm(store, checkpoint.step)
+                ledger.update(lambda _: ())
             if self._leader.run.spot_checks.enabled:
                 recorded = read_recorded_results(store, checkpoint.step if checkpoint else 0, skip=print)
                 self._leader.post(self._machine.must_reproduce, recorded, checkpoint.step if checkpoint else 0)
         except StoreError:
             raise
         except UnbrokenError as error:
-            store.check()
+            ledger.read()
             return error
-        store.check()
+        ledger.read()
         return checkpoint
 
-    def _clean_up(self, seq: SequenceNumber, horizon: int, store: Store) -> None:
-        if not (self._leader.run.spot_checks.enabled and self._ends_in_doubt([], store)):
-            attempts.clean_up(store, KEPT, seq, horizon)
+    def _clean_up(self, seq: SequenceNumber, horizon: int, ledger: Ledger) -> None:
+        if not (self._leader.run.spot_checks.enabled and self._ends_in_doubt([], ledger.store)):
+            attempts.clean_up(ledger, seq, attempts.Retention(KEPT, [horizon]))
 
     def _clean(self) -> None:
         refused = self._leader.run.checks.capacity.refused

@@ -11,7 +11,7 @@ from unbroken.checkpoint.store import Store, StoreError
 
 T = TypeVar("T")
 _PAUSES = 3
-_SHARED = ("saves/", "receipts/", "claims/", "set-aside/")
+_SHARED = ("saves/", "ledger/")
 
 
 class Files:

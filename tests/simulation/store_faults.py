@@ -17,12 +17,12 @@ if TYPE_CHECKING:
     from tests.simulation.store import Files
 
 _WRITES = ("put", "create", "delete")
-LATE_PATHS = ("manifest.json", "receipts/", "history/", "claims/", "newest-save", "")
+LATE_PATHS = ("manifest", "ledger/0", "history/", "ledger/", "ledger/snapshot", "")
 """A late write is the coordinator's next one to a path that contains one of these."""
 HUNG_KINDS = (
-    *(("put", path) for path in (".safetensors", ".safetensors", "evidence/", "history/", "receipts/", "newest-save")),
-    *(("create", "manifest.json"), ("create", "claims/"), ("delete", "saves/"), ("delete", ""), ("list", "")),
-    *(("get", "manifest.json"), ("get", "history/")),
+    *(("put", path) for path in (".safetensors", ".safetensors", "evidence/", "history/", "ledger/", "ledger/")),
+    *(("create", "manifest"), ("create", "ledger/"), ("delete", "saves/"), ("delete", ""), ("list", "")),
+    *(("get", "manifest"), ("get", "history/")),
 )
 """A hung request is the next one with such a method, and a path that contains such a part."""
 

@@ -11,11 +11,9 @@ from tests.simulation.arithmetic import Shape, reference
 from tests.simulation.etcd import ElectionClient, Etcd
 from tests.simulation.network import Network
 from tests.simulation.script import JITTERS, Script, scenario
-from tests.simulation.store import Files
 from tests.simulation.world import World
 from unbroken import events
-from unbroken.checkpoint import catalog
-from unbroken.checkpoint.manifest import Manifest, manifest_path
+from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.store import StoreError
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
@@ -162,18 +160,6 @@ def test_a_coordinator_that_wakes_reads_the_waiting_reports_before_it_evicts_for
     harness.machine.tick(5.3, 0)
     harness.arrive("well", m.StateHashes())
     assert (events.Evicted in harness.events()) == (not reports)
-
-
-def test_a_commit_that_loses_to_a_manifest_which_is_then_cleared_away_is_no_damage() -> None:
-    class Swept(Files):
-        def create(self, path: str, data: bytes) -> bool:
-            created = super().create(path, data)
-            self.delete(path)
-            return created
-
-    store = Swept()
-    store.data = {manifest_path(2): b"", manifest_path(8): b""}
-    assert catalog.commit(store, _checkpoint(2)) == 8
 
 
 def test_a_coordinator_whose_claim_lapsed_doubts_its_leadership_although_no_rival_is_left() -> None:

@@ -9,14 +9,13 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
-from tests.checkpoint.test_timelines import save
+from tests.checkpoint.test_timelines import clean, save
 from tests.simulation.arithmetic import Shape, Step
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.store import Files
 from tests.simulation.test_disputes import allow_failure, spoil
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
-from unbroken.checkpoint import catalog
 from unbroken.checkpoint.records.logs import Evidence, evidence_log
 from unbroken.comm import messages as m
 from unbroken.comm.settings import KEPT, Cadence
@@ -373,7 +372,7 @@ def test_a_clean_up_keeps_the_logs_from_growing_for_ever(seed: int) -> None:
     log = evidence_log(files, "worker")
     log.append(Evidence("worker", 1, 1, {}, {}, {}, {}))
     log.flush()
-    catalog.clean(files)
+    clean(files)
     expect(not files.list("evidence"), "the evidence of a step a million steps ago still takes room")
 
 

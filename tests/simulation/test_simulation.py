@@ -32,6 +32,8 @@ from tests.simulation.scenario import (
     scenario_for,
     workers_for,
 )
+from unbroken.checkpoint import catalog, ledger
+from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.store import Store
 from unbroken.checkpoint.store.timeouts import RepeatingStore
 from unbroken.coordinator.membership import Membership
@@ -146,16 +148,21 @@ def test_waiting_for_a_hung_request_is_caught(monkeypatch: pytest.MonkeyPatch) -
     assert "liveness" in (simulate(seed).check for seed in HUNG_REQUESTS[:60])
 
 
-def _newest_listed(store: Store, *_: object) -> int:
-    return max((int(path.rpartition("-")[2]) for path in store.list("receipts")), default=0)
+def _newest_listed(store: Store) -> Manifest | None:
+    listed = [save for save in ledger.read(store).checkpoints if save.manifest in store.list("saves")]
+    return catalog.read_checkpoint(store, listed[-1]) if listed else None
 
 
 @pytest.mark.parametrize(
     ("target", "fake", "check"),
     [
         ("unbroken.agent.startup_checks.require_registered_run", lambda *_: None, "second run"),
-        ("unbroken.checkpoint.catalog.newest_step", _newest_listed, "checkpoints"),
-        ("unbroken.checkpoint.timelines.Fenced.put", lambda self, *write: self._store.put(*write) and None, "history"),
+        ("unbroken.checkpoint.catalog.newest_checkpoint", _newest_listed, "checkpoints"),
+        (
+            "unbroken.checkpoint.ledger.FencedStore.put",
+            lambda self, *write: self._store.put(*write) and None,
+            "history",
+        ),
     ],
     ids=["a late mount", "a short listing", "a late write"],
 )

@@ -57,10 +57,9 @@ class User:
         start = Started(self._world.now + self._lines / 1e6, "etcd", flags[0], None, self._run.profile.steps)
 
         def work(store: Store) -> None:
-            if going_back.go_back(store, start, flags[1]) and spent:
+            if going_back.go_back(store, start, going_back.FromSave(*flags)) and spent:
                 raise Violation("timelines", f"--from-save {flags[0]} was obeyed a second time")
             self._obeyed.append(flags)
-            catalog.settle(store)
 
         with suppress(Refused, Damaged, WentBack):  # The checkpoint has gone meanwhile.
             while True:

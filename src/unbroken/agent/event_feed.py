@@ -8,7 +8,7 @@ from collections.abc import Callable
 from contextlib import closing, suppress
 from typing import TypeVar
 
-from unbroken.checkpoint import timelines
+from unbroken.checkpoint import ledger
 from unbroken.checkpoint.catalog import newest_checkpoint
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import read_backwards, read_steps
@@ -155,7 +155,7 @@ class FinishWatcher:
                 time.sleep(self._settings.deadline)
                 if silent := silence() > _SILENT_DEADLINES * self._settings.deadline:
                     with suppress(UnbrokenError):
-                        self.went_back = timelines.current(self._store) > timeline
+                        self.went_back = ledger.read(self._store).timeline > timeline
                         self._check_store()
                 if (silent or self.paused) and self.event is None:
                     with suppress(UnbrokenError):

@@ -25,7 +25,7 @@ from unbroken.agent.spot_checks.marking import Marker
 from unbroken.agent.stop_election import StopElection
 from unbroken.agent.supervisor import StopSignals, Supervisor
 from unbroken.agent.worker_processes import WorkerProcesses
-from unbroken.checkpoint import catalog, timelines
+from unbroken.checkpoint import catalog, ledger
 from unbroken.checkpoint.notes import HostNotes, Notes
 from unbroken.checkpoint.records import unmarked
 from unbroken.checkpoint.records.run import record_later_rates, status_time, stored_run
@@ -95,7 +95,7 @@ def run_agent(
         # Only a host that has passed every check may change the run.
         host.retry(partial(record_later_rates, host.store, preflight))
         went_back = host.retry(partial(resuming.go_back_if_due, host, started))
-        timeline = went_back.timeline if went_back else host.retry(partial(timelines.current, host.store))
+        timeline = went_back.timeline if went_back else host.retry(partial(ledger.read, host.store)).timeline
         started = went_back or host.retry(started_event)
         host.retry(partial(resuming.announce, host, started, settings.from_save))
         if not host.is_local:
@@ -240,9 +240,9 @@ def _marker(host: Host, candidacy: Candidacy, coordinators: Callable[[], list[in
         unmarked.deliver_in_the_background(moved, store)
 
     def owed(finding: Finding, reached: int) -> unmarked.Unmarked:
-        steps, keep = candidacy.profile.steps, candidacy.settings.keep_saves
+        steps = candidacy.profile.steps
         origin = credentials.run, tuple(coordinators()[-_NOTED_COORDINATORS:])
-        return unmarked.Unmarked(finding, reached, steps, keep, candidacy.timeline, *origin)
+        return unmarked.Unmarked(finding, reached, steps, candidacy.timeline, *origin)
 
     return Marker(
         lambda *found: owed(*found).mark(store), host.feed.warn, lambda *found: unmarked.note(places, owed(*found))

@@ -14,8 +14,10 @@ from unbroken.agent.memory_limit import memory_share
 from unbroken.agent.preflight_runner.runner import open_profiled, preflight
 from unbroken.agent.preflight_runner.subprocesses import NoAnswer, in_child
 from unbroken.agent.startup_checks import claim_directory
-from unbroken.checkpoint import catalog
-from unbroken.checkpoint.manifest import Manifest, folder, manifest_path
+from unbroken.checkpoint import attempts, catalog
+from unbroken.checkpoint.ledger import Ledger
+from unbroken.checkpoint.ledger.changes import GoBack
+from unbroken.checkpoint.manifest import Manifest, shard_prefix
 from unbroken.checkpoint.records.fingerprints import read_hashing
 from unbroken.checkpoint.records.logs import (
     Evidence,
@@ -29,7 +31,7 @@ from unbroken.checkpoint.records.results import unbound
 from unbroken.checkpoint.records.run import open_registered, record_later_rates, register_run
 from unbroken.checkpoint.shards import serialise, write_shard
 from unbroken.checkpoint.store import Store, open_store
-from unbroken.comm.messages import first_generation
+from unbroken.comm.messages import SequenceNumber, first_generation, first_term
 from unbroken.errors import Damaged, Refused
 from unbroken.numerics.constants import Constants
 from unbroken.numerics.digests import model_hash
@@ -58,7 +60,8 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
             raise Refused(f"{directory} holds a checkpoint beyond the job's {job.steps} steps. Use another --dir.")
         record_later_rates(store, preflight)
         recorded = read_recorded_results(store, 0, lambda message: show(events.Warned(time.time(), unbound(message))))
-        generation = first_generation(highest_term(store) + 1, 0)
+        timeline = _drop_a_damaged_checkpoint(ledger := Ledger(store), job.steps)
+        generation = first_generation(max(highest_term(store), first_term(timeline)) + 1, 0)
         history, evidence = history_log(store, generation), evidence_log(store, f"reference-{generation}")
         stack.callback(history.flush)
         stack.callback(evidence.flush)
@@ -102,8 +105,8 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
             began = now
             evaluate_if_due(result.step)
         history.flush()  # As in a run, the history is complete before the last checkpoint is committed.
-        manifest = _checkpoint(store, model, preflight, generation, run.id)
-        report(events.Saved(time.time(), job.steps, manifest_path(job.steps)))
+        manifest = _checkpoint(ledger, model, preflight, SequenceNumber(generation, 0), run.id)
+        report(events.Saved(time.time(), job.steps, manifest.path))
         report(events.Finished(time.time(), job.steps, manifest.hash))
 
 
@@ -127,18 +130,25 @@ def preflight_in_child(file: JobFile) -> PreflightResult:
     return cast(PreflightResult, result)
 
 
-def _checkpoint(store: Store, model: Model, preflight: PreflightResult, generation: int, run: str) -> Manifest:
+def _drop_a_damaged_checkpoint(ledger: Ledger, steps: int) -> int:
+    """Lets this `reference` make an earlier one's damaged checkpoint anew. Returns the timeline that it is on."""
+    state = ledger.read()
+    try:
+        for shard in catalog.read_manifest(ledger.store, steps).shards if state.newest_step == steps else ():
+            catalog.check_shard(ledger.store, shard)
+    except Damaged:
+        start = events.Started(time.time(), None, state.first_step, None, steps, True, state.timeline + 1)
+        state = ledger.append(GoBack(start))
+    return state.timeline
+
+
+def _checkpoint(ledger: Ledger, model: Model, preflight: PreflightResult, seq: SequenceNumber, run: str) -> Manifest:
     step, states = model.job.steps, {name: layer_state.state() for name, layer_state in model.layer_states.items()}
     shards = [
-        write_shard(store, f"{folder(step)}/{generation}-reference-{number}.safetensors", data, contents)
+        write_shard(ledger.store, f"{shard_prefix(step, seq)}reference-{number}.safetensors", data, contents)
         for number, (data, contents) in enumerate(serialise(states))
     ]
     manifest = Manifest(step, model.digests(), tuple(shards), preflight.profile.aliases, run=run)
-    try:
-        for shard in catalog.read_manifest(store, step).shards:
-            catalog.check_shard(store, shard)
-    except Damaged:  # This is how a damaged checkpoint of an earlier `reference` is made anew.
-        store.delete(manifest_path(step))
-    catalog.commit(store, manifest)
-    catalog.clean(store)
+    manifest = attempts.commit(ledger, manifest, seq).manifest
+    attempts.clean_up(ledger, seq)
     return manifest

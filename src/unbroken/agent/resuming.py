@@ -1,7 +1,6 @@
 """The stages of an agent's start that decide from which step the run goes on, and show that in `started`."""
 
 import time
-from contextlib import suppress
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -9,14 +8,13 @@ from msgspec.structs import replace
 from unbroken import events
 from unbroken.agent import going_back, last_failure
 from unbroken.agent.host import Host
-from unbroken.checkpoint import catalog, timelines
+from unbroken.checkpoint import catalog, ledger
 from unbroken.checkpoint.manifest import describe_beyond_the_end
-from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import coordinators, highest_term
 from unbroken.checkpoint.records.run import read_status
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import first_term, term_of
-from unbroken.errors import Refused, WentBack, error_for
+from unbroken.errors import Refused, error_for
 
 
 @dataclass(frozen=True)
@@ -35,18 +33,19 @@ class Start:
 
 def check_from_save(host: Host) -> None:
     """Takes a spent --from-save out of the settings, and refuses to resume from steps that are in doubt."""
+    if not going_back.check(host.store, _from_save(host)):
+        host.settings = replace(host.settings, from_save=None)
+
+
+def _from_save(host: Host) -> going_back.FromSave | None:
     settings = host.settings
-    step = settings.from_save
-    if step is not None and not going_back.is_due(host.store, step, settings.timeline, settings.retract):
-        going_back.refuse_if_spent_and_advised(host.store, step)
-        host.settings = replace(settings, from_save=None)
-    in_doubt.refuse_if_in_doubt(host.store, host.settings.from_save)
+    if settings.from_save is None:
+        return None
+    return going_back.FromSave(settings.from_save, settings.timeline, settings.retract, settings.accept_doubt)
 
 
 def started_event(host: Host, steps: int, dashboard: str | None) -> events.Started:
     """The `started` event. Refuses a starting step that is beyond the job's end."""
-    with suppress(WentBack):  # Then the host that has just gone back does this.
-        catalog.settle(host.store)
     now = time.time()  # Before the store is read, or a checkpoint that is reported meanwhile would seem to be skipped.
     from_step = catalog.newest_step(host.store) if host.settings.from_save is None else host.settings.from_save
     if from_step > steps:
@@ -56,11 +55,10 @@ def started_event(host: Host, steps: int, dashboard: str | None) -> events.Start
 
 def go_back_if_due(host: Host, started: events.Started) -> events.Started | None:
     """Obeys --from-save, and returns the event that records it. None if it is not due, or another host was first."""
-    settings = host.settings
-    if settings.from_save is None:
+    if (flags := _from_save(host)) is None:
         return None
-    went_back = going_back.go_back(host.store, replace(started, retract=settings.retract), settings.timeline)
-    host.settings = replace(settings, from_save=None)
+    went_back = going_back.go_back(host.store, started, flags)
+    host.settings = replace(host.settings, from_save=None)
     return went_back
 
 
@@ -89,8 +87,7 @@ def take_up_the_run(host: Host, started: events.Started, timeline: int) -> Start
 def _highest_term(store: Store, timeline: int) -> int:
     status = read_status(store)  # A coordinator that had no event to record has still written this.
     term = max(highest_term(store), first_term(timeline), term_of(status.generation) if status else 0)
-    if term + 1 >= first_term(timelines.current(store) + 1):
-        timelines.require_records(store, term)
-        again = f"--from-save {max(catalog.saved_steps(store), default=0)} --timeline {timeline + 1}"
+    if term + 1 >= first_term(ledger.read(store).timeline + 1):
+        again = f"--from-save {catalog.newest_step(store)} --timeline {timeline + 1}"
         raise Refused(f"The run has had too many elections. Resume it from its newest checkpoint with {again}.")
     return term

@@ -1,9 +1,9 @@
 """Everything that a run keeps in its store (`--dir`): its checkpoints, logs and records.
 
-ledger/    the chain of entries that says who may write, and which checkpoints count
-attempts   the commit protocol of a checkpoint: permit, claim, manifest. Start here.
-manifest   the file that commits a checkpoint, and the paths of a checkpoint's files
-catalog    lists, reads, prunes and rolls back the committed checkpoints
+ledger/    the chain of entries that says who may write, and which checkpoints count. Start here.
+attempts   the commit protocol of a checkpoint: permit, manifest, entry; and the clean-up
+manifest   the file that describes a checkpoint, and the paths of a checkpoint's files
+catalog    reads the committed checkpoints
 shards     converts layer states to and from safetensors files; `large_shards` does a large tensor in pieces
 writer     a worker's background thread that uploads its shards; `spill` holds them on disk if memory is short
 notes      small entries on a host's own disk, for when the store is away or not mounted

@@ -6,66 +6,174 @@ shards' paths, so no attempt overwrites another.
 1. Permit. Each worker copies its share of the state, and asks the coordinator for a permit before every upload
    (writer.py). The coordinator deletes dead attempts before it grants any, so the store holds at most one unfinished
    checkpoint. The workers then report their shards, with a hash of every tensor.
-2. Claim. When the shards match the state that the replicas agreed on, the coordinator creates the attempt's claim file,
-   which holds the manifest. A file can be created only once, so the claim decides the attempt's outcome.
-3. Manifest. The coordinator writes the manifest, which commits the checkpoint. It then writes an empty receipt, and
-   reports `saved`. Without the receipt, a lost manifest would look like a checkpoint that was never finished.
+2. Manifest. When the shards match the state that the replicas agreed on, the coordinator writes the manifest.
+3. Entry. The coordinator appends a `Save` to the ledger, which commits the checkpoint, and reports `saved`. The same
+   entry prunes the checkpoint that is no longer needed.
 
-A coordinator that seems dead may be about to commit. So its successor tries to create an empty claim before it deletes
-an inherited attempt's shards. If that succeeds, the attempt is aborted. If not, the successor finishes the commit with
-the manifest that it finds in the claim.
+A file is deleted only after the ledger shows that no checkpoint can ever need it: its checkpoint was pruned, or its
+attempt was overtaken or aborted. That never changes again, so a delete may arrive at any later time.
 """
 
-import math
+from collections.abc import Collection
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from unbroken.checkpoint import catalog
-from unbroken.checkpoint.manifest import LARGEST_MANIFEST, Manifest, attempt_of, claim_path, decode_manifest, folder
-from unbroken.checkpoint.store import Store
-from unbroken.comm.messages import SequenceNumber, coordinator_of, timeline_of
+from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
+from unbroken.checkpoint.ledger import changes as c
+from unbroken.checkpoint.ledger.state import apply
+from unbroken.checkpoint.manifest import LARGEST_MANIFEST, Manifest, attempt_of, folder, manifest_path, step_of
+from unbroken.checkpoint.retention import to_keep
+from unbroken.checkpoint.store import NoRoom, Store, StoreError
+from unbroken.comm.messages import SequenceNumber, timeline_of
+from unbroken.comm.settings import KEPT
 from unbroken.errors import Damaged
+from unbroken.numerics.digests import digest
 
 ABORTED = 0
-"""What `commit` returns for an aborted attempt, in place of the newest saved step. No checkpoint has step 0."""
+"""What `commit` gives for an attempt that cannot count, in place of the newest saved step. No checkpoint has step 0."""
 
 
-def check_shards_visible(store: Store, manifest: Manifest, seq: SequenceNumber) -> None:
+class Retention(NamedTuple):
+    """The arguments of `to_keep`. `keep` is for a run whose ledger has no `Keep`."""
+
+    keep: int = KEPT
+    open_checks: Collection[int] = ()
+    reserve: int = 0
+
+
+class Committed(NamedTuple):
+    manifest: Manifest
+    """The ledger's, if `newest` is its step. Another coordinator may have saved the same state first."""
+    newest: int
+
+
+def check_shards_visible(ledger: Ledger, manifest: Manifest, seq: SequenceNumber) -> None:
     """Call before `commit`, or a host with a private copy of --dir would commit incomplete checkpoints."""
-    listed = set(store.list(folder(manifest.step)))
-    # A network mount may list from a stale cache, so an unlisted shard is also read.
-    lost = next((s.path for s in manifest.shards if s.path not in listed and store.get(s.path, s.size) is None), None)
-    # Checked second, because another coordinator claims the attempt, or saves this step, before it deletes shards.
-    unclaimed = lost and store.get(claim_path(manifest.step, seq), LARGEST_MANIFEST) is None
-    if unclaimed and max(catalog.saved_steps(store), default=0) < manifest.step:
+    lost = catalog.missing_shard(ledger.store, manifest)
+    # Checked second, because another coordinator ends the attempt in the ledger before it deletes shards.
+    if lost and _may_be_committed(ledger.read(), manifest.step, seq):
         raise Damaged(
             f"{lost} was written, but the coordinator's host cannot find it. Check that --dir is one directory "
             "that all hosts share, and not a copy on each. The earlier checkpoints are untouched."
         )
 
 
-def commit(store: Store, manifest: Manifest, seq: SequenceNumber) -> int:
-    """Claims the attempt and commits it. Returns the newest saved step, or `ABORTED` if a successor claimed it."""
-    return catalog.commit(store, manifest) if _claim(store, manifest.step, seq, manifest.encode()) else ABORTED
+def commit(ledger: Ledger, manifest: Manifest, seq: SequenceNumber, retention: Retention = Retention()) -> Committed:  # noqa: B008
+    """Writes the manifest, and appends the checkpoint to the ledger. It can be repeated after any error."""
+    state = ledger.update(lambda _: ())  # The ledger must exist before a manifest that names it.
+    if _may_be_committed(state, manifest.step, seq):
+        manifest, save = _write_manifest(ledger, state, manifest, seq)
+
+        def decide(state: LedgerState) -> list[c.Change]:
+            if state.doubt or not _may_be_committed(state, manifest.step, seq):
+                return []
+            return [save, *_pruning(apply(state, save), retention)]
+
+        state = ledger.update(decide)
+    if state.doubt or state.newest_step != manifest.step:
+        return Committed(manifest, state.newest_step if state.newest_step > manifest.step else ABORTED)
+    if state.checkpoints[-1].checksum == digest(manifest.encode()):
+        return Committed(manifest, manifest.step)
+    return _commit_again(ledger, state, manifest)
 
 
-def clean_up(store: Store, keep: int, current: SequenceNumber, horizon: float = math.inf) -> None:
-    """Deletes all but `keep` checkpoints, the `current` attempt, and the attempts of later coordinators."""
-    earlier = {(step, seq) for step, seq in filter(None, map(attempt_of, store.list("saves"))) if seq < current}
-    own = {(step, seq) for step, seq in earlier if coordinator_of(seq.generation) == coordinator_of(current.generation)}
-    own |= {(step, seq) for step, seq in earlier if timeline_of(seq.generation) < timeline_of(current.generation)}
-    # This coordinator's own attempts go first. Deleting them needs no claim, for which a full store may have no room.
-    # Nor do those of an earlier timeline, which nobody can commit any more.
-    newest = catalog.clean(store, keep, own, horizon)
-    if inherited := sorted((step, seq) for step, seq in earlier - own if step > newest):
-        dead = set()
-        for step, seq in inherited:
-            if manifest := _claim(store, step, seq, b""):
-                catalog.commit(store, decode_manifest(manifest, step))
-            else:
-                dead.add((step, seq))
-        catalog.clean(store, keep, dead, horizon)
+def commit_first(store: Store, manifest: Manifest) -> None:
+    """Commits the checkpoint that a fork begins with. Many hosts may call this, at any time."""
+    ledger = Ledger(store)
+    if not (state := ledger.update(lambda _: ())).highest_save:
+        save = replace(_write_manifest(ledger, state, manifest, SequenceNumber(0, 0))[1], is_first=True)
+        ledger.update(lambda state: [] if state.highest_save else [save])
 
 
-def _claim(store: Store, step: int, seq: SequenceNumber, contents: bytes) -> bytes | None:
-    """Returns the contents of the winning claim. None if it was deleted, which only newer checkpoints cause."""
-    path = claim_path(step, seq)
-    return contents if store.create(path, contents) else store.get(path, LARGEST_MANIFEST)
+def clean_up(ledger: Ledger, current: SequenceNumber, retention: Retention = Retention()) -> None:  # noqa: B008
+    """Deletes all files but those of the kept checkpoints, the `current` attempt, and later coordinators' attempts."""
+    files = ledger.store.list("saves")  # Before the ledger is read, so that it knows the timelines of all these files.
+    earlier = sorted({attempt for attempt in map(attempt_of, files) if attempt and attempt[1] < current})
+
+    def decide(state: LedgerState) -> list[c.Change]:
+        aborts = [c.Abort(step, seq) for step, seq in earlier if _may_be_committed(state, step, seq)]
+        return [] if state.doubt else [*aborts, *_pruning(state, retention)]
+
+    try:
+        state = ledger.update(decide)
+    except NoRoom:  # What the ledger has given up already may make the room.
+        _delete_unneeded(ledger, ledger.update(lambda _: ()), files)
+        state = ledger.update(decide)
+    _delete_unneeded(ledger, state, files)
+
+
+def _may_be_committed(state: LedgerState, step: int, seq: SequenceNumber) -> bool:
+    """Once this is False for an attempt whose timeline has begun, it stays so."""
+    is_current = timeline_of(seq.generation) == state.timeline
+    return is_current and step > state.newest_step and c.Abort(step, seq) not in state.aborted
+
+
+def _write_manifest(
+    ledger: Ledger, state: LedgerState, manifest: Manifest, seq: SequenceNumber
+) -> tuple[Manifest, c.Save]:
+    """No path is used for two manifests. So the usual one serves only the first that is written for a step."""
+    store, step = FencedStore(ledger), manifest.step
+    shards = digest("".join(shard.path for shard in manifest.shards).encode())[:8]
+    unique = f"{folder(step)}/{seq.generation}-{seq.number}-{shards}-manifest.json"
+    for path in (manifest_path(step), unique) if step > state.highest_save else (unique,):
+        data = (placed := replace(manifest, file=path)).encode()
+        if store.create(path, data) or _holds(store, path, data):
+            return placed, c.Save(step, timeline_of(seq.generation), path, digest(data))
+    raise StoreError(f"{unique} exists, but cannot be read yet.")
+
+
+def _holds(store: Store, path: str, data: bytes) -> bool:
+    try:
+        return store.get(path, LARGEST_MANIFEST) == data
+    except Damaged:
+        return False
+
+
+def _commit_again(ledger: Ledger, state: LedgerState, manifest: Manifest) -> Committed:
+    """The newest checkpoint has this step already. It is reported only if it is whole, and holds the same state."""
+    try:
+        earlier = catalog.read_checkpoint(ledger.store, state.checkpoints[-1])
+    except Damaged:
+        if (newest := ledger.read().newest_step) > manifest.step:
+            return Committed(manifest, newest)  # A coordinator that is far ahead has just pruned this step.
+        raise
+    if earlier.layer_states != manifest.layer_states:
+        raise Damaged(f"{earlier.path} exists already, and holds another state.")
+    return Committed(earlier, manifest.step)
+
+
+def _pruning(state: LedgerState, retention: Retention) -> list[c.Prune]:
+    """Checkpoints that were set aside count towards `keep`. The newest stays until the run has saved as far."""
+    keep = state.keep.saves if state.keep else retention.keep
+    steps = [step for step in state.saved_steps if step != state.first_step]
+    aside = [save.step for save in state.set_aside]
+    kept_aside = aside[-max(1, keep - len(steps)) :]
+    kept = to_keep(steps, max(1, keep - len(kept_aside)), retention.open_checks, retention.reserve)
+    pruned = tuple(step for step in (*steps, *aside) if step not in (*kept, *kept_aside))
+    return [c.Prune(pruned)] if pruned else []
+
+
+def _delete_unneeded(ledger: Ledger, state: LedgerState, files: list[str]) -> None:
+    """`files` were listed before `state` was read, and `state` is durable."""
+    needed = set()
+    for save in (*state.checkpoints, *state.set_aside):
+        try:
+            needed |= {save.manifest, *(shard.path for shard in catalog.manifest_of(ledger.store, save).shards)}
+        except Damaged:
+            needed |= {path for path in files if step_of(path) == save.step}
+    store = FencedStore(ledger)
+    for path in files:
+        if path not in needed and _can_never_count(state, path):
+            store.delete(path)
+
+
+def _can_never_count(state: LedgerState, path: str) -> bool:
+    """For a file that no checkpoint has. False for an archive or an export that a user has put beside the shards."""
+    if not (step := step_of(path)) or path.rpartition("/")[0] != folder(step):
+        return False
+    if attempt := attempt_of(path):
+        # A mount that caches may list the shards of a timeline before it shows that timeline's entry.
+        return timeline_of(attempt[1].generation) <= state.timeline and not _may_be_committed(state, *attempt)
+    return step <= (state.highest_save if path == manifest_path(step) else state.newest_step)

@@ -1,4 +1,4 @@
-"""The manifest, whose presence commits a checkpoint, and the paths of a checkpoint's files."""
+"""The manifest, which describes a checkpoint, and the paths of a checkpoint's files."""
 
 import re
 from collections.abc import Iterable, Mapping
@@ -23,6 +23,12 @@ class Manifest(msgspec.Struct, frozen=True, rename={"layer_states": "parts"}):
     checksum: str = ""
     run: str | msgspec.UnsetType = msgspec.UNSET
     """The run's id. Older manifests have none, and the checksum is over the encoding, which omits an unset field."""
+    file: str | msgspec.UnsetType = msgspec.UNSET
+    """The manifest's own path. Only a run that has a ledger sets it, so older versions take no such checkpoint."""
+
+    @property
+    def path(self) -> str:
+        return self.file or manifest_path(self.step)
 
     @property
     def hash(self) -> str:
@@ -55,11 +61,14 @@ def attempt_of(path: str) -> tuple[int, SequenceNumber] | None:
     return (int(match[1]), SequenceNumber(int(match[2]), int(match[3]))) if match else None
 
 
-def claim_path(step: int, seq: SequenceNumber) -> str:
-    return f"claims/step-{step:09}/{seq.generation}-{seq.number}"
+def step_of(path: str) -> int:
+    """The step that a file is named for, or 0."""
+    match = re.match(r"[\w-]+/step-(\d{9}|[1-9]\d{9,17})([/.]|$)", path)
+    return int(match[1]) if match else 0
 
 
 def manifest_path(step: int) -> str:
+    """The usual path. A step that is saved a second time has another: see attempts.py."""
     return f"{folder(step)}/manifest.json"
 
 
@@ -73,18 +82,19 @@ def is_complete(layer_states: Mapping[str, Digests], shards: Iterable[Shard]) ->
     return {name: state_hash(tensors) for name, tensors in found.items()} == agreed
 
 
-def decode_manifest(data: bytes, step: int) -> Manifest:
+def decode_manifest(data: bytes, step: int, path: str = "") -> Manifest:
+    path = path or manifest_path(step)
     try:
         manifest = msgspec.json.decode(data, type=Manifest)
     except (msgspec.DecodeError, ValueError, RecursionError):
-        raise damaged(manifest_path(step), "cannot be read") from None
+        raise damaged(path, "cannot be read") from None
     if manifest.encode() != data or manifest.step != step:
-        raise damaged(manifest_path(step), "does not match its checksum")
+        raise damaged(path, "does not match its checksum")
     own_file = re.compile(re.escape(folder(step)) + r"/[\w-]+\.safetensors")
     if not all(own_file.fullmatch(shard.path) for shard in manifest.shards):
-        raise damaged(manifest_path(step), "names a file outside its checkpoint")
+        raise damaged(path, "names a file outside its checkpoint")
     if not is_complete(manifest.layer_states, manifest.shards):
-        raise damaged(manifest_path(step), "does not list the whole state")
+        raise damaged(path, "does not list the whole state")
     return manifest
 
 

@@ -85,6 +85,9 @@ def add_host_flags(parser: Parser) -> None:
     # checkpoints, and lets an edit of the job's code go unnoticed. Turn it on once `replay` has shown that the history
     # is wrong. There is no gain to measure (journal/bugs/wrong-history-blocks-every-resume.md).
     parser.switch("--retract", "with --from-save: discard all later steps and checkpoints, as they were miscalculated")
+    # --accept-doubt saves the steps of a run that has no checkpoint from before a failed spot check. It is off because
+    # those steps may be wrong. Turn it on if they cost too much to compute again (journal/ledger.md).
+    parser.switch("--accept-doubt", "with --from-save: go on from a checkpoint that a spot check has put in doubt")
     option("--keep-saves N", at_least(FEWEST_KEPT), "number of checkpoints to keep", KEPT)
     option("--max-restarts N", at_least(0), "how many times a dead worker is restarted", unset="no limit")
     # `torch` sends all tensors through torch.distributed. It gained no speed: 50.2% of the ideal on 64 hosts, against
@@ -151,8 +154,8 @@ def directory(args: Namespace) -> str:
 
 def host_settings(args: Namespace, memory: int) -> Settings:
     """The settings of `run`, `join` and `chaos`. `memory` is the default of --memory, in bytes."""
-    if (args.timeline is not None or args.retract) and args.from_save is None:
-        flag = "--retract" if args.retract else "--timeline"
+    if (args.timeline is not None or args.retract or args.accept_doubt) and args.from_save is None:
+        flag = "--retract" if args.retract else "--accept-doubt" if args.accept_doubt else "--timeline"
         raise Refused(f"{flag} needs --from-save STEP, the checkpoint to go back to.")
     _require_utf8("--dir", directory(args))
     for name in ("etcd", "advertise", "bind", "forget_run"):

@@ -24,7 +24,7 @@ KEPT_UPDATES = 2
 """How many steps' updates are kept for a suspected worker. Three would be as large as Adam's state."""
 _RADIX = 10**6
 _FIRST_TERMS, _TERMS = 10**6, 20_000
-"""How many terms timeline 0 has room for, and how many each later one. See checkpoint/timelines.py."""
+"""How many terms timeline 0 has room for, and how many each later one. See checkpoint/ledger/state.py."""
 LAST_TIMELINE = 400
 """Generations must fit in 63 bits."""
 

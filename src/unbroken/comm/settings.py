@@ -59,6 +59,8 @@ class Settings(msgspec.Struct, frozen=True):
     """Seconds. None for the deadline, or more where the measured times need it."""
     retract: bool = False
     """Whether `from_save` also discards the results of all later steps, which then need not be reproduced."""
+    accept_doubt: bool = False
+    """Whether `from_save` may be a checkpoint that a spot check has put in doubt."""
     forget_run: str | None = None
     """The id of a run that was deleted from the directory on purpose. It names one run, so it is safe to leave on."""
 

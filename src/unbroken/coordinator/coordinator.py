@@ -10,7 +10,7 @@ from functools import cache
 from msgspec.structs import replace
 
 from unbroken import events
-from unbroken.checkpoint.manifest import Manifest, describe_beyond_the_end, manifest_path
+from unbroken.checkpoint.manifest import Manifest, describe_beyond_the_end
 from unbroken.checkpoint.records.results import RecordedResults
 from unbroken.comm import messages as m
 from unbroken.comm.timings import Stopwatch, timeout_scale
@@ -475,7 +475,7 @@ class Coordinator:
             self.recovery.record_ties()
         self.recovery.blame.readmit_writers(but=self.checkpointing.unable)
         if newest == manifest.step >= self.log.saved:
-            self.out.emit(events.Saved(self.out.wall, newest, manifest_path(newest)))
+            self.out.emit(events.Saved(self.out.wall, newest, manifest.path))
             self.out.resolved("store fails", "store silent", "store slow")
             if newest == self.config.profile.steps and not self.evaluations.final_is_owed:
                 self.commit.finish(manifest)

@@ -6,11 +6,13 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
-from unbroken.checkpoint import attempts, catalog, timelines
+from unbroken.checkpoint import attempts, catalog
+from unbroken.checkpoint.ledger import FencedStore, Ledger
+from unbroken.checkpoint.ledger.changes import Reinstate
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import LogEnd, history_log, read_recorded_results, retractions
-from unbroken.checkpoint.records.open_checks import choose_reserve, read_open_checks, write_open_checks
+from unbroken.checkpoint.records.open_checks import choose_reserve, read_open_checks, read_reserve, write_open_checks
 from unbroken.checkpoint.records.results import unbound
 from unbroken.checkpoint.records.run import Status, read_status
 from unbroken.checkpoint.records.status_writer import StatusWriter
@@ -33,7 +35,12 @@ _Request = FindCheckpoint | CommitCheckpoint | MarkInDoubt
 
 class StorageThread:
     def __init__(
-        self, store: Store, coordinator: Coordinator, post: Callable[[Callable[[], None]], None], keep: int
+        self,
+        store: Store,
+        coordinator: Coordinator,
+        post: Callable[[Callable[[], None]], None],
+        keep: int,
+        launch: str | None = None,
     ) -> None:
         """`post` schedules a call on the coordinator's own thread. `keep` is `--keep-saves`."""
         self.status: Status | None = None
@@ -45,12 +52,13 @@ class StorageThread:
         self._timeline = timeline_of(coordinator.config.generation)
         seconds = request_seconds(coordinator.config.deadline)
         self._unfenced = RepeatingStore(store, seconds, self._report_silence)
-        self._store = timelines.Fenced(self._unfenced, self._timeline)
-        self._clean_up_store = timelines.Fenced(RepeatingStore(store, seconds), self._timeline)
+        self._ledger = Ledger(self._unfenced, launch, self._timeline)
+        self._store = FencedStore(self._ledger)
+        self._clean_up_ledger = self._ledger.through(RepeatingStore(store, seconds))
         """Gives up on a request that keeps hanging, since checkpoints can go on without a clean-up."""
         self._coordinator, self._post, self._keep = coordinator, post, keep
         self._log = history_log(self._store, coordinator.config.generation)
-        self._status_writer = StatusWriter(self._store)
+        self._status_writer = StatusWriter(self._ledger)
         self.wrote_status = self._status_writer.written
         self._changed = threading.Condition()
         self._events: list[Event] = []
@@ -155,18 +163,21 @@ class StorageThread:
         # A full store can still be read, so a restore does not wait for the history.
         for request in (request for request in requests if isinstance(request, FindCheckpoint)):
             checkpoint = self._find()
-            self._store.check()  # What it found may belong to a later timeline.
+            self._ledger.read()  # What it found may belong to a later timeline.
             self._read_recorded(checkpoint)
             self._finish(request, partial(self._coordinator.found, checkpoint))
         self._flush()
         for commit in (request for request in requests if isinstance(request, CommitCheckpoint)):
-            visible = self._shards_are_visible(commit)
-            newest = attempts.commit(self._store, commit.manifest, commit.seq) if visible else attempts.ABORTED
+            committed = attempts.Committed(commit.manifest, attempts.ABORTED)
+            if self._shards_are_visible(commit):
+                retention = self._retention(self._store, self._latest_clean_up)
+                committed = attempts.commit(self._ledger, commit.manifest, commit.seq, retention)
+            if committed.newest == attempts.ABORTED and self._ends_in_doubt([commit]):
+                continue
             self._clean_up_due.set()
-            self._finish(commit, partial(self._coordinator.checkpoint_committed, commit.manifest, newest))
+            self._finish(commit, partial(self._coordinator.checkpoint_committed, *committed))
         if self._refused:
-            with self._cleaning:
-                catalog.reinstate(self._store, up_to=in_doubt.first_doubted_aside(self._store) - 1)
+            self._ledger.update(lambda state: [Reinstate()] if state.set_aside else [])
             self._refused = False
         if status := self.status:
             self.status = None
@@ -183,8 +194,8 @@ class StorageThread:
         """
         failure, steps = None, self._coordinator.config.profile.steps
         for mark in (request for request in requests if isinstance(request, MarkInDoubt)):
-            failure = in_doubt.record(self._unfenced, mark.finding, mark.reached, steps, self._keep, self._timeline)
-        if not (failure := failure or in_doubt.marked(self._store)):
+            failure = in_doubt.record(self._unfenced, mark.finding, mark.reached, steps, self._timeline)
+        if not (failure := failure or in_doubt.standing(self._ledger.read())):
             return False
         self._in_doubt = True
         for request in requests:
@@ -194,7 +205,7 @@ class StorageThread:
     def _shards_are_visible(self, commit: CommitCheckpoint) -> bool:
         """A mount may have been away for a moment, so the first attempts with missing shards get only a warning."""
         try:
-            attempts.check_shards_visible(self._store, commit.manifest, commit.seq)
+            attempts.check_shards_visible(self._ledger, commit.manifest, commit.seq)
         except Damaged as error:
             self._incomplete += 1
             if self._incomplete >= _MAX_INCOMPLETE:
@@ -204,6 +215,10 @@ class StorageThread:
         self._incomplete = 0
         return True
 
+    def _retention(self, store: Store, request: CleanUp) -> attempts.Retention:
+        open_checks = request.horizon, *(check.step for check in request.open_checks)
+        return attempts.Retention(self._keep, open_checks, read_reserve(store, self._keep))
+
     def _finish(self, request: _Request, answer: Callable[[], None]) -> None:
         with self._changed:
             self._requests.remove(request)
@@ -211,14 +226,13 @@ class StorageThread:
 
     def _find(self) -> Manifest | UnbrokenError | None:
         try:
-            catalog.settle(self._store)
             checkpoint = catalog.newest_checkpoint(self._store)
             # No worker will read the checkpoint of a finished run, so its shards are verified here.
             if checkpoint and checkpoint.step == self._coordinator.config.profile.steps:
                 for shard in checkpoint.shards:
                     catalog.check_shard(self._store, shard)
-                catalog.confirm(self._store, checkpoint.step)
-        except StoreError:
+                self._ledger.update(lambda _: ())  # `finished` follows, so the checkpoint's entry must be durable.
+        except (StoreError, WentBack):
             raise
         except UnbrokenError as error:
             return error
@@ -277,21 +291,21 @@ class StorageThread:
             if not self._clean_up_due.is_set():
                 return
             self._clean_up_due.clear()
-            request, store = self._latest_clean_up, self._clean_up_store
+            request, ledger = self._latest_clean_up, self._clean_up_ledger
+            store = FencedStore(ledger)
             try:
                 if self._in_doubt:
                     return
                 with suppress(StoreError):  # Read again, since an earlier write may have arrived late.
                     self._stored_checks = read_open_checks(store) if request.open_checks else self._stored_checks
-                # Before looking for a mark, so that whoever writes one too late for that sees these.
                 if request.open_checks != self._stored_checks and write_open_checks(store, request.open_checks):
                     self._stored_checks = request.open_checks
                 if request.given_up and self._keep > FEWEST_KEPT:
                     choose_reserve(store, self._keep, catalog.saved_steps(store), request.given_up)
-                if failure := in_doubt.marked(store):
+                if failure := in_doubt.standing(ledger.read()):
                     self._post(partial(self._coordinator.found_doubt, failure))
                 else:
-                    attempts.clean_up(store, self._keep, request.seq, request.horizon)
+                    attempts.clean_up(ledger, request.seq, self._retention(store, request))
                     self._post(partial(self._coordinator.cleaned_up, request.seq, None))
             except WentBack:
                 self._post(self._coordinator.went_back)

@@ -14,14 +14,7 @@ import safetensors
 import safetensors.torch
 import torch
 
-from unbroken.checkpoint.catalog import (
-    is_committed,
-    newest_checkpoint,
-    newest_step,
-    read_manifest,
-    saved_steps,
-    set_aside,
-)
+from unbroken.checkpoint.catalog import is_kept, newest_checkpoint, read_manifest, saved_steps
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import unmarked
 from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
@@ -72,7 +65,7 @@ def export(
     unmarked.refuse_if_noted(unmarked.on_this_host(run.id, directory), store)
     unmarked.refuse_if_noted(unmarked.NotesOfOtherPaths(run.id, directory, store), store)
     overtaken = 0
-    while manifest := _newest(store) if step is None else _at(store, step):
+    while manifest := newest_checkpoint(store) if step is None else _at(store, step):
         try:
             _write(store, run, manifest, Path(out), form or Form(), dtype)
             if names := _flattened(manifest):
@@ -82,7 +75,7 @@ def export(
                 )
             return manifest.step
         except Damaged:
-            if is_committed(store, manifest.step) or manifest in set_aside(store):
+            if is_kept(store, manifest.step):
                 raise  # Otherwise a live run deleted it while it was being read.
             if (overtaken := overtaken + 1) == _TRIES:
                 raise Refused(
@@ -93,16 +86,6 @@ def export(
         except (OSError, safetensors.SafetensorError) as error:
             raise UnbrokenError(f"Cannot write to {out}: {error}. Choose another folder.") from None
     raise Refused(f"{directory} has no checkpoint yet. Wait for one, or stop the run, which writes one.")
-
-
-def _newest(store: Store) -> Manifest | None:
-    try:
-        return newest_checkpoint(store)
-    except Damaged:  # A host may have been killed as it returned to a checkpoint that was set aside.
-        for manifest in set_aside(store):
-            if manifest.step == newest_step(store):
-                return manifest
-        raise
 
 
 def _at(store: Store, step: int) -> Manifest:

@@ -8,7 +8,6 @@ from itertools import chain
 
 import msgspec
 
-from unbroken.checkpoint.records.in_doubt import without_retracted
 from unbroken.checkpoint.records.logs import changed_results, read_terms
 from unbroken.checkpoint.records.run import RunRecord, read_run
 from unbroken.checkpoint.store import Store, StoreError, open_store
@@ -69,7 +68,7 @@ def history(directory: str, examples: bool) -> Iterator[Event]:
     terms = terms_with_examples(store, run) if examples else read_terms(store)
     for change in changed_results(store):
         raise Damaged(f"The run's record is damaged: {change}.")
-    for event in _in_order(chain.from_iterable(without_retracted(terms))):
+    for event in _in_order(chain.from_iterable(terms)):
         if isinstance(event, Stepped):
             event = msgspec.structs.replace(event.brief(), examples=event.examples if examples else None)
         if not is_repeated(event, evictions):

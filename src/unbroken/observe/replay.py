@@ -9,9 +9,8 @@ from unbroken.agent import older_runs
 from unbroken.agent.preflight_runner.batch_reader import BatchReader
 from unbroken.agent.preflight_runner.data_check import InputCheck
 from unbroken.agent.reference import preflight_in_child
-from unbroken.checkpoint.catalog import check_checkpoint_exists, is_committed, read_manifest, saved_steps
-from unbroken.checkpoint.manifest import damaged, manifest_path
-from unbroken.checkpoint.records.in_doubt import valid_evidence, without_retracted
+from unbroken.checkpoint.catalog import check_checkpoint_exists, is_kept, read_manifest, saved_steps
+from unbroken.checkpoint.manifest import damaged
 from unbroken.checkpoint.records.logs import Evidence, read_evidence
 from unbroken.checkpoint.records.run import RunRecord, read_bits
 from unbroken.checkpoint.shards import read_layer_states
@@ -34,7 +33,7 @@ from unbroken.preflight.fingerprint import bits_differences, job_differences
 def replay(directory: str, file: JobFile, number: int, from_save: int | None, show: Callable[[str], None]) -> bool:
     """Replays up to step `number` or the first step that differs from the history. Returns whether all matched."""
     store, run = open_run(directory)
-    terms = without_retracted(terms_with_examples(store, run))
+    terms = terms_with_examples(store, run)
     reports = history_checks.first_reports(terms)
     if number not in reports:
         raise Refused(f"The run has not reported step {number}. Its last is step {max(reports, default=0)}.")
@@ -43,7 +42,7 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sh
     try:
         model, rates = _load_model(directory, store, run, file, number, start)
     except Damaged:
-        if not start or is_committed(store, start):
+        if not start or is_kept(store, start):
             raise
         raise Refused(
             f"The run has cleaned up the checkpoint of step {start} meanwhile. Run `replay` again to use another, if "
@@ -51,7 +50,7 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sh
         ) from None
     show(f"replaying steps {start + 1} to {number} from {f'the checkpoint of step {start}' if start else 'the start'}")
     evidence, matches = defaultdict(list), True
-    for record in valid_evidence(read_evidence(store), [event for term in terms for event in term]):
+    for record in read_evidence(store):
         if start < record.step <= number:
             evidence[record.step].append(record)
     for step, _, after, result in train(model, start):
@@ -107,7 +106,7 @@ def _load_model(
         for name, state in read_layer_states(store, manifest, list(model.layer_states)):
             model.layer_states[name].load(state, start)
         if model.digests() != manifest.layer_states:
-            raise damaged(manifest_path(start), "lists hashes that do not match its tensors")
+            raise damaged(manifest.path, "lists hashes that do not match its tensors")
     return model, preflight.rates
 
 

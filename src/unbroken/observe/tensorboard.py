@@ -20,7 +20,6 @@ from tensorboard.summary.writer.record_writer import RecordWriter
 
 from unbroken import events
 from unbroken.agent.linux import die_with_parent
-from unbroken.checkpoint.records.in_doubt import retracted_by_older_versions
 from unbroken.checkpoint.records.logs import Bookmarks, read_new_events, retractions
 from unbroken.checkpoint.store import Store, open_store
 from unbroken.errors import Damaged, UnbrokenError
@@ -39,7 +38,6 @@ class _Cursor(msgspec.Struct, frozen=True):
     bookmarks: Bookmarks = {}
     totals: Totals = msgspec.field(default_factory=Totals)
     retractions: list[int] = []
-    retracted_earlier: dict[str, int] | None = None  # By older versions. None in their files, which show such steps.
     evictions: events.SeenEvictions = {}
 
 
@@ -49,10 +47,9 @@ def update_event_files(store: Store) -> int:
         paths = [path for path in store.list(FOLDER) if path.startswith(_PREFIX)]
         cursor = _read_cursor(store, paths[-1]) if paths else _Cursor()
         number = int(paths[-1].removeprefix(_PREFIX)) + 1 if paths else 0
-        current, earlier = retractions(store), cursor.retracted_earlier
-        earlier = retracted_by_older_versions(store) if earlier is None else earlier
-        outdated = paths if (current, earlier) != (cursor.retractions, cursor.retracted_earlier or {}) else []
-        cursor = replace(_Cursor() if outdated else cursor, retractions=current, retracted_earlier=earlier)
+        current = retractions(store)
+        outdated = paths if current != cursor.retractions else []
+        cursor = replace(_Cursor() if outdated else cursor, retractions=current)
         files = _files(store, cursor, purge=bool(outdated))
         if all(store.create(f"{_PREFIX}{n:08}", data) for n, data in enumerate(files, number)):
             for path in outdated:
@@ -63,7 +60,7 @@ def update_event_files(store: Store) -> int:
 def _files(store: Store, cursor: _Cursor, purge: bool) -> Iterator[bytes]:
     """With `purge`, a running TensorBoard is told to forget its points. Some of its readers ignore the first START."""
     records: list[Any] = [Record(wall_time=time.time(), step=0, session_log={"status": "START"})] * (2 * purge)
-    for new_events, remaining in read_new_events(store, cursor.bookmarks, cursor.retracted_earlier):
+    for new_events, remaining in read_new_events(store, cursor.bookmarks):
         for event in new_events:
             if not events.is_repeated(event, cursor.evictions, _REMEMBERED_EVICTIONS):
                 records += _records(event, cursor.totals)

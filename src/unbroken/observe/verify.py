@@ -1,15 +1,17 @@
 """`unbroken verify`: checks a run's history, checkpoints and worker evidence. The run may be live."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
-from unbroken.checkpoint import catalog, timelines
-from unbroken.checkpoint.manifest import Manifest, manifest_path
+from unbroken.checkpoint import catalog, ledger
+from unbroken.checkpoint.ledger import entries
+from unbroken.checkpoint.ledger.changes import Save
+from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import fingerprints, in_doubt
-from unbroken.checkpoint.records.logs import changed_results, read_evidence, read_steps
+from unbroken.checkpoint.records.logs import changed_results, read_evidence, read_steps, retractions
 from unbroken.checkpoint.records.run import RunRecord, read_bits
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Damaged
-from unbroken.events import Stepped
+from unbroken.events import Event, Failed, Stepped
 from unbroken.numerics.digests import Digests
 from unbroken.observe import history_checks
 from unbroken.observe.checked_tensors import read_checked
@@ -23,8 +25,8 @@ def verify(directory: str, against: str | None = None) -> Verification:
     try:
         store = open_run(directory)[0]
         while True:
-            timeline, result = timelines.current(store), _verify(directory, against)
-            if timelines.current(store) == timeline:  # Otherwise the history and the checkpoints may not be of one.
+            before, result = retractions(store), _verify(directory, against)
+            if retractions(store) == before:  # Otherwise the history and the checkpoints may not be of one timeline.
                 return result
     except Damaged as error:
         return Verification({promise: [f"cannot be checked. {error}"] for promise in Promise})
@@ -32,11 +34,11 @@ def verify(directory: str, against: str | None = None) -> Verification:
 
 def _verify(directory: str, against: str | None) -> Verification:
     store, run = open_run(directory)
-    other_terms = in_doubt.without_retracted(terms_with_examples(*open_run(against))) if against is not None else []
+    other_terms = terms_with_examples(*open_run(against)) if against is not None else []
     other_steps, other_evaluations = history_checks.first_reports(other_terms), history_checks.evaluations(other_terms)
     # The history is read first: in a live run, everything that it refers to is then already in the store.
-    recorded = terms_with_examples(store, run)
-    terms, events = in_doubt.without_retracted(recorded), [event for term in recorded for event in term]
+    terms = terms_with_examples(store, run)
+    events = [event for term in terms for event in term]
     steps = history_checks.first_reports(terms)
     evidence = EvidenceCheck(run, events, steps)
     common = sorted(steps.keys() & other_steps.keys())
@@ -50,28 +52,25 @@ def _verify(directory: str, against: str | None) -> Verification:
         *history_checks.compare_evaluations(terms, other_evaluations, str(against)),
         *history_checks.check_layouts(terms, run.layer_states),
         *history_checks.check_no_rollback(terms),
-        *evidence.check(in_doubt.valid_evidence(read_evidence(store), events)),
+        *evidence.check(read_evidence(store)),
     ]
-    if failure := in_doubt.marked(store) or in_doubt.unresolved_doubt(events):
-        found.append((Promise.EXACT, failure.message))
+    state = ledger.read(store)
+    found += [(Promise.EXACT, doubt) for doubt in _doubts(state, events)]
     for step in common:
         if differing := history_checks.differences(steps[step], other_steps[step]):
             found.append((Promise.EXACT, f"step {step} differs from {against}: {differing}"))
-    checkpoints = catalog.saved_steps(store)
+    checkpoints = state.saved_steps
+    found += [(Promise.CHECKPOINTS, problem) for problem in entries.problems(store)]
     if (last := history_checks.last_reported_checkpoint(terms)) > max(checkpoints, default=0):
-        found.append((Promise.CHECKPOINTS, f"step {last} was reported as saved, but {manifest_path(last)} is missing"))
-    for step in catalog.vanished_steps(store):
-        found.append((Promise.CHECKPOINTS, f"step {step} has a receipt, but {manifest_path(step)} is missing"))
+        found.append((Promise.CHECKPOINTS, f"step {last} was reported as saved, but the ledger lacks its entry"))
     if read_bits(store) is None and checkpoints:
         found.append((Promise.CHECKPOINTS, "arithmetic.json is missing, so no host can resume the run"))
-    if problem := catalog.unfounded_hint(store):
-        found.append((Promise.CHECKPOINTS, problem))
     try:
         fingerprints.check_readable(store)
     except Damaged as error:
         found.append((Promise.CHECKPOINTS, f"{error} No host can resume until it is put back or deleted"))
-    for step in checkpoints:
-        found += _check_checkpoint(store, run, step, evidence.after[step])
+    for save in state.checkpoints:
+        found += _check_checkpoint(store, run, save, evidence.after[save.step])
     checked = {
         Promise.CHECKPOINTS: f"rehashed the saves of steps {checkpoints}" if checkpoints else "no checkpoint yet",
         Promise.REPLICAS: f"{pairs} pairs of hashes compared" if (pairs := evidence.comparisons) else "none to compare",
@@ -88,10 +87,26 @@ def _verify(directory: str, against: str | None) -> Verification:
     return Verification(findings, checked, len(steps), evidence.witnessed(), len(independent))
 
 
-def _check_checkpoint(store: Store, run: RunRecord, step: int, witnessed: Mapping[str, Digests]) -> list[Finding]:
+def _doubts(state: ledger.LedgerState, events: Sequence[Event]) -> list[str]:
+    """The findings whose steps are still part of the run."""
+    doubts = [f"{in_doubt.without_advice(doubt)} --accept-doubt has kept some of them." for doubt in state.accepted]
+    if failure := in_doubt.standing(state):
+        return [*doubts, failure.message]
+    # In a run of an older format, the user accepted a doubt by deleting its file.
+    reached = 0
+    for event in events if not doubts else ():
+        if isinstance(event, Stepped):
+            reached = max(reached, event.step)
+        elif isinstance(event, Failed) and event.in_doubt and event.in_doubt[0] <= reached:
+            return [event.message]
+    return doubts
+
+
+def _check_checkpoint(store: Store, run: RunRecord, save: Save, witnessed: Mapping[str, Digests]) -> list[Finding]:
     """Reports nothing if a live run deleted the checkpoint meanwhile. `witnessed` has the workers' state hashes."""
+    step = save.step
     try:
-        manifest = catalog.read_manifest(store, step)
+        manifest = catalog.manifest_of(store, save)
     except Damaged as error:
         problems = [str(error)]
     else:
@@ -101,11 +116,11 @@ def _check_checkpoint(store: Store, run: RunRecord, step: int, witnessed: Mappin
                 read_checked(store, shard, run)
             except Damaged as error:
                 problems.append(str(error))
-    return [(Promise.CHECKPOINTS, text) for text in problems] if problems and catalog.is_committed(store, step) else []
+    return [(Promise.CHECKPOINTS, text) for text in problems] if problems and catalog.is_kept(store, step) else []
 
 
 def _check_manifest(manifest: Manifest, witnessed: Mapping[str, Digests], reports: list[Stepped]) -> Iterator[str]:
-    path = manifest_path(manifest.step)
+    path = manifest.path
     if [report.hash for report in reports] != [manifest.hash]:
         yield f"{path} does not have the hash that the history gives for step {manifest.step}"
     for name in (name for name, digests in witnessed.items() if manifest.layer_states.get(name) != digests):

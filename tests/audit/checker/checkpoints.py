@@ -9,7 +9,7 @@ from .rules import REJOIN, SAYS_DELAYED, Findings, check
 
 @check
 def checkpoints_are_complete(h: History) -> Findings:
-    """As soon as its manifest is visible, a checkpoint has all its shards and the reference's state at that step."""
+    """As soon as the ledger has it, a checkpoint has all its shards and the reference's state at that step."""
     for checkpoint in h.rows("checkpoint"):
         step = checkpoint["step"]
         if checkpoint["found"] != checkpoint["shards"]:
@@ -29,11 +29,11 @@ def reported_checkpoints_exist(h: History) -> Findings:
     for listing in h.rows("listing"):
         if max(listing["steps"], default=0) < (saved := h.saved_at(listing["t"] - 0.1)):
             yield f"at {listing['t']:.2f} the store had {listing['steps']}, but step {saved} was reported as saved"
-    files = {path for row in h.rows("files") for path in row["paths"]}
+    in_ledger = {step for row in h.rows("files") for step in row.get("saves", ())}
     unread = {event["step"] for event in h.events("saved")} - {row["step"] for row in h.rows("checkpoint")}
     for step in [] if h.single_host else unread:  # A single host replaces checkpoints faster than they are listed.
-        if f"receipts/step-{step:09}" not in files:
-            yield f"step {step} was reported as saved, but it was never read back and has no receipt"
+        if step not in in_ledger:
+            yield f"step {step} was reported as saved, but it was never read back and has no entry in the ledger"
     if h.saved_at(inf) != h.steps:
         yield "the last step was not reported as saved"
 

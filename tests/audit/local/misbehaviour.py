@@ -9,9 +9,9 @@ from .nodes import MEMBERS, Fault, now
 TARGETS = (
     "PUT .*safetensors",
     "PUT .*manifest",
-    "PUT .*claims",
-    "PUT .*receipts",
-    "PUT .*newest-save",
+    "PUT .*ledger/0",
+    "GET .*ledger",
+    "PUT .*ledger/snapshot",
     "PUT .*history",
     "PUT .*status",
     "PUT .*evidence",
@@ -85,7 +85,7 @@ def full_store(d: Director) -> str:
     d.c.spoil(
         d.c.hosts,
         {
-            "match": d.rng.choice(("PUT", "PUT .*safetensors", "PUT .*(receipts|manifest)", "DELETE|POST")),
+            "match": d.rng.choice(("PUT", "PUT .*safetensors", "PUT .*(ledger|manifest)", "DELETE|POST")),
             "how": "full",
         },
     )

@@ -2,14 +2,13 @@
 
 import hashlib
 import json
-import os
 import re
 import struct
 from pathlib import Path
 
 from obstore.store import S3Store
 
-from ..recorder.observer import read_tensors
+from ..recorder.observer import committed_manifests, read_tensors
 
 
 def digest(data: bytes) -> str:
@@ -28,14 +27,7 @@ class Store:
         return bytes(self.s3.get(path).bytes()) if self.s3 else (self.folder / path).read_bytes()
 
     def manifests(self) -> dict[int, str]:
-        if self.s3:
-            paths = [entry["path"] for entry in self.s3.list("saves").collect()]
-        else:
-            paths = [
-                f"saves/{Path(top).name}/{name}" for top, _, names in os.walk(self.folder / "saves") for name in names
-            ]
-        found = (re.fullmatch(r"saves/step-(\d+)/manifest\.json", path) for path in paths)
-        return {int(match[1]): match[0] for match in found if match}
+        return committed_manifests(self.read)
 
     def inspect(self, manifest: str) -> dict:
         """Reads a whole checkpoint and hashes each tensor, without any code of the system."""

@@ -1,6 +1,7 @@
 """What a client sees of a run: the store, read without Unbroken's help, and the commands that read a run."""
 
 import hashlib
+import itertools
 import json
 import shutil
 import socket
@@ -12,6 +13,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import Any
 from urllib.request import urlopen
 
 from obstore.exceptions import BaseError
@@ -50,9 +52,35 @@ def step_of(path: str) -> int:
     return int(path.split("/")[1].removeprefix("step-"))
 
 
+def committed_manifests(read: Callable[[str], bytes]) -> dict[int, str]:
+    """The manifests that the ledger commits, by step. `read` raises FileNotFoundError for a path that is absent."""
+    state: dict[str, Any] = {}
+    with suppress(FileNotFoundError):
+        state = json.loads(read("ledger/snapshot.json"))["body"]
+    counting, aside = ({s["step"]: s["manifest"] for s in state.get(key, [])} for key in ("checkpoints", "set_aside"))
+    with suppress(FileNotFoundError):
+        for number in itertools.count(state.get("head", [0])[0] + 1):
+            for change in json.loads(read(f"ledger/{number:09}.json"))["body"]["changes"]:
+                if change["change"] == "save":
+                    counting[change["step"]] = change["manifest"]
+                elif change["change"] == "prune":
+                    counting = {step: path for step, path in counting.items() if step not in change["steps"]}
+                elif change["change"] == "go back":
+                    both, start = aside | counting, change["start"]["from_step"]
+                    counting = {step: path for step, path in both.items() if step <= start}
+                    aside = {step: path for step, path in both.items() if step > start}
+                elif change["change"] == "reinstate":
+                    counting = aside | counting
+    return dict(sorted(counting.items()))
+
+
+def committed_in(store: ObjectStore) -> dict[int, str]:
+    return committed_manifests(lambda path: bytes(store.get(path).bytes()))
+
+
 class Observer:
     def __init__(self, machine: Machine, directory: str) -> None:
-        self.machine, self.dir, self._read = machine, directory, set[tuple[str, str]]()
+        self.machine, self.dir, self._read = machine, directory, set[str]()
 
     @contextmanager
     def watching(self) -> Iterator[None]:
@@ -83,30 +111,29 @@ class Observer:
             dashboard.wait()
 
     def list_checkpoints(self) -> None:
-        """Records a listing, and reads each checkpoint back as soon as its manifest is visible."""
+        """Records a listing, and reads each checkpoint back as soon as the ledger has it."""
         t = self.machine.now()
         with suppress(OSError, BaseError):  # The store is away or not there yet, or a folder went during the listing.
             store = open_store(self.dir)
-            versions = {file["path"]: file["e_tag"] for file in store.list("saves").collect()}
-            manifests = sorted(path for path in versions if path.endswith("/manifest.json"))
-            folders = len(set(map(step_of, versions)))
-            self.machine.write("listing", t=t, steps=list(map(step_of, manifests)), folders=folders)
-            for path in manifests:
-                if (path, versions[path]) not in self._read:
+            folders = len({step_of(file["path"]) for file in store.list("saves").collect()})
+            manifests = committed_in(store)
+            self.machine.write("listing", t=t, steps=list(manifests), folders=folders)
+            for path in manifests.values():
+                if path not in self._read:  # No path is used for two manifests.
                     self.read_checkpoint(store, path)
-                    self._read.add((path, versions[path]))
+                    self._read.add(path)
 
     def read_checkpoint(self, store: ObjectStore, path: str) -> None:
-        data, shards, found, tensors, hashes = bytes(store.get(path).bytes()), {}, {}, {}, None
+        shards, found, tensors, hashes = {}, {}, {}, None
         with suppress(FileNotFoundError, ValueError):  # What cannot be read is missing from the row, and fails a check.
-            manifest = json.loads(data)
+            manifest = json.loads(bytes(store.get(path).bytes()))
             shards = {shard["path"]: shard["size"] for shard in manifest["shards"]}
             hashes = {name: ["".join(pair)] for name, pair in manifest["parts"].items()}
             for shard in shards:
                 found[shard] = len(data := bytes(store.get(shard).bytes()))
                 tensors |= read_tensors(data)
-        if found != shards:
-            store.head(path)  # Raises if the manifest is gone too: the checkpoint was removed while it was being read.
+        if (found != shards or hashes is None) and path not in committed_in(store).values():
+            return  # The checkpoint was pruned while it was being read.
         contents = {"hashes": hashes, "checksums": checksums(tensors), "digest": digest(tensors)}
         self.machine.write("checkpoint", step=step_of(path), path=path, shards=shards, found=found, **contents)
 
@@ -114,7 +141,9 @@ class Observer:
         """Records the store's files, the workers' state hashes, and how many micro-batches each last stage took."""
         store = open_store(self.dir)
         paths = [file["path"] for file in store.list().collect()]
-        self.machine.write("files", paths=paths)
+        entries = (json.loads(bytes(store.get(path).bytes())) for path in paths if path.startswith("ledger/0"))
+        changes = (change for entry in entries for change in entry["body"]["changes"])
+        self.machine.write("files", paths=paths, saves=[c["step"] for c in changes if c["change"] == "save"])
         hashes, shares = defaultdict(lambda: defaultdict(set)), defaultdict(dict)
         for path in paths:
             self.machine.look_for_secrets(data := bytes(store.get(path).bytes()), path)
@@ -170,7 +199,7 @@ class Observer:
 
     def damage_a_checkpoint(self) -> None:
         """Damages the newest checkpoint of a directory in several ways, tries to go on from it, and mends it."""
-        manifest = max(Path(self.dir).glob("saves/*/manifest.json"))
+        manifest = Path(self.dir, max(committed_in(open_store(self.dir)).values()))
         shard_path = json.loads(text := manifest.read_bytes())["shards"][0]["path"]
         shard, outside = Path(self.dir, shard_path), Path(self.dir).with_name("outside")
         outside.write_bytes(data := shard.read_bytes())

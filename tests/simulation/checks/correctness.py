@@ -12,8 +12,8 @@ from tests.simulation.checks.unreported import UnreportedCheck
 from tests.simulation.scenario import CORRUPTING
 from tests.simulation.world import Violation
 from unbroken import events
-from unbroken.checkpoint import catalog
-from unbroken.checkpoint.manifest import Manifest, manifest_path
+from unbroken.checkpoint import catalog, ledger
+from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records.logs import read_backwards
 from unbroken.comm import messages as m
 from unbroken.coordinator.effects import CleanUp, Effect, Emit, Send
@@ -240,12 +240,12 @@ class Checks:
         if start := self.timelines.stored(path):
             self.saved = self._furthest = start.from_step
             self._saved_at = {start.from_step: self._run.world.now}
-            # A coordinator that is still running may prune the checkpoint between the host's check and its write.
-            self.damaged |= bool(start.from_step) and manifest_path(start.from_step) not in self._files.data
             self._check_newest_checkpoint()
-        if path.startswith("claims/") and self._files.get(path) == b"":
-            self._paths["a lost coordinator's checkpoint aborted"] += 1
-        if path in self._needed or path.endswith("manifest.json"):
+        if path.startswith("ledger/0") and (writer := getattr(self._run.storage.client, "machine", None)):
+            aborted = {m.coordinator_of(abort.seq.generation) for abort in ledger.read(self._files).aborted}
+            others = aborted - {m.coordinator_of(writer.config.generation)}
+            self._paths["a lost coordinator's checkpoint aborted"] += bool(others)
+        if path in self._needed or path.startswith("ledger/"):
             self._check_newest_checkpoint()
 
     def _check_newest_checkpoint(self) -> None:
@@ -267,7 +267,7 @@ class Checks:
                 f"the newest checkpoint, of step {checkpoint.step}, is wrong or older than step {self.saved}",
             )
         self.timelines.check_newest(checkpoint)
-        self._needed = {manifest_path(checkpoint.step), *(shard.path for shard in checkpoint.shards)}
+        self._needed = {checkpoint.path, *(shard.path for shard in checkpoint.shards)}
 
     def _check_history(self, step: int) -> None:
         found = {event.step for event in read_backwards(self._files) if isinstance(event, events.Stepped)}

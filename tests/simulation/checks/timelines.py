@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 
 from tests.simulation.world import Violation
 from unbroken import events
-from unbroken.checkpoint import timelines
+from unbroken.checkpoint import ledger
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.comm import messages as m
 
@@ -27,7 +27,9 @@ class TimelineCheck:
 
     def stored(self, path: str) -> events.Started | None:
         """Returns the event of the timeline that this write has begun, if it has begun one."""
-        if not path.startswith("history/") or (starts := timelines.read(self._run.storage.files)) == self.starts:
+        if not path.startswith("ledger/"):
+            return None
+        if (starts := [timeline.start for timeline in ledger.read(self._run.storage.files).timelines]) == self.starts:
             return None
         self.starts, self._reached[len(starts)] = starts, starts[-1].from_step
         self._run.world.note("user", "went back", starts[-1].from_step)

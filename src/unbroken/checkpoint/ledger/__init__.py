@@ -7,6 +7,8 @@ changes   what an entry can say. Start here.
 state     the run's state, as a pure function of the changes, with the rules that every change must obey
 entries   the files: their hash chain, the snapshot that makes reading fast, and what counts as damage
 writer    appends entries, and fences a writer that a later launch or timeline has replaced
+
+older_formats reads a run from before the ledger, for the commands that only read and for the entry that converts it.
 """
 
 from unbroken.checkpoint.ledger.entries import has_entry, read

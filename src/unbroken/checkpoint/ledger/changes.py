@@ -10,6 +10,8 @@ import msgspec
 from unbroken.comm.messages import Scope, SequenceNumber
 from unbroken.events import Claim, Failed, Started
 
+Outcome = Literal["stopped", "finished", "failed"]
+
 
 class _Change(msgspec.Struct, frozen=True, tag_field="change", omit_defaults=True):
     pass
@@ -37,7 +39,8 @@ class Save(_Change, frozen=True, tag="save"):
     """The manifest's path."""
     checksum: str
     """Of the manifest's bytes. Empty if it was unreadable when a run of an older format was converted."""
-    time: float = 0.0
+    is_first: bool = False
+    """Whether a fork begins with this checkpoint. It is then kept for good, and the run never goes back beyond it."""
 
 
 class Prune(_Change, frozen=True, tag="prune"):
@@ -106,16 +109,20 @@ class Bar(_Change, frozen=True, tag="bar"):
 class End(_Change, frozen=True, tag="end"):
     """A coordinator has ended the run."""
 
-    outcome: Literal["stopped", "finished", "failed"]
+    outcome: Outcome
     time: float
     generation: int
     """The coordinator's first."""
     step: int
+    steps: int
+    saved: int
+    detail: str = ""
     failure: Failed | None = None
+    """Not set for a failed spot check, which is a `Doubt`."""
 
 
 class Resume(_Change, frozen=True, tag="resume"):
-    """A host was started after the run had ended."""
+    """A host was started to resume the run after its failure."""
 
 
 Change = Launch | Save | Prune | Abort | Keep | GoBack | Reinstate | Doubt | AcceptDoubt | Mismatch | Bar | End | Resume

@@ -16,6 +16,7 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from unbroken.checkpoint.ledger import older_formats
 from unbroken.checkpoint.ledger.changes import Change
 from unbroken.checkpoint.ledger.state import Forbidden, Head, LedgerState, apply
 from unbroken.checkpoint.store import Store
@@ -65,8 +66,23 @@ def after(state: LedgerState, entry: Entry, entry_hash: str) -> LedgerState:
     return replace(state, head=Head(entry.number, entry_hash))
 
 
-def read(store: Store) -> LedgerState:
-    """The run's present state. Raises `Damaged` if an entry that it depends on is missing or damaged."""
+def read(store: Store, with_history: bool = False) -> LedgerState:
+    """The run's present state. Raises `Damaged` if an entry that it depends on is missing or damaged.
+
+    A run that has no ledger yet is read in its older format. Only there does `with_history` matter.
+    """
+    if (state := _read_entries(store)).head.number:
+        return state
+    try:
+        state = older_formats.read(store, with_history)
+    except Damaged:
+        if store.get(entry_path(1), LARGEST) is None:
+            raise
+    # If a host has begun the ledger meanwhile, it may have changed the files that were just read.
+    return state if store.get(entry_path(1), LARGEST) is None else _read_entries(store)
+
+
+def _read_entries(store: Store) -> LedgerState:
     snapshot = read_snapshot(store)
     if snapshot and (data := store.get(entry_path(snapshot.head.number), LARGEST)) is None:
         raise _damaged(snapshot.head.number, "is missing")

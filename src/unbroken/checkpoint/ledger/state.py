@@ -33,6 +33,13 @@ class Timeline(msgspec.Struct, frozen=True, omit_defaults=True):
     barred: str = ""
     why: str = ""
 
+    def trusted_after(self, trusted: int) -> int:
+        """`LedgerState.trusted` on this timeline, given that of the one before."""
+        # With --retract, the user may choose a step that the spot checks have yet to get past.
+        if self.start.retracts_from and not self.start.retract:
+            return self.start.from_step
+        return max(min(trusted, self.start.from_step), self.start.checked_up_to)
+
 
 class Retraction(NamedTuple):
     """What the generations below `before` recorded for the steps from `first_step` on is no part of the run."""
@@ -65,6 +72,9 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
     mismatches: tuple[Claim, ...] = ()
     bars: tuple[c.Bar, ...] = ()
     ending: c.End | None = None
+    """The last, even if the run has been resumed since."""
+    failure: c.End | None = None
+    """The ending with which the run failed, until a host is started to resume it."""
     old_retractions: tuple[Retraction, ...] = ()
     old_goings_back: tuple[int, ...] = ()
     """What versions without timelines retracted, and the steps that they went back to."""
@@ -77,6 +87,11 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
     def newest_step(self) -> int:
         """The step that the run resumes from."""
         return self.checkpoints[-1].step if self.checkpoints else 0
+
+    @property
+    def first_step(self) -> int:
+        """The step that a fork began with. 0 for any other run."""
+        return self.checkpoints[0].step if self.checkpoints and self.checkpoints[0].is_first else 0
 
     @property
     def saved_steps(self) -> list[int]:
@@ -99,7 +114,8 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
         return found
 
     def checkpoint(self, step: int) -> c.Save | None:
-        return next((save for save in self.checkpoints if save.step == step), None)
+        """One that counts, or that was set aside."""
+        return next((save for save in (*self.checkpoints, *self.set_aside) if save.step == step), None)
 
     def is_retracted(self, timeline: int, step: int) -> bool:
         """Whether the `step` of `timeline` was given up as wrong. It must never be used again."""
@@ -140,9 +156,9 @@ def apply(state: LedgerState, change: c.Change) -> LedgerState:
         case c.Bar():
             return replace(state, bars=(*(bar for bar in state.bars if bar.scope != change.scope), change))
         case c.End():
-            return replace(state, ending=change)
+            return replace(state, ending=change, failure=change if change.failure else state.failure)
         case c.Resume():
-            return replace(state, ending=None)
+            return replace(state, failure=None)
         case _:
             assert_never(change)
 
@@ -169,6 +185,7 @@ def _save(state: LedgerState, save: c.Save) -> LedgerState:
 
 def _prune(state: LedgerState, prune: c.Prune) -> LedgerState:
     _require(state.newest_step not in prune.steps, "the newest checkpoint is never pruned")
+    _require(state.first_step not in prune.steps, "a fork's first checkpoint is never pruned")
     _require(state.doubt is None, "nothing is pruned while steps are in doubt")
     return replace(
         state,
@@ -181,37 +198,37 @@ def _go_back(state: LedgerState, change: c.GoBack) -> LedgerState:
     start, saves = change.start, (*state.checkpoints, *state.set_aside)
     step, retracted = start.from_step, start.retracts_from
     _require(start.timeline == state.timeline + 1, "timelines begin in order")
-    _require(step == 0 or any(save.step == step for save in saves), "a timeline begins at a checkpoint")
+    _require(step == state.first_step or state.checkpoint(step), "a timeline begins at a checkpoint")
     _require(not 0 < retracted <= step, "a timeline begins before the steps that it retracts")
     _require(state.doubt is None or 0 < retracted <= state.doubt.first, "going back retracts the steps in doubt")
     kept = tuple(save for save in saves if save.step <= step)
-    # With --retract, the user may choose a step that the spot checks have yet to get past.
-    has_survived_a_finding = retracted and not start.retract
+    timeline = Timeline(start, _highest_steps(kept), barred=change.barred, why=change.why)
     return replace(
         state,
         launch=None,
-        timelines=(*state.timelines, Timeline(start, highest_steps(kept), barred=change.barred, why=change.why)),
+        timelines=(*state.timelines, timeline),
         checkpoints=kept,
         set_aside=tuple(save for save in saves if step < save.step and not 0 < retracted <= save.step),
         aborted=(),
         doubt=None,
         accepted=tuple(doubt for doubt in state.accepted if not 0 < retracted <= doubt.first),
-        trusted=step if has_survived_a_finding else max(min(state.trusted, step), start.checked_up_to),
+        trusted=timeline.trusted_after(state.trusted),
         mismatches=(),
         bars=(),
         ending=None,
+        failure=None,
     )
 
 
 def _reinstate(state: LedgerState) -> LedgerState:
-    _require(state.set_aside and state.timelines, "only checkpoints that were set aside are reinstated")
-    last = state.timelines[-1]
-    last = replace(last, inherited=last.inherited | highest_steps(state.set_aside), undone=True)
+    _require(state.set_aside, "only checkpoints that were set aside are reinstated")
+    returned = _highest_steps(state.set_aside)
+    last = (replace(last, inherited=last.inherited | returned, undone=True) for last in state.timelines[-1:])
     checkpoints = (*state.checkpoints, *state.set_aside)
-    return replace(state, timelines=(*state.timelines[:-1], last), checkpoints=checkpoints, set_aside=())
+    return replace(state, timelines=(*state.timelines[:-1], *last), checkpoints=checkpoints, set_aside=())
 
 
-def highest_steps(saves: tuple[c.Save, ...]) -> dict[int, int]:
+def _highest_steps(saves: tuple[c.Save, ...]) -> dict[int, int]:
     """For `Timeline.inherited`. `saves` are in order."""
     return {save.timeline: save.step for save in saves}
 

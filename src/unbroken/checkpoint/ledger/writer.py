@@ -1,17 +1,32 @@
 """Appends to the ledger, and fences a writer that has lost its right to the run."""
 
+import copy
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from dataclasses import dataclass
+from typing import Self
 
 from unbroken.checkpoint.ledger import entries
 from unbroken.checkpoint.ledger.changes import Change, Launch
 from unbroken.checkpoint.ledger.entries import LARGEST, Entry, entry_path
 from unbroken.checkpoint.ledger.state import Head, LedgerState
+from unbroken.checkpoint.manifest import LARGEST_MANIFEST
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.checkpoint.store.base import Data
 from unbroken.errors import Superseded, WentBack
 
 Decide = Callable[[LedgerState], Sequence[Change]]
+
+
+@dataclass
+class _Seen:
+    """What a process knows of the ledger."""
+
+    head: Head
+    state: LedgerState | None = None
+    durable: int = 0
+    """The number of an entry that is known to be durable."""
+    is_lost: bool = False
 
 
 class Ledger:
@@ -27,16 +42,19 @@ class Ledger:
     ) -> None:
         """`known` is an entry that the caller has seen before."""
         self.store = store
-        self._launch, self._timeline, self._known = launch, timeline, known or Head()
-        self._state: LedgerState | None = None
-        self._durable = Head()
-        self._is_lost = False
+        self._launch, self._timeline, self._seen = launch, timeline, _Seen(known or Head())
+
+    def through(self, store: Store) -> Self:
+        """The same access by another route to the store, such as one with other time limits."""
+        other = copy.copy(self)
+        other.store = store
+        return other
 
     def read(self) -> LedgerState:
         """The present state. That takes two small requests if nothing has changed since the last call."""
-        known, state = self._known, self._state
+        known, state = self._seen.head, self._seen.state
         if state is None:
-            state = entries.read(self.store)
+            state = entries.read(self.store, with_history=True)
         elif self.store.get(entry_path(state.head.number + 1), LARGEST) is not None:
             self._require(known)  # Or the entry of another copy would be taken for damage.
             state = entries.catch_up(self.store, state)
@@ -59,16 +77,17 @@ class Ledger:
     def update(self, decide: Decide) -> LedgerState:
         """Appends what `decide` returns for the present state, and asks it again if another writer came first.
 
-        The state that this returns is durable, even if `decide` returned nothing. After a `StoreError` the entry may
-        have been appended, or may be yet. So `decide` must return nothing for a state that has its changes already.
+        The state that this returns is durable, and the ledger exists, even if `decide` returned nothing. After a
+        `StoreError` the entry may have been appended, or may be yet. So `decide` must return nothing for a state that
+        has its changes already.
         """
         while True:
             state = self.read()
             changes = tuple(decide(state))
             self._make_durable(state)
-            if not changes:
+            if state.head.number and not changes:
                 return state
-            converted = state if state.head.number == 0 and state != LedgerState() else None
+            converted = None if state.head.number else self._convert(state)
             entry = Entry(state.head.number + 1, state.head.hash, changes, converted)
             entry_hash, data = entries.seal(entry)
             appended = entries.after(state, entry, entry_hash)
@@ -76,6 +95,13 @@ class Ledger:
                 self._remember(appended)
                 self._confirm(appended)
                 return appended
+
+    def _convert(self, state: LedgerState) -> LedgerState | None:
+        """For entry 1. In an older format, the newest manifest counted even before it was durable."""
+        for save in state.checkpoints[-1:]:
+            if save.checksum and (data := self.store.get(save.manifest, LARGEST_MANIFEST)):
+                self.store.create(save.manifest, data)
+        return state if state != LedgerState() else None
 
     def _create(self, entry: Entry, data: bytes) -> bool:
         """False if another writer's entry has taken that number."""
@@ -95,10 +121,10 @@ class Ledger:
 
     def _make_durable(self, state: LedgerState) -> None:
         """An entry can be read before it is durable, and its writer may have died in between."""
-        if state.head.number <= self._durable.number:
+        if state.head.number <= self._seen.durable:
             return
         if (snapshot := entries.read_snapshot(self.store)) and snapshot.head == state.head:
-            self._durable = state.head
+            self._seen.durable = state.head.number
             return
         path = entry_path(state.head.number)
         if (data := self.store.get(path, LARGEST)) is None:
@@ -110,19 +136,19 @@ class Ledger:
         self._confirm(state)
 
     def _confirm(self, state: LedgerState) -> None:
-        self._durable = max(self._durable, state.head)
         with suppress(NoRoom):
             self.store.put(entries.SNAPSHOT, entries.seal(state)[1])
+        self._seen.durable = max(self._seen.durable, state.head.number)
 
     def _require(self, head: Head) -> None:
-        self._is_lost = self._is_lost or not entries.has_entry(self.store, head)
-        if self._is_lost:
+        self._seen.is_lost = self._seen.is_lost or not entries.has_entry(self.store, head)
+        if self._seen.is_lost:
             raise Superseded(f"The store has lost {entry_path(head.number)}, as if a backup had been put back")
 
     def _remember(self, state: LedgerState) -> None:
         """Two threads may get here in either order. The earlier state is as true, and only costs a request more."""
-        if state.head.number >= max(self._known.number, 1):
-            self._state, self._known = state, state.head
+        if state.head.number >= max(self._seen.head.number, 1):
+            self._seen.state, self._seen.head = state, state.head
 
 
 class FencedStore:

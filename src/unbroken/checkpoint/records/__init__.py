@@ -4,7 +4,6 @@ run          the run's identity (job and arithmetic) and its current status
 logs         append-only logs: the coordinators' event history, and each worker's evidence for `unbroken verify`
 results      the recorded results that a resumed run must reproduce
 in_doubt     the steps that a failed spot check has put in doubt
-markers      the files that record failed spot checks, and which of them still count
 unmarked     failed spot checks that wait in notes until the store can be told
 checked_json the checksum of the small JSON files
 mends        sampled examples that the user has changed after a failure

@@ -1,11 +1,12 @@
 """Append-only logs on a store that cannot append: each log is a series of numbered JSON-lines files, its segments.
 
 Each coordinator writes one log of events, and together these are the run's history. Each worker writes one of evidence.
+The ledger decides which of their records stand, and adds the `started` event of each going back.
 """
 
 import math
 import re
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from itertools import chain, groupby, islice
 from typing import Any, NamedTuple
@@ -13,18 +14,19 @@ from typing import Any, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from unbroken.checkpoint import timelines
-from unbroken.checkpoint.records import markers
+from unbroken.checkpoint import ledger
+from unbroken.checkpoint.ledger.state import Retraction
 from unbroken.checkpoint.records.results import RecordedResults, binding_results, condemned_in
 from unbroken.checkpoint.store import Store
-from unbroken.comm.messages import term_of, timeline_of
+from unbroken.comm.messages import first_generation, first_term, term_of, timeline_of
 from unbroken.errors import Damaged
-from unbroken.events import Evaluated, Event, Evicted, Failed, LaidOut, Saved, Started, Stepped
+from unbroken.events import Evaluated, Event, Evicted, Finished, LaidOut, Restored, Saved, Stepped
 from unbroken.numerics.digests import Digests, digest
 
 _SEGMENT_BYTES = 128 << 10
 _LARGEST_SEGMENT = 1 << 30
 _LIVE_LOGS = 3  # How many of the latest coordinators may still be writing.
+_ABOUT_A_STEP = Stepped, Evaluated, Saved, Restored, Finished
 
 Skip = Callable[[str], None]
 """Is told of each damaged segment that a reader goes past."""
@@ -110,38 +112,58 @@ def highest_term(store: Store) -> int:
     return max((term_of(int(name)) for name in names if name.isdecimal()), default=0)
 
 
+class _History:
+    """The history's segments, as the ledger has them stand. The start of a timeline reads as a log of its own."""
+
+    def __init__(self, store: Store) -> None:
+        listed = _list(store, "history")  # Before the ledger is read, so that it knows the timelines of all these logs.
+        self.state = ledger.read(store, with_history=True)
+        self._store, self._retractions = store, self.state.retractions
+        # No coordinator has a timeline's first term, so its start sorts before the logs of all its coordinators.
+        self._starts = {
+            f"history/{first_generation(first_term(timeline.start.timeline), 0):020}-000000.jsonl": timeline.start
+            for timeline in self.state.timelines
+        }
+        self.paths = sorted({*listed, *self._starts})
+
+    def logs(self) -> list[list[str]]:
+        return _by_log(self.paths)
+
+    def read(self, path: str, skip: Skip | None = None) -> list[Event]:
+        """All that the segment has."""
+        return [self._starts[path]] if path in self._starts else _read_events(self._store, path, skip)
+
+    def unretracted(self, path: str, events: Iterable[Event]) -> list[Event]:
+        """The `events` of the segment at `path`, without those about steps that were retracted since."""
+        first = _first_retracted(self._retractions, _generation_of_log(path))
+        return [event for event in events if not (isinstance(event, _ABOUT_A_STEP) and event.step >= first)]
+
+    def standing(self, path: str, events: Iterable[Event]) -> list[Event]:
+        """Also without the reports of checkpoints that the run has gone back from."""
+        timeline, kept = _timeline_of_log(path), self.unretracted(path, events)
+        return [e for e in kept if not (isinstance(e, Saved) and self.state.is_abandoned(timeline, e.step))]
+
+
+def _first_retracted(retractions: Iterable[Retraction], generation: int) -> float:
+    return min((first_step for before, first_step in retractions if generation < before), default=math.inf)
+
+
 def read_terms(store: Store) -> list[list[Event]]:
-    """The history, with a list for each coordinator. A timeline's event also retracts what late findings doubt."""
-    terms = [[event for path in paths for event in _read(store, path, Event)] for paths in _paths_by_term(store)]
-    known = {start.timeline: start for start in markers.timelines_with_late_findings(store)}
-    return [[known.get(e.timeline, e) if isinstance(e, Started) else e for e in term] for term in terms]
-
-
-def read_starts_and_failures(store: Store) -> dict[str, list[Event]]:
-    """Those events of each log of timeline 0, in order."""
-    found: dict[str, list[Event]] = {}
-    for path, log, _ in _segments(store):
-        if not _timeline_of_log(log):
-            found.setdefault(log, []).extend(e for e in _read(store, path, Event) if isinstance(e, Started | Failed))
-    return found
-
-
-def read_first_segments(store: Store) -> Iterator[list[Event]]:
-    """How each coordinator's log begins. A damaged log is skipped."""
-    for paths in _paths_by_term(store):
-        with suppress(Damaged):
-            yield _read(store, paths[0], Event)
+    """The history, with a list for each coordinator, and without the steps that were retracted."""
+    history = _History(store)
+    return [[e for path in log for e in history.unretracted(path, history.read(path))] for log in history.logs()]
 
 
 def coordinators(store: Store) -> list[int]:
     """The first generations of those that have a log, oldest first."""
-    return [_generation_of_log(paths[0]) for paths in _paths_by_term(store)]
+    return [_generation_of_log(paths[0]) for paths in _by_log(_list(store, "history"))]
 
 
 def has_step(store: Store, generations: Collection[int], step: int) -> bool:
     """Whether one of these coordinators has recorded `step` or a later one."""
-    logs = (paths for paths in reversed(_paths_by_term(store)) if _generation_of_log(paths[0]) in generations)
-    tails = (_read_since(store, paths, step, lambda _: None) for paths in logs)
+    history = _History(store)
+    logs = (paths for paths in reversed(history.logs()) if _generation_of_log(paths[0]) in generations)
+    tails = (_read_since(history, paths, step, lambda _: None) for paths in logs)
     return any(isinstance(event, Stepped) and event.step >= step for tail in tails for event in tail)
 
 
@@ -156,47 +178,34 @@ def read_steps_backwards(store: Store) -> Iterator[Stepped]:
         yield from (e for e in reversed(_read_events(store, path, lambda _: None)) if isinstance(e, Stepped))
 
 
-def last_reported_save(store: Store, timeline: int) -> int:
-    """The step of the last `saved` in the history of `timeline`, or 0. Damage is left for `verify` to report."""
-    logs = ((path, log.removeprefix("history/")) for path, log, _ in _segments(store))
-    paths = [path for path, generation in logs if generation.isdecimal() and timeline_of(int(generation)) == timeline]
-    with suppress(Damaged):
-        for event in (event for path in reversed(paths) for event in reversed(_read(store, path, Event))):
-            if isinstance(event, Saved):
-                return event.step
-            if isinstance(event, Started) and event.from_save:  # Older versions went back within timeline 0.
-                break
-    return 0
-
-
 def read_recorded_results(store: Store, step: int, skip: Skip) -> RecordedResults:
     """The recorded results from `step` on, and perhaps some earlier ones.
 
     Any log may have them, however many follow it: each refused resume leaves a log.
     """
-    terms = _paths_by_term(store)
-    known = markers.timelines_with_late_findings(store) if terms and _timeline_of_log(terms[-1][0]) else []
-    tails = {paths[0]: _standing(known, paths[0], _read_since(store, paths, step, skip)) for paths in terms}
-    found = binding_results(chain.from_iterable(tails.values()))
+    history = _History(store)
+    tails = {log[0]: history.standing(log[0], _read_since(history, log, step, skip)) for log in history.logs()}
+    doubt = history.state.doubt
+    found = binding_results(chain.from_iterable(tails.values()), doubt.first if doubt else None)
     for path, tail in tails.items():
         found.condemned |= condemned_in(tail, _generation_of_log(path))
     return found
 
 
-def _read_since(store: Store, paths: list[str], step: int, skip: Skip) -> Iterator[Event]:
+def _read_since(history: _History, paths: list[str], step: int, skip: Skip) -> Iterator[Event]:
     """The tail of one coordinator's log, starting before `step`. The steps' example indices are dropped.
 
     If it has a rejection of a worker's state, it also has the layout before that, however long ago it began.
     """
     segments: list[list[Event]] = []
     for path in (backwards := reversed(paths)):
-        events = _read_events(store, path, skip)
+        events = history.read(path, skip)
         segments.append([replace(e, examples=None) if isinstance(e, Stepped) else e for e in events])
         if any(isinstance(event, Stepped) and event.step < step for event in events):
             break
     tail = list(chain.from_iterable(reversed(segments)))
     first = next((e for e in tail if isinstance(e, LaidOut) or (isinstance(e, Evicted) and e.outvoted)), None)
-    earlier = (event for path in backwards for event in reversed(_read_events(store, path, skip)))
+    earlier = (event for path in backwards for event in reversed(history.read(path, skip)))
     layouts = (event for event in earlier if isinstance(event, LaidOut))
     return chain(islice(layouts, int(isinstance(first, Evicted))), tail)
 
@@ -216,15 +225,13 @@ def _read_events(store: Store, path: str, skip: Skip | None) -> list[Event]:
     return events
 
 
-def read_new_events(
-    store: Store, bookmarks: Bookmarks, retracted: Mapping[str, int] | None = None
-) -> Iterator[tuple[list[Event], int]]:
+def read_new_events(store: Store, bookmarks: Bookmarks) -> Iterator[tuple[list[Event], int]]:
     """Yields each segment's events past the `bookmarks`, and the number of segments left. Advances the bookmarks.
 
     Events that no longer stand are left out. So a reader must start again when `retractions` changes.
-    So are the steps of each log in `retracted`, from the one given there.
     """
-    segments, known = list(_segments(store)), markers.timelines_with_late_findings(store)
+    history = _History(store)
+    segments = list(_segments(history.paths))
     # A new coordinator omits events that it knows to be stored, so when its log appears, all older logs are read again.
     # Otherwise only the latest few logs can have grown, or a log that has a new segment.
     unseen = {log for _, log, number in segments if number > bookmarks.get(log, (-1,))[0]}
@@ -233,19 +240,18 @@ def read_new_events(
     reached = max(map(_timeline_of_log, bookmarks), default=0)  # Writes of earlier timelines come too late now.
     due = [(path, log, number) for path, log, number in due if _timeline_of_log(log) >= reached]
     for done, (path, log, number) in enumerate(due, 1):
-        events, (last, seen) = _read(store, path, Event), bookmarks.get(log, (0, 0))
+        events, (last, seen) = history.read(path), bookmarks.get(log, (0, 0))
         seen = seen if number == last else 0
         bookmarks[log] = number, max(len(events), seen)
-        first = (retracted or {}).get(log, math.inf)
-        new = (e for e in events[seen:] if not (isinstance(e, Stepped | Evaluated | Saved) and e.step >= first))
-        yield _standing(known, path, new), len(due) - done
+        yield history.standing(path, events[seen:]), len(due) - done
 
 
 def last_segment_read(store: Store, bookmarks: Bookmarks) -> tuple[str, bytes] | None:
     """The path and the contents of the newest segment that a reader has reached."""
-    if not bookmarks:
+    written = [log for log in bookmarks if term_of(_generation_of_log(log)) != first_term(_timeline_of_log(log))]
+    if not written:  # The start of a timeline has no file.
         return None
-    path = f"{max(bookmarks)}-{bookmarks[max(bookmarks)][0]:06}.jsonl"
+    path = f"{max(written)}-{bookmarks[max(written)][0]:06}.jsonl"
     return path, store.get(path, _LARGEST_SEGMENT) or b"gone"  # No segment starts with that.
 
 
@@ -255,13 +261,17 @@ def still_has(store: Store, segment: tuple[str, bytes] | None) -> bool:
 
 
 def retractions(store: Store) -> list[int]:
-    """For each timeline, the first step that it retracts, or 0."""
-    return [start.retracts_from for start in markers.timelines_with_late_findings(store)]
+    """Changes whenever the run takes back a part of its history."""
+    state = ledger.read(store, with_history=True)
+    older = [retraction.first_step for retraction in state.old_retractions]
+    return [*older, *(timeline.start.retracts_from for timeline in state.timelines)]
 
 
 def read_evidence(store: Store) -> Iterator[Evidence]:
+    """Without the records of the steps that were retracted."""
+    retracted = ledger.read(store, with_history=True).retractions
     for path in _list(store, "evidence"):
-        yield from _read(store, path, Evidence)
+        yield from (e for e in _read(store, path, Evidence) if e.step < _first_retracted(retracted, e.generation))
 
 
 def last_evidence_segments(store: Store, workers: Sequence[str]) -> list[bytes | None]:
@@ -290,14 +300,8 @@ def decoding(path: str) -> Iterator[None]:
 
 
 def _segments_backwards(store: Store, skip: Skip | None = None) -> Iterator[list[Event]]:
-    paths, known = _list(store, "history"), markers.timelines_with_late_findings(store)
-    return (_standing(known, path, _read_events(store, path, skip)) for path in reversed(paths))
-
-
-def _standing(known: timelines.Timelines, path: str, events: Iterable[Event]) -> list[Event]:
-    """The `events` of the segment at `path`, without those that a later timeline has taken back."""
-    timeline = _timeline_of_log(path)
-    return [event for event in events if timelines.stands(known, timeline, event)]
+    history = _History(store)
+    return (history.standing(path, history.read(path, skip)) for path in reversed(history.paths))
 
 
 def _timeline_of_log(path: str) -> int:
@@ -309,13 +313,13 @@ def _generation_of_log(path: str) -> int:
     return int(generation) if generation.isdecimal() else 0
 
 
-def _paths_by_term(store: Store) -> list[list[str]]:
-    return [list(paths) for _, paths in groupby(_list(store, "history"), key=lambda path: path.rpartition("-")[0])]
+def _by_log(paths: Iterable[str]) -> list[list[str]]:
+    return [list(log) for _, log in groupby(paths, key=lambda path: path.rpartition("-")[0])]
 
 
-def _segments(store: Store) -> Iterator[tuple[str, str, int]]:
-    """The path, log and number of each segment of the history."""
-    for path in _list(store, "history"):
+def _segments(paths: Iterable[str]) -> Iterator[tuple[str, str, int]]:
+    """The path, log and number of each segment."""
+    for path in paths:
         log, _, number = path.removesuffix(".jsonl").rpartition("-")
         if number.isdecimal():
             yield path, log, int(number)

@@ -1,7 +1,7 @@
 """The open spot checks that the latest clean-up allowed for (coordinator/open_checks.py).
 
-The file outlives a restart of the run. It also tells whoever marks a finding which checkpoints a clean-up under way
-will keep. It is only a hint: without it, a finding's advice may be older than need be, but is never unsound.
+The file outlives a restart of the run. It is only a hint: without it, a finding's advice may be older than need be, but
+is never unsound.
 """
 
 from collections.abc import Iterable, Sequence

@@ -48,20 +48,19 @@ class RecordedResults:
             _compare(evaluated, recorded, "loss", "count", prefix="held-out ")
 
 
-def binding_results(history: Iterable[Event]) -> RecordedResults:
-    """The results that the run must reproduce: all but those in doubt. `history` is in the order it was written."""
+def binding_results(history: Iterable[Event], first_in_doubt: int | None = None) -> RecordedResults:
+    """The results that the run must reproduce. `history` is in the order it was written, without retracted steps."""
     history = list(history)
     found = RecordedResults(claims=_open_claims(history))
     for event in history:
         match event:
+            case Stepped() | Evaluated() if first_in_doubt and event.step >= first_in_doubt:
+                found.held_out = 0  # These steps may be wrong, so their results may change.
             case Stepped():
                 found.steps[event.step], found.held_out = event, event.held_out
             case Evaluated():
                 found.evaluations[event.step] = event
-            # These steps may be wrong, so their results may change.
-            case Failed(in_doubt=(first, _)) | Started(retracts_from=first) if first:
-                found.steps = {step: kept for step, kept in found.steps.items() if step < first}
-                found.evaluations = {step: kept for step, kept in found.evaluations.items() if step < first}
+            case Started() if event.retracts_from:
                 found.held_out = 0
             case Failed(status=JobFailed.status):
                 found.held_out = 0

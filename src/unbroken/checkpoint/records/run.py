@@ -6,8 +6,10 @@ from typing import Literal, TypeVar
 
 import msgspec
 
-from unbroken.checkpoint import timelines
+from unbroken.checkpoint import ledger
 from unbroken.checkpoint.catalog import LARGEST_RECORD, RUN_RECORD, saved_steps
+from unbroken.checkpoint.ledger import Ledger
+from unbroken.checkpoint.ledger.changes import End, Resume
 from unbroken.checkpoint.records import checked_json
 from unbroken.checkpoint.records.mends import Mend
 from unbroken.checkpoint.records.model_record import record_model
@@ -28,8 +30,6 @@ T = TypeVar("T")
 RunState = Literal["starting", "training", "recovering", "paused", "stopped", "finished", "failed"]
 
 _RUN, _BITS, _STATUS = RUN_RECORD, "arithmetic.json", "status.json"
-_ENDING = "ending.json"  # A copy of the last status that was not live, which no late write of a live one can replace.
-_FAILURE = "failure.json"  # A copy of the status with which the run failed, until a host is started to resume it.
 _LARGEST = LARGEST_RECORD
 
 
@@ -131,60 +131,81 @@ def read_bits(store: Store) -> BitsIdentity | None:
 
 
 def read_status(store: Store) -> Status | None:
-    """None also if the run has gone back since the status was written."""
-    status = _later_status(store)
-    if status and status.state != "failed" and (failed := _read_status(store, _FAILURE)):
-        # A host that has missed the failure elects a coordinator of its own, which must not hide it.
-        status = status if _has_gone_on(status, failed) else failed
-    return status if status and timeline_of(status.generation) >= timelines.current(store) else None
+    """The status file, unless the ledger knows better: a write of that file may arrive after the run has ended.
+
+    None also if the run has gone back since the status was written.
+    """
+    return _status_of(store, ledger.read(store))
 
 
 def status_time(store: Store) -> float:
     """When the status was last written, by its writer's clock, even if `read_status` passes over it. 0 if never."""
-    return status.time if (status := _read_status(store, _STATUS)) else 0.0
+    return status.time if (status := _read_status_file(store)) else 0.0
 
 
 def standing_failure(store: Store) -> Status | None:
     """The status with which the run failed, unless it has been resumed, or has gone on in another partition."""
-    status = read_status(store) if _read_status(store, _FAILURE) else None
+    status = _status_of(store, state) if (state := ledger.read(store)).failure else None
     return status if status and status.failure else None
 
 
-def record_failure(store: Store, status: Status) -> None:
-    store.put(_FAILURE, _encode(status))
-
-
 def forget_failure(store: Store) -> None:
-    if store.get(_FAILURE, _LARGEST) is not None:
-        store.delete(_FAILURE)
-
-
-def _has_gone_on(status: Status, failed: Status) -> bool:
-    if status.state == "finished" or timeline_of(status.generation) > timeline_of(failed.generation):
-        return True
-    return status.saved > max(failed.step, failed.saved) or failed.is_overtaken_by(status.step, status.stepped_at)
-
-
-def _later_status(store: Store) -> Status | None:
-    status, ending = _read_status(store, _STATUS), _read_status(store, _ENDING)
-    if status and ending and (ending.generation, ending.time) > (status.generation, status.time):
-        # Only a run that was stopped can go on under an earlier coordinator, which never heard of that.
-        went_on = ending.state == "stopped" and ending.generation != status.generation and status.step > ending.step
-        return status if went_on else ending
-    return status
-
-
-def _read_status(store: Store, path: str) -> Status | None:
-    try:
-        return checked_json.read(store, path, Status)
-    except Damaged:
-        return None
+    if ledger.read(store).failure:
+        Ledger(store).update(lambda state: [Resume()] if state.failure else [])
 
 
 def write_status(store: Store, status: Status) -> None:
     store.put(_STATUS, _encode(status))
-    if not status.live:
-        store.put(_ENDING, _encode(status))
+
+
+def _status_of(store: Store, state: ledger.LedgerState) -> Status | None:
+    status = _read_status_file(store)
+    if state.ending and _is_later(state.ending, status):
+        status = _ended(status, state.ending)
+    # A host that has missed the failure elects a coordinator of its own, which must not hide it.
+    if status and status.state != "failed" and state.failure and not _has_gone_on(status, state.failure):
+        status = _ended(status, state.failure)
+    return status if status and timeline_of(status.generation) >= state.timeline else None
+
+
+def _is_later(ending: End, status: Status | None) -> bool:
+    if status is None:
+        return True
+    # Only a run that was stopped can go on under an earlier coordinator, which never heard of that.
+    went_on = ending.outcome == "stopped" and ending.generation != status.generation and status.step > ending.step
+    return (ending.generation, ending.time) > (status.generation, status.time) and not went_on
+
+
+def _has_gone_on(status: Status, failure: End) -> bool:
+    if status.state == "finished":
+        return True
+    has_stepped = status.step > failure.step and status.stepped_at > failure.time
+    return has_stepped or status.saved > max(failure.step, failure.saved)
+
+
+def _ended(status: Status | None, ending: End) -> Status:
+    """The `ending` as a status, with the details of an earlier one."""
+    status = status or Status(0.0, "starting", "", 0, 0, None, 0, None, {}, {}, "", "", "")
+    return msgspec.structs.replace(
+        status,
+        time=ending.time,
+        state=ending.outcome,
+        detail=ending.detail,
+        step=ending.step,
+        steps=ending.steps,
+        loss=status.loss if status.step == ending.step else None,
+        saved=ending.saved,
+        stepped_at=0.0,
+        generation=ending.generation,
+        failure=ending.failure,
+    )
+
+
+def _read_status_file(store: Store) -> Status | None:
+    try:
+        return checked_json.read(store, _STATUS, Status)
+    except Damaged:
+        return None
 
 
 def _write_once(store: Store, path: str, proposed: T) -> T:

@@ -7,8 +7,9 @@ import threading
 import time
 from collections.abc import Callable
 
-from unbroken.checkpoint.records.run import Status, read_status, record_failure, write_status
-from unbroken.checkpoint.store import Store
+from unbroken.checkpoint.ledger import FencedStore, Ledger
+from unbroken.checkpoint.ledger.changes import End
+from unbroken.checkpoint.records.run import Status, read_status, write_status
 from unbroken.comm.messages import timeline_of
 
 _SILENCE_SECONDS = 5.0  # A live coordinator rewrites its status every second.
@@ -17,23 +18,30 @@ _SILENCE_SECONDS = 5.0  # A live coordinator rewrites its status every second.
 class StatusWriter:
     """One coordinator's writes of the status."""
 
-    def __init__(self, store: Store, clock: Callable[[], float] = time.monotonic) -> None:
+    def __init__(self, ledger: Ledger, clock: Callable[[], float] = time.monotonic) -> None:
         self.written = threading.Event()
         """Set after each write."""
-        self._store, self._clock = store, clock
+        self._ledger, self._store, self._clock = ledger, FencedStore(ledger), clock
         self._found: Status | None = None
         self._found_since, self._latest = 0.0, 0
-        self._has_written = self._has_failed = False
+        self._has_written = False
+        self._outcome = ""
 
     def write(self, status: Status) -> None:
         """Writes nothing if the store has a better status from another coordinator."""
         if (found := self._read()) is None or not self._yields(status, found):
+            self._record_ending(status)
             write_status(self._store, status)
             self._has_written = True
             self.written.set()
-            if status.failure and not self._has_failed:  # Only once, since a host may resume the run at any moment.
-                record_failure(self._store, status)
-                self._has_failed = True
+
+    def _record_ending(self, status: Status) -> None:
+        """Only once, since a host may resume the run at any moment."""
+        if status.state in ("stopped", "finished", "failed") and status.state != self._outcome:
+            where = status.time, status.generation, status.step, status.steps, status.saved
+            ending = End(status.state, *where, status.detail, status.failure)
+            self._ledger.update(lambda state: [] if state.ending == ending else [ending])
+            self._outcome = status.state
 
     def latest_generation(self) -> int:
         """Of the store's status, and of all that this writer has found there and perhaps replaced."""

@@ -9,7 +9,7 @@ from contextlib import suppress
 import msgspec
 from msgspec.structs import replace
 
-from unbroken.checkpoint import timelines
+from unbroken.checkpoint import ledger
 from unbroken.checkpoint.notes import HostNotes, Notes
 from unbroken.checkpoint.records import in_doubt, logs
 from unbroken.checkpoint.store import Store, StoreError
@@ -31,7 +31,6 @@ class Unmarked(msgspec.Struct, frozen=True):
     finding: Finding
     reached: int
     steps: int
-    keep: int
     timeline: int
     run: str = ""
     coordinators: tuple[int, ...] = ()
@@ -40,14 +39,14 @@ class Unmarked(msgspec.Struct, frozen=True):
     """The topics of the other paths at which it has been marked."""
 
     def mark(self, store: Store) -> Failed:
-        return in_doubt.record(store, self.finding, self.reached, self.steps, self.keep, self.timeline)
+        return in_doubt.record(store, self.finding, self.reached, self.steps, self.timeline)
 
     def first_step(self, store: Store) -> int:
-        return in_doubt.first_doubted(store, self.finding, self.reached)
+        return in_doubt.first_doubted(ledger.read(store), self.finding, self.reached)
 
     def is_retracted(self, store: Store) -> bool:
         """Another host may have marked the finding, and gone back, since it was noted."""
-        return timelines.is_retracted(timelines.read(store), self.timeline, min(self.finding.due, self.finding.step))
+        return ledger.read(store).is_retracted(self.timeline, min(self.finding.due, self.finding.step))
 
 
 class NotesOfOtherPaths:
@@ -119,7 +118,7 @@ def deliver(notes: Notes, store: Store) -> None:
 def deliver_if_agreed(notes: Notes, store: Store, from_save: int | None) -> None:
     """For notes that another token has signed. Anyone may have, so only a user's --from-save can confirm them."""
     for name, unmarked in _read(notes):
-        if unmarked.is_retracted(store) or unmarked.timeline > timelines.current(store):
+        if unmarked.is_retracted(store) or unmarked.timeline > ledger.read(store).timeline:
             continue
         if from_save is None or from_save >= unmarked.first_step(store):
             raise Refused(

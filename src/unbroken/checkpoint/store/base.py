@@ -11,8 +11,6 @@ from unbroken.errors import Damaged, UnbrokenError
 OWNER_BYTES = 4096
 PIECE_BYTES = 8 << 20
 """A larger object is read, hashed and written this many bytes at a time."""
-NO_BREAK_SPACE = "\xa0"
-"""The one unprintable character that a path may have: see `stop_older_versions` in records/markers.py."""
 
 Data = bytes | memoryview
 
@@ -80,7 +78,7 @@ class Store(Protocol):
 def path_parts(path: str, location: str) -> list[str]:
     """Splits a path into names, and rejects one that leaves the store. Paths come from manifests, so are untrusted."""
     names = path.split("/")
-    if not path.replace(NO_BREAK_SPACE, "").isprintable() or any(name in ("", ".", "..") for name in names):
+    if not path.isprintable() or any(name in ("", ".", "..") for name in names):
         raise Damaged(f"{path!r} is not a path inside {location}. Restore the file that names it.")
     return names
 

@@ -5,7 +5,6 @@ import threading
 import time
 from collections.abc import Callable
 
-from unbroken.checkpoint.records.in_doubt import retracted_by_older_versions
 from unbroken.checkpoint.records.logs import Bookmarks, last_segment_read, read_new_events, retractions, still_has
 from unbroken.checkpoint.records.run import Status, read_status
 from unbroken.checkpoint.store import open_store
@@ -66,7 +65,6 @@ class StoreReader:
     def _read_history(self) -> None:
         bookmarks: Bookmarks = {}
         known: list[int] | None = None
-        earlier: dict[str, int] = {}
         last: tuple[str, bytes] | None = None
         while self._wanted.wait():
             self._wanted.clear()
@@ -74,10 +72,9 @@ class StoreReader:
                 if not still_has(self._store, last):
                     known = last = None
                 if (current := retractions(self._store)) != known:  # Some of the summary may be taken back.
-                    earlier = retracted_by_older_versions(self._store) if known is None else earlier
                     with self._summary_lock:
                         known, bookmarks, self._summary, self._unread = current, {}, Summary(), 1
-                for new_events, remaining in read_new_events(self._store, bookmarks, earlier):
+                for new_events, remaining in read_new_events(self._store, bookmarks):
                     with self._summary_lock:
                         # Once caught up, a few new segments are normal and are not reported as a backlog.
                         self._unread = remaining if self._unread or remaining > 10 else 0
