@@ -155,13 +155,12 @@ def test_results_are_found_in_any_segment_of_any_coordinator_s_log(tmp_path: Pat
     assert found.keys() >= set(range(14, 41)) and 1 not in found
 
 
-def test_steps_that_were_in_doubt_may_come_out_differently_once() -> None:
+def test_steps_that_are_in_doubt_may_come_out_differently() -> None:
     def steps(*numbers: int) -> list[events.Event]:
         return [events.Stepped(0, number, 1.0, 1.0, 1, "hash", 1.0) for number in numbers]
 
-    history = [*steps(1, 2, 3, 4), events.Evaluated(0, 4, 1.0, 1), events.Failed(0, "", 1, in_doubt=(3, 4)), *steps(3)]
-    found = binding_results(history)
-    assert sorted(found.steps) == [1, 2, 3] and not found.evaluations
+    found = binding_results([*steps(1, 2, 3, 4), events.Evaluated(0, 4, 1.0, 1)], first_in_doubt=3)
+    assert sorted(found.steps) == [1, 2] and not found.evaluations
 
 
 BAD_LABEL = """
@@ -245,7 +244,7 @@ def test_an_export_replaces_an_earlier_one_only_of_its_own_run(original: Path, t
 def test_a_run_that_was_killed_as_it_returned_to_a_checkpoint_can_be_exported(original: Path, tmp_path: Path) -> None:
     store = open_store(str(directory := shutil.copytree(original / "run", tmp_path / "run")))
     for timeline, step in ((1, 8), (2, STEPS)):
-        assert go_back(store, events.Started(0, "", step, None, STEPS, True, timeline))
+        go_back(store, events.Started(0, "", step, None, STEPS, True, timeline))
     assert export(str(directory), str(tmp_path / "out")) == STEPS
     next((directory / folder(STEPS)).glob("*.safetensors")).write_bytes(b"damaged")
     with pytest.raises(Damaged):
@@ -255,5 +254,5 @@ def test_a_run_that_was_killed_as_it_returned_to_a_checkpoint_can_be_exported(or
 def test_an_export_of_a_step_that_was_retracted_is_replaced(original: Path, tmp_path: Path) -> None:
     store = open_store(str(directory := shutil.copytree(original / "run", tmp_path / "run")))
     export(str(directory), str(tmp_path / "out"))
-    assert go_back(store, events.Started(0, "", 8, None, STEPS, True, 1, retracts_from=9))
+    go_back(store, events.Started(0, "", 8, None, STEPS, True, 1, retracts_from=9))
     assert export(str(directory), str(tmp_path / "out")) == 8

@@ -36,7 +36,7 @@ ABORTED = 0
 
 
 class Retention(NamedTuple):
-    """The arguments of `to_keep`. `keep` is for a run whose ledger has no `Keep`."""
+    """The arguments of `to_keep`. The ledger's `Keep` may raise `keep`."""
 
     keep: int = KEPT
     open_checks: Collection[int] = ()
@@ -146,7 +146,7 @@ def _commit_again(ledger: Ledger, state: LedgerState, manifest: Manifest) -> Com
 
 def _pruning(state: LedgerState, retention: Retention) -> list[c.Prune]:
     """Checkpoints that were set aside count towards `keep`. The newest stays until the run has saved as far."""
-    keep = state.keep.saves if state.keep else retention.keep
+    keep = max(state.keep.saves if state.keep else 0, retention.keep)
     steps = [step for step in state.saved_steps if step != state.first_step]
     aside = [save.step for save in state.set_aside]
     kept_aside = aside[-max(1, keep - len(steps)) :]

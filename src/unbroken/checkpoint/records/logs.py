@@ -119,11 +119,7 @@ class _History:
         listed = _list(store, "history")  # Before the ledger is read, so that it knows the timelines of all these logs.
         self.state = ledger.read(store, with_history=True)
         self._store, self._retractions = store, self.state.retractions
-        # No coordinator has a timeline's first term, so its start sorts before the logs of all its coordinators.
-        self._starts = {
-            f"history/{first_generation(first_term(timeline.start.timeline), 0):020}-000000.jsonl": timeline.start
-            for timeline in self.state.timelines
-        }
+        self._starts = {_start_path(later.start.timeline): later.start for later in self.state.timelines}
         self.paths = sorted({*listed, *self._starts})
 
     def logs(self) -> list[list[str]]:
@@ -142,6 +138,11 @@ class _History:
         """Also without the reports of checkpoints that the run has gone back from."""
         timeline, kept = _timeline_of_log(path), self.unretracted(path, events)
         return [e for e in kept if not (isinstance(e, Saved) and self.state.is_abandoned(timeline, e.step))]
+
+
+def _start_path(timeline: int) -> str:
+    """No coordinator has a timeline's first term, so its start sorts before the logs of all its coordinators."""
+    return f"history/{first_generation(first_term(timeline), 0):020}-000000.jsonl"
 
 
 def _first_retracted(retractions: Iterable[Retraction], generation: int) -> float:
@@ -248,8 +249,8 @@ def read_new_events(store: Store, bookmarks: Bookmarks) -> Iterator[tuple[list[E
 
 def last_segment_read(store: Store, bookmarks: Bookmarks) -> tuple[str, bytes] | None:
     """The path and the contents of the newest segment that a reader has reached."""
-    written = [log for log in bookmarks if term_of(_generation_of_log(log)) != first_term(_timeline_of_log(log))]
-    if not written:  # The start of a timeline has no file.
+    starts = {_start_path(timeline) for timeline in map(_timeline_of_log, bookmarks) if timeline}
+    if not (written := [log for log in bookmarks if f"{log}-000000.jsonl" not in starts]):  # A start has no file.
         return None
     path = f"{max(written)}-{bookmarks[max(written)][0]:06}.jsonl"
     return path, store.get(path, _LARGEST_SEGMENT) or b"gone"  # No segment starts with that.

@@ -1,0 +1,1 @@
+"""Stores that older versions really wrote, with what those versions said of them."""
