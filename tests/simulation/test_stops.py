@@ -172,6 +172,8 @@ def test_a_stop_does_not_wait_for_a_long_load(
     script = _unsaved(seed, (0, 1), 1) if cause == "newcomer" else _unsaved(seed, (0, 1, 1, 1), 2)
     build_slowly(monkeypatch, 25.0)
     if cause == "newcomer":
+        # The load must be an `Assign`. Left to chance, the newcomer that reports first becomes a learner.
+        monkeypatch.setattr("unbroken.coordinator.catch_up.CatchUpTracker.add_learner", lambda *_: None)
         script.run.add_host(2)
     else:
         min(script.dp_groups(), key=len)[0].leave()
