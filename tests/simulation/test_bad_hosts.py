@@ -706,8 +706,10 @@ def test_a_garbling_host_does_not_end_the_run_while_a_sound_one_is_paused(
     side: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     script = training(0, (0, 2, 1, 1), stages=2, step_seconds=0.02, steps=20)
+    script.until(lambda: {"h2", "h3"} <= placed(script))
     script.declare("freeze_worker")
-    (paused := script.run.workers["h3-0-0"]).freeze()
+    replicated = (worker for group in script.dp_groups() if len(group) > 1 for worker in group)
+    (paused := max(replicated, key=lambda worker: worker.name)).freeze()  # A sole holder is never suspected.
     script.until(lambda: paused.name in script.leader.machine.membership.suspected)
     garble_tensors("h1", side, script, monkeypatch, own=True)
     script.wait(0.6 * DEADLINE)

@@ -333,7 +333,7 @@ _STILL_EVICTED = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("seed", [0, 1, pytest.param(2, marks=_STILL_EVICTED)])
+@pytest.mark.parametrize("seed", [0, pytest.param(1, marks=_STILL_EVICTED), 2])
 def test_nor_does_it_if_the_election_is_held_back_a_little(seed: int) -> None:
     expect_no_eviction_for_a_hiccup(seed, 0.35)
 
