@@ -706,10 +706,9 @@ def test_a_garbling_host_does_not_end_the_run_while_a_sound_one_is_paused(
     side: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     script = training(0, (0, 2, 1, 1), stages=2, step_seconds=0.02, steps=20)
-    script.until(lambda: {"h2", "h3"} <= placed(script))
+    script.until_event(events.Stepped, step=script.events(events.Stepped)[-1].step + 1)  # So not within an update.
     script.declare("freeze_worker")
-    replicated = (worker for group in script.dp_groups() if len(group) > 1 for worker in group)
-    (paused := max(replicated, key=lambda worker: worker.name)).freeze()  # A sole holder is never suspected.
+    (paused := script.run.workers["h3-0-0"]).freeze()
     script.until(lambda: paused.name in script.leader.machine.membership.suspected)
     garble_tensors("h1", side, script, monkeypatch, own=True)
     script.wait(0.6 * DEADLINE)

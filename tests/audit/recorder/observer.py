@@ -115,7 +115,8 @@ class Observer:
         t = self.machine.now()
         with suppress(OSError, BaseError):  # The store is away or not there yet, or a folder went during the listing.
             store = open_store(self.dir)
-            folders = len({step_of(file["path"]) for file in store.list("saves").collect()})
+            paths = [file["path"] for file in store.list("saves").collect()]
+            folders = len({step_of(path) for path in paths if not path.endswith("/manifest.json")})
             manifests = committed_in(store)
             self.machine.write("listing", t=t, steps=list(manifests), folders=folders)
             for path in manifests.values():

@@ -43,8 +43,13 @@ class CapacityCheck:
             paths["shard landed late"] += bool(seq)
             if seq and self._run.storage.client.name in self._awaited:
                 raise Violation("capacity", f"{path} landed after its writer was taken to have stopped")
-        elif len(folders := {file.split("/")[1] for file in set(files.list("saves")) - self._late}) > KEPT + 1:
+        elif len(folders := self._folders_with_shards()) > KEPT + 1:
             paths["saved in a store that cannot be cleaned up"] += 1
             # Nobody can delete what a listing for this attempt's clean-up has left out.
             if seq not in self.refused and not self._run.storage.faults.was_stale:
                 raise Violation("capacity", f"the store holds {', '.join(sorted(folders))}")
+
+    def _folders_with_shards(self) -> set[str]:
+        """The manifest of a commit that was cut short stays by itself, until the run has saved that step."""
+        paths = set(self._run.storage.files.list("saves")) - self._late
+        return {path.split("/")[1] for path in paths if not path.endswith("/manifest.json")}
