@@ -299,7 +299,7 @@ def test_a_host_that_slept_while_steps_was_raised_exits_2_and_reports_no_finish(
         (longer := tmp_path / "longer").mkdir()
         shutil.copy(trial.directory / "run.json", longer)
         run(longer, "--save-every", 99, steps=8)
-        for name in ("saves", "receipts"):
+        for name in ("saves", "ledger"):
             shutil.copytree(longer / name, tmp_path / name)
             (tmp_path / name).rename(trial.directory / name)
         assert "steps can only rise" in old.wait(2).errors
