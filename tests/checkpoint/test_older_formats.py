@@ -1,4 +1,4 @@
-"""Runs of formats 1 and 2 open whole: commands read them as their own version did, and the first entry converts them."""
+"""Runs of formats 1 and 2 open whole: they read as in their own version, and their first entry converts them."""
 
 import json
 import shutil

@@ -1,4 +1,4 @@
-"""The job of the older stores. With EDIT=changed it has another result at step 5, and with EDIT=raises it fails there."""
+"""The job of the older stores. EDIT=changed gives another result at step 5, and EDIT=raises fails there."""
 
 import os
 import time

@@ -1,4 +1,4 @@
-"""Writes stores.tar.xz. Run it as `python record.py FORMAT_1 FORMAT_2`, with a Python of commit 31758e7 and of 11de66a."""
+"""Writes stores.tar.xz. Its two arguments are a Python that has commit 31758e7, and one that has 11de66a."""
 
 import json
 import os
