@@ -21,7 +21,7 @@ Nothing recorded who may write either, so two clusters could train in one direct
 | question | options | choice |
 |---|---|---|
 | How to find the last entry | List the folder: 30 requests on S3 for 30,000 entries, for each of 1,000 hosts, and stale on a cached mount. Search by doubling: 30 reads, and a missing entry silently ends the search early. A snapshot file. | The snapshot: 4 reads. It is written after the entry is durable and before `saved`, so it also shows a lost last entry. |
-| Where the state is kept | In every entry: it grows with the timelines and the kept checkpoints, 30,000 times over. Only in the snapshot. | The snapshot. Without it a reader replays all entries once. |
+| Where the state is kept | In every entry: it grows with the timelines and the kept checkpoints, 30,000 times over. Only in the snapshot. | The snapshot, and every hundredth entry. With the snapshot alone, its loss would cost every starting host 30,000 reads. |
 | Pruning old entries | A deleted number could be created again by a writer that wakes. | Never. 30,000 entries are 9 MB, and replace as many `next-save` files. |
 | When a checkpoint is pruned | By an entry of its own, which a full store cannot take. In the entry that saves the next. | In that entry, so a full store is cleaned up without a write. |
 | The manifest's path | Always `manifest.json`: after a going back, a late delete or write hits the new checkpoint, which is why receipts held copies. Always unique: scripts that open `manifest.json` break. | `manifest.json` for the first manifest of a step, else a unique name. The manifest of a commit that was cut short therefore stays until the run has saved that step. |
@@ -40,7 +40,7 @@ Requests for one checkpoint of two shards, with three kept, counted on a store i
 | clean-up | 6 deletes, 4 listings, 10 reads | 3 deletes, 1 listing, 14 reads |
 | find the newest step | 3 listings, 5 reads, and the history's tail | 4 reads |
 
-With 30,000 entries on a local disk, a read took 0.13 to 0.41 ms, and a replay without the snapshot 1.2 to 1.3 s (three times each, on a busy machine). `verify` always replays.
+With 30,000 entries on a local disk, a read took 0.13 to 0.41 ms, and a replay of all entries 1.2 to 1.3 s (three times each, on a busy machine). `verify` always replays.
 
 ## What went wrong
 

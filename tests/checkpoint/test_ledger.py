@@ -1,6 +1,7 @@
 """The ledger's chain: it has one order, fences old writers, names all damage, and is quick to read at any length."""
 
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import product
 from typing import Any
@@ -9,13 +10,15 @@ import pytest
 from msgspec.structs import replace
 
 from tests.checkpoint.test_capacity import Client
+from tests.checkpoint.test_store import s3, server  # noqa: F401
 from tests.simulation.store import Files
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState, entries
 from unbroken.checkpoint.ledger import changes as c
 from unbroken.checkpoint.ledger.entries import SNAPSHOT, entry_path
 from unbroken.checkpoint.ledger.state import Forbidden, apply
-from unbroken.checkpoint.store import NoRoom, Store, StoreError
+from unbroken.checkpoint.records.run import open_registered
+from unbroken.checkpoint.store import NoRoom, Store, StoreError, open_store
 from unbroken.errors import Damaged, Refused, Superseded, WentBack
 from unbroken.events import Started
 
@@ -67,11 +70,14 @@ class Counting:
 
 def test_a_long_ledger_is_read_with_four_requests() -> None:
     writer = Ledger(files := Files())
-    for step in range(1, 3001):
+    for step in range(1, 3100):
         writer.append(save(step), c.Prune((step - 3,) if step > 3 else ()))
-    assert ledger.read(counting := Counting(files)).saved_steps == [2998, 2999, 3000]
+    assert ledger.read(counting := Counting(files)).saved_steps == [3097, 3098, 3099]
     assert counting.requests == {"get": 4}
-    assert len(files.data[SNAPSHOT]) < 1000 and entries.replay(files) == ledger.read(files)
+    state = ledger.read(files)
+    assert len(files.data[SNAPSHOT]) < 1000 and entries.replay(files) == state
+    files.delete(SNAPSHOT)
+    assert ledger.read(counting := Counting(files)) == state and counting.requests.total() < 110
 
 
 def test_two_writers_that_stall_anywhere_both_get_their_entry() -> None:
@@ -85,6 +91,37 @@ def test_two_writers_that_stall_anywhere_both_get_their_entry() -> None:
             client.go(requests)
         assert {first.result, second.result} == {2, 3}
         assert len(ledger.read(files).bars) == 2 and ledger.read(files) == entries.replay(files)
+
+
+@pytest.mark.parametrize("kind", ["tmp_path", "s3"])
+def test_writers_that_race_in_a_real_store_append_each_change_once(kind: str, request: pytest.FixtureRequest) -> None:
+    def append(name: str) -> None:
+        writer = Ledger(open_store(location))
+        for number in range(8):
+            bar = c.Bar((number, name), 1, 2.0)
+            while bar not in writer.read().bars:
+                with suppress(StoreError):  # S3 reports a conflict with an unfinished write.
+                    writer.update(lambda state, bar=bar: [] if bar in state.bars else [bar])
+
+    location = str(request.getfixturevalue(kind))
+    with ThreadPoolExecutor(6) as threads:
+        list(threads.map(append, "abcdef"))
+    state = ledger.read(store := open_store(location))
+    assert state.head.number == len(state.bars) == 48 and state == entries.replay(store)
+
+
+@pytest.mark.parametrize("kind", ["tmp_path", "s3"])
+def test_a_store_that_shows_no_run_for_a_while_supersedes_nobody(kind: str, request: pytest.FixtureRequest) -> None:
+    (plain := open_store(location := str(request.getfixturevalue(kind)))).put("run.json", b'{"id": "ours"}')
+    (writer := Ledger(open_registered(location, "ours"))).append(save(10))
+    files = {path: plain.get(path) for path in plain.list("")}
+    for path in files:
+        plain.delete(path)
+    with pytest.raises(StoreError):
+        writer.append(save(20))
+    for path, data in files.items():
+        plain.put(path, data)
+    assert writer.append(save(20)).saved_steps == [10, 20]
 
 
 def test_a_writer_that_wakes_anywhere_after_a_later_launch_saves_nothing() -> None:

@@ -3,7 +3,8 @@
 `ledger/000000001.json` and so on are the entries. Each has the hash of the one before it, and is never changed or
 deleted. `ledger/snapshot.json` has the state after some recent entry, so a reader needs four requests however long the
 ledger is. It is written only once that entry is durable, so it also shows if the last entry has been lost. A write
-that arrives late may set the snapshot back, which costs a reader one request for each entry that follows.
+that arrives late may set the snapshot back, which costs a reader one request for each entry that follows. Every
+hundredth entry has the state too, so that a lost snapshot costs no more than a listing and a hundred requests.
 
 Entries are read by name, since a network mount may list from a stale cache.
 """
@@ -27,6 +28,7 @@ T = TypeVar("T")
 
 FOLDER, SNAPSHOT = "ledger", "ledger/snapshot.json"
 LARGEST = 64 << 20
+BASE_EVERY = 100
 _SEALED = re.compile(rb'\{"hash":"([0-9a-f]{32})","body":(.*)\}\n', re.DOTALL)
 _IF_LOST = (
     f"Put the file back. If it is lost, or this is a copy that was made while the run was writing, delete {SNAPSHOT} "
@@ -39,8 +41,8 @@ class Entry(msgspec.Struct, frozen=True, omit_defaults=True):
     previous: str
     """The hash of the entry before."""
     changes: tuple[Change, ...]
-    converted: LedgerState | None = None
-    """In entry 1 of a run that began in an older format: the state that the changes start from."""
+    base: LedgerState | None = None
+    """The state that the changes start from. Entry 1 has it if the run began in an older format."""
 
 
 def entry_path(number: int) -> str:
@@ -60,7 +62,7 @@ def hash_of(data: bytes | None) -> str | None:
 
 
 def after(state: LedgerState, entry: Entry, entry_hash: str) -> LedgerState:
-    state = entry.converted or state
+    state = entry.base or state
     for change in entry.changes:
         state = apply(state, change)
     return replace(state, head=Head(entry.number, entry_hash))
@@ -90,7 +92,7 @@ def _read_entries(store: Store) -> LedgerState:
     # a late write, from before a backup or another run took this place.
     if snapshot and hash_of(data) in (None, snapshot.head.hash):
         return catch_up(store, snapshot)
-    return replay(store)
+    return replay(store, from_last_base=True)
 
 
 def read_snapshot(store: Store) -> LedgerState | None:
@@ -100,10 +102,13 @@ def read_snapshot(store: Store) -> LedgerState | None:
     return None
 
 
-def replay(store: Store) -> LedgerState:
-    """Reads every entry, from the first."""
+def replay(store: Store, from_last_base: bool = False) -> LedgerState:
+    """Reads the entries without the snapshot."""
     last = max(_listed(store), default=0)  # Listed first, so that an entry which is appended meanwhile is no gap.
-    state = catch_up(store, LedgerState())
+    state = LedgerState()
+    if from_last_base and (number := last - last % BASE_EVERY):
+        state = _decode(store.get(entry_path(number), LARGEST), Entry, number)[1].base or state
+    state = catch_up(store, state)
     if state.head.number < last:
         raise _damaged(state.head.number + 1, "is missing")
     return state
@@ -148,7 +153,9 @@ def problems(store: Store) -> Iterator[str]:
 
 
 def _decode(data: bytes | None, kind: type[T], number: int) -> tuple[str, T]:
-    if data is None or (found := hash_of(data)) is None:
+    if data is None:
+        raise _damaged(number, "is missing")
+    if (found := hash_of(data)) is None:
         raise _damaged(number, "does not match its checksum")
     try:
         return found, msgspec.json.decode(data[data.index(b"{", 1) : -2], type=kind)

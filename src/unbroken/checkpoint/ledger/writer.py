@@ -8,7 +8,7 @@ from typing import Self
 
 from unbroken.checkpoint.ledger import entries
 from unbroken.checkpoint.ledger.changes import Change, Launch
-from unbroken.checkpoint.ledger.entries import LARGEST, Entry, entry_path
+from unbroken.checkpoint.ledger.entries import BASE_EVERY, LARGEST, Entry, entry_path
 from unbroken.checkpoint.ledger.state import Head, LedgerState
 from unbroken.checkpoint.manifest import LARGEST_MANIFEST
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
@@ -87,8 +87,11 @@ class Ledger:
             self._make_durable(state)
             if state.head.number and not changes:
                 return state
-            converted = None if state.head.number else self._convert(state)
-            entry = Entry(state.head.number + 1, state.head.hash, changes, converted)
+            number = state.head.number + 1
+            if number == 1:
+                self._sync_older_checkpoint(state)
+            has_base = number % BASE_EVERY == 0 or (number == 1 and state != LedgerState())
+            entry = Entry(number, state.head.hash, changes, state if has_base else None)
             entry_hash, data = entries.seal(entry)
             appended = entries.after(state, entry, entry_hash)
             if self._create(entry, data):
@@ -96,12 +99,11 @@ class Ledger:
                 self._confirm(appended)
                 return appended
 
-    def _convert(self, state: LedgerState) -> LedgerState | None:
-        """For entry 1. In an older format, the newest manifest counted even before it was durable."""
+    def _sync_older_checkpoint(self, state: LedgerState) -> None:
+        """In an older format, the newest manifest counted even before it was durable."""
         for save in state.checkpoints[-1:]:
             if save.checksum and (data := self.store.get(save.manifest, LARGEST_MANIFEST)):
                 self.store.create(save.manifest, data)
-        return state if state != LedgerState() else None
 
     def _create(self, entry: Entry, data: bytes) -> bool:
         """False if another writer's entry has taken that number."""
@@ -141,7 +143,10 @@ class Ledger:
         self._seen.durable = max(self._seen.durable, state.head.number)
 
     def _require(self, head: Head) -> None:
-        self._seen.is_lost = self._seen.is_lost or not entries.has_entry(self.store, head)
+        if not (self._seen.is_lost or entries.has_entry(self.store, head)):
+            # A store that holds no run, or another, is only away. On S3 a listing checks that, and a read does not.
+            self.store.list(f"{entries.FOLDER}/absent")
+            self._seen.is_lost = True
         if self._seen.is_lost:
             raise Superseded(f"The store has lost {entry_path(head.number)}, as if a backup had been put back")
 
