@@ -38,6 +38,7 @@ MAKE_RUNS_GPT = "unbroken run examples/gpt.py --dir runs/gpt --workers 4 --stage
 NOT_SOURCE = {
     "JOB.py",
     "fingerprints/",
+    "pins/",
     "train.py",
     "DIR/chaos/",
     "ledger/",

@@ -13,3 +13,5 @@ Severity: wrong answer. Status: fixed.
 **Test.** `tests/checkpoint/test_edited_resume.py::test_without_a_list_of_batches_only_a_change_to_the_failed_step_is_a_mend`.
 
 **Cost.** In a large data set, a mend that changes only later samples needs [an edit of `arithmetic.json`](../../docs/checkpoints.md).
+
+**Since then.** [Pinned data](../pinned-data.md) has replaced the mechanism, and its tests in `tests/data/` those of the tests above that no longer exist.

@@ -18,3 +18,5 @@ One that appears then is still left out. It could also be an edit, so the batch 
 **Test.** In `tests/agent/test_data_check.py`: `test_what_the_data_set_puts_into_its_own_objects_is_no_cache`, `test_an_edit_that_looks_like_a_cache_is_refused_and_the_real_cache_is_kept` and `test_a_data_set_may_mark_the_objects_that_it_has_read_before`.
 
 **Cost.** A micro-batch whose objects have caches is loaded twice. A hash that the version before recorded without such data is still refused at a resume.
+
+**Since then.** [Pinned data](../pinned-data.md) has replaced the mechanism, and its tests in `tests/data/` those of the tests above that no longer exist.

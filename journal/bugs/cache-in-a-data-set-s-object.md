@@ -13,3 +13,5 @@ The hash of a first load is what it was. A cache of another kind must still be l
 **Test.** `tests/agent/test_data_check.py::test_what_a_layer_caches_in_the_data_set_s_objects_is_no_edit`
 
 **Cost.** A weak reference for each such object, about 400 bytes, while it lives.
+
+**Since then.** [Pinned data](../pinned-data.md) has replaced the mechanism, and its tests in `tests/data/` those of the tests above that no longer exist.

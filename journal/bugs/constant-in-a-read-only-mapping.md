@@ -13,3 +13,5 @@ Severity: wrong answer. Status: fixed.
 **Test.** `tests/agent/test_data_check.py::test_another_constant_that_only_later_batches_use_is_refused`.
 
 **Cost.** None.
+
+**Since then.** [Pinned data](../pinned-data.md) has replaced the mechanism, and its tests in `tests/data/` those of the tests above that no longer exist.

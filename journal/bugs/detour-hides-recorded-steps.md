@@ -10,6 +10,6 @@ Severity: broken promise. Status: fixed.
 
 **Fix.** The check takes each step in turn, wherever it is, and warns of the first that is missing. `status` shows no step from before a dead run's checkpoint.
 
-**Test.** `tests/agent/test_data_check.py::test_the_steps_behind_a_detour_to_an_earlier_checkpoint_are_compared`, `tests/agent/test_data_check.py::test_a_step_that_the_history_lacks_gets_a_warning` and `tests/observe/test_status.py::test_a_dead_run_shows_no_step_of_a_detour_that_it_has_returned_from`.
+**Test.** `tests/data/test_start.py::test_the_steps_behind_a_detour_to_an_earlier_checkpoint_are_compared`, `tests/data/test_start.py::test_a_step_that_the_history_lacks_gets_a_warning` and `tests/observe/test_status.py::test_a_dead_run_shows_no_step_of_a_detour_that_it_has_returned_from`.
 
 **Cost.** A host that looks for a missing step reads the whole history.

@@ -1,6 +1,6 @@
 # An edit of a large data set goes unnoticed on a host that trains alone
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: fixed.
 
 **How it showed.** A data set or held-out set takes more than 5 s to load. One example is edited, and the only host resumes. It warns that it could not compare all the data, and trains or evaluates on the edit. Two hosts with the same wrong copy do the same.
 
@@ -8,7 +8,10 @@ Severity: wrong answer. Status: open.
 
 **Cause.** A difference shows only against a record or another copy. There is no other copy, and the record had only samples and the latest steps' batches.
 
-**Fix.** The held-out set is closed, since each evaluation reads all of it. Every step's record carries the hash that the first evaluation found, so it survives failovers and resumes. An evaluation with another hash is tried once more,
+**Fix.** Files and data in memory are [pinned by their contents](../pinned-data.md), so neither the size of the data set nor the number of hosts matters. Data from a server is outside the contract:
+see the limits in `docs/data.md`. The rest of this page is what had been done and tried before. The five minutes of loading again are gone.
+
+**Earlier fixes.** The held-out set is closed, since each evaluation reads all of it. Every step's record carries the hash that the first evaluation found, so it survives failovers and resumes. An evaluation with another hash is tried once more,
 and then the run exits 2 without reporting it. Evaluations load into zeroed memory, so uninitialised padding does not count. After the job has failed, the set may be mended, as a small one may.
 
 For an example of the training set that nobody has read, no fix is possible short of reading all of it: a run on the edited copy has made exactly the same observations as a run that was begun on that copy, for which these bits are right.
@@ -42,7 +45,6 @@ A step would then have to wait for the store, which none does today, or go unche
 
 A job can check its files' checksums in `job()`.
 
-**Test.** `tests/coordinator/test_inputs.py::test_a_lone_host_refuses_an_edit_of_a_held_out_set_that_is_too_slow_to_hash_ahead`. For the training set, `tests/agent/test_data_check.py::test_an_edit_of_an_example_that_a_later_epoch_reads_again_is_refused` and `test_a_start_does_not_wait_for_a_second_reading_in_vain`.
-The slowest case of the first is expected to fail, and so is `test_an_edit_of_data_that_is_too_slow_to_hash_is_refused`, for an example that nobody has read.
+**Test.** `tests/coordinator/test_inputs.py::test_a_lone_host_refuses_an_edit_of_a_held_out_set_that_is_too_slow_to_hash_ahead`. For the training set, `tests/data/test_start.py::test_an_edit_of_data_that_is_too_slow_to_hash_is_refused` and `tests/data/test_pinned_runs.py`.
 
-**Cost.** About 1 ms for each held-out micro-batch, and `held_out` in decisions and in the history's steps. A resume of a job with several epochs can take 5 minutes longer. Keep a large training set read-only.
+**Cost.** About 1 ms for each held-out micro-batch, and `held_out` in decisions and in the history's steps. The pins' costs are in their own entry.

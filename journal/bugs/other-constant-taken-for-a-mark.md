@@ -19,3 +19,5 @@ What a layer reads through such a name is outside the batch, like [any file that
 `test_a_mark_may_name_what_only_its_own_process_has` and `test_the_loss_may_change_an_object_beside_a_mark`.
 
 **Cost.** Only in a process with a mark: one more load, and one more forward pass of the first and the last layer. A job is stopped if it looks something up by its mark, and gets another result without an error for another process's.
+
+**Since then.** [Pinned data](../pinned-data.md) has replaced the mechanism, and its tests in `tests/data/` those of the tests above that no longer exist.

@@ -17,3 +17,5 @@ A constant that the model uses shows in the fingerprint of the layers' outputs, 
 **What an independent audit found.** A constant that changed while a worker lived, such as a mask that turned to zeros, was adopted in silence. Now only a text may change then:
 `test_a_constant_number_that_changes_while_a_process_lives_is_other_data`. And a process id or a time that only the held-out set had stopped the run at its second evaluation, or refused its resume.
 The first host now looks for notes there too: `test_only_the_held_out_set_may_have_a_note`. A run that has chosen its notes already keeps them.
+
+**Since then.** [Pinned data](../pinned-data.md) has replaced the mechanism, and its tests in `tests/data/` those of the tests above that no longer exist.

@@ -13,3 +13,5 @@ Severity: broken promise. Status: fixed.
 **Cost.** About 2 s at a run's first start, and a warning, if objects have constant attributes. Constants are [no longer left out](rare-label-taken-for-a-note.md), so their rare exceptions count. A note still has to be left out of `__getstate__` if it mixes the host with the example.
 
 **What an independent audit found.** A weight of 0.5 or a label of -100 with rare exceptions was taken for a note, and an edit of it went unnoticed. Both count now: see the cases `weight` and `ignored` of `test_a_label_is_not_taken_for_a_note`.
+
+**Since then.** [Pinned data](../pinned-data.md) has replaced the mechanism, and its tests in `tests/data/` those of the tests above that no longer exist.

@@ -11,3 +11,5 @@ Severity: broken promise. Status: fixed.
 **Test.** `tests/agent/test_data_check.py::test_a_batch_may_note_which_process_loaded_it`, `tests/agent/test_data_check.py::test_other_constants_in_a_dictionary_are_compared`, `tests/agent/test_data_check.py::test_a_history_that_hashed_the_name_of_the_host_still_matches_on_that_host`
 
 **Cost.** For such a job, up to 2 s at the first start, and a warning. A constant that happens to equal the process id or the host's name is left out too.
+
+**Since then.** [Pinned data](../pinned-data.md) has replaced the mechanism, and its tests in `tests/data/` those of the tests above that no longer exist.

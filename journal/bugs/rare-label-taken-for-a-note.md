@@ -12,3 +12,5 @@ and within a tuple or list of up to eight items only their positions.
 **Test.** In `tests/agent/test_data_check.py`: `test_an_edit_of_a_label_that_looks_like_a_note_is_refused` and `test_an_exception_to_a_constant_is_no_mark_even_in_the_first_batch`.
 
 **Cost.** `fingerprints/hashing.json` has `constants`. A run that has chosen its notes already keeps them.
+
+**Since then.** [Pinned data](../pinned-data.md) has replaced the mechanism, and its tests in `tests/data/` those of the tests above that no longer exist.

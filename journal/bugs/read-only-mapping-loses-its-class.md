@@ -14,3 +14,5 @@ A dictionary remains the last resort, for a mapping that [cannot be copied](cons
 **Test.** `tests/agent/test_data_check.py::test_a_mark_in_a_read_only_mapping_leaves_its_attributes_alone`, `tests/agent/test_data_check.py::test_another_constant_that_only_later_batches_use_is_refused`.
 
 **Cost.** None.
+
+**Since then.** [Pinned data](../pinned-data.md) has replaced the mechanism, and its tests in `tests/data/` those of the tests above that no longer exist.

@@ -8,7 +8,7 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** If the first epoch's batches load within 5 s, the first host records their hashes, and every later host must match them all. Whatever the size, each micro-batch is loaded on two hosts, and their hashes are compared before the step is applied. A host that could not compare all its data warns. That leaves a large data set on a host that trains alone, or on two with the same wrong copy: only loading all of it on every host could close that.
 
-**Test.** `tests/agent/test_data_check.py::test_one_other_example_is_refused_before_the_run_has_used_it`, `tests/coordinator/test_inputs.py::test_a_host_whose_data_goes_stale_stops_the_run`, `tests/coordinator/test_inputs.py::test_every_micro_batch_is_loaded_on_two_hosts`
+**Test.** `tests/data/test_start.py::test_one_other_example_is_refused_before_the_run_has_used_it`, `tests/coordinator/test_inputs.py::test_a_host_whose_data_goes_stale_stops_the_run`, `tests/coordinator/test_inputs.py::test_every_micro_batch_is_loaded_on_two_hosts`
 
 **Cost.** Up to 5 s at each start, and one more load of a micro-batch whose two ends are on one host. Examples that the run has not used can be changed freely only after the job has failed; otherwise it takes deleting a file.
 

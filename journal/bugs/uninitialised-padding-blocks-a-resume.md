@@ -8,7 +8,7 @@ Severity: lost work. Status: fixed.
 
 **Fix.** The first host loads up to 32 micro-batches twice, while new memory is filled with two different patterns. If they differ, the run hashes the examples instead, and warns. Before any refusal, the batch is loaded twice in the same way, and left out with a warning if it varies.
 
-**Test.** `tests/agent/test_data_check.py::test_uninitialised_padding_is_no_edit_but_an_edit_is_still_found`, `tests/coordinator/test_inputs.py::test_a_job_that_pads_in_uninitialised_memory_trains_in_stages_and_resumes`
+**Test.** `tests/data/test_start.py::test_uninitialised_padding_is_no_edit_but_an_edit_is_still_found`, `tests/coordinator/test_inputs.py::test_a_job_that_pads_in_uninitialised_memory_trains_in_stages_and_resumes`
 
 **Cost.** Up to 0.25 s at a run's first start.
 

@@ -1,6 +1,6 @@
 """The events that a run reports: the JSON lines of `--json` and `unbroken history`. See docs/commands.md."""
 
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -10,6 +10,16 @@ _REMEMBERED_EVICTIONS = 4000
 
 class _Event(msgspec.Struct, frozen=True, tag_field="event", omit_defaults=True):
     time: float  # Unix seconds.
+
+
+class Pin(NamedTuple):
+    """What the run knows of a data file, or of one block of it: see the data package."""
+
+    contents: int  # Their hash.
+    stamp: int  # Names the state of one copy that had these contents, so that it need not be read again. Or 0.
+
+
+Pins = dict[str, Pin]
 
 
 class Process(msgspec.Struct, frozen=True):
@@ -72,6 +82,7 @@ class Stepped(_Event, frozen=True, tag="step"):
     held_out: int = 0  # Hash of the held-out set, which every evaluation must find again. 0 before the first.
     rates_from: Literal["", "table", "votes"] = ""  # Only a hash from the votes may be carried on. Older runs have "".
     state: str = ""  # Hash of all state, with the optimizers'. It can stand in for a replica: see coordinator/ties.py.
+    pins: Pins = {}  # Of the data files that this step was the first to use. The store has them in a log of their own.
 
     def brief(self) -> "Stepped":
         """The event as users see it, without the fields that only the stored history needs."""

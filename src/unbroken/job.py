@@ -5,7 +5,7 @@ from __future__ import annotations
 import importlib.util
 import os
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from numbers import Integral, Real
 from pathlib import Path
@@ -75,6 +75,13 @@ class Job:
         Held-out examples, in the same form as `dataset`. Evaluation does not affect training. Needs `eval_every`.
     eval_every: int, default None
         Steps between evaluations of `eval_dataset`. The initial and the final weights are evaluated too.
+    data_files: list of paths, default ()
+        Files, folders or glob patterns that the data sets read where Unbroken cannot see it: in another process, or
+        in a library that opens them in C for each example. Their contents are pinned, like those that it finds.
+        Example: `["/data/corpus/*.h5"]`
+    unpinned_files: list of paths, default ()
+        Files, folders or glob patterns that the data sets read, and that may change without changing any example.
+        Example: `["/scratch/cache"]`
     """
 
     layers: Sequence[Callable[[], nn.Module]]
@@ -93,6 +100,8 @@ class Job:
     collate: Callable[[list[Any]], Any] | None = None
     eval_dataset: Any = None
     eval_every: int | None = None
+    data_files: Sequence[str | os.PathLike[str]] = ()
+    unpinned_files: Sequence[str | os.PathLike[str]] = ()
 
     def __post_init__(self) -> None:
         if (self.eval_dataset is None) != (self.eval_every is None):
@@ -100,6 +109,7 @@ class Job:
         self._check_numbers()
         self._check_functions()
         self._check_ties()
+        self._check_paths()
         _check_dataset(self.dataset, "dataset", "the data set")
         if self.eval_dataset is not None:
             _check_dataset(self.eval_dataset, "eval_dataset", "the held-out set")
@@ -129,6 +139,14 @@ class Job:
             if not callable(builder) or (hasattr(builder, "state_dict") and not isinstance(builder, type)):
                 expected = "a function that builds a module, such as partial(Block, width)"
                 raise _invalid(f"layer {index} must be {expected}, not a {type(builder).__name__}")
+
+    def _check_paths(self) -> None:
+        for name in ("data_files", "unpinned_files"):
+            given = getattr(self, name) or ()
+            paths = list(given) if isinstance(given, Iterable) and not isinstance(given, str) else [given]
+            if not all(isinstance(path, str | os.PathLike) for path in paths):
+                raise _invalid(f"{name} must be a list of paths, not {given!r}")
+            object.__setattr__(self, name, [os.path.expanduser(path) for path in paths])
 
     def _check_ties(self) -> None:
         def normalized(use: object) -> tuple[int, str]:

@@ -18,16 +18,13 @@ from unbroken import events
 from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.manifest import folder
 from unbroken.checkpoint.records import logs
-from unbroken.checkpoint.records.mends import Mend
 from unbroken.checkpoint.records.results import binding_results
 from unbroken.checkpoint.records.run import read_status
 from unbroken.checkpoint.store import open_store
 from unbroken.comm.settings import KEPT
 from unbroken.errors import Damaged, Refused
-from unbroken.numerics.data_order import DataOrder
 from unbroken.observe.export import export
 from unbroken.observe.verify import verify
-from unbroken.preflight.fingerprint import BitsIdentity
 
 STEPS = 12
 
@@ -81,7 +78,7 @@ def test_a_step_that_comes_out_differently_stops_the_run(
     run: Path, edit: str, from_save: int, step: int, what: str
 ) -> None:
     if "held-out" in edit:  # As if an older version had begun the run. Otherwise the edit is refused at once.
-        shutil.rmtree(run / "fingerprints")
+        shutil.rmtree(run / "pins")
     stopped = train(run, "--workers", 3, "--stages", 2, "--save-every", 1, "--from-save", from_save, edit=edit)
     assert f"Step {step} was computed again, and its {what} is" in stopped.errors and "Traceback" not in stopped.errors
     assert max(stopped.bits()) == (step if "held-out" in edit else step - 1)
@@ -134,7 +131,7 @@ def test_a_plain_resume_checks_the_steps_after_its_checkpoint_also_without_hashe
             log.append(replace(event, data=0) if isinstance(event, events.Stepped) else event)
     log.flush()
     assert saved_steps(store) == [8]
-    shutil.rmtree(run / "fingerprints")
+    shutil.rmtree(run / "pins")
     assert "Step 10 was computed again, and its loss is" in train(run, edit="data 10").errors
 
 
@@ -194,28 +191,6 @@ def test_a_bad_example_may_be_mended_although_the_fingerprint_has_sampled_it(tmp
     assert "the data set differs" in train_on({80: 99}, 2).errors
 
 
-def test_without_a_list_of_batches_only_a_change_to_the_failed_step_is_a_mend(tmp_path: Path) -> None:
-    store, order = open_store(str(tmp_path)), DataOrder(100, 4, 2, seed=0, shuffle=False)
-    log = logs.history_log(store, 1)
-    log.append(events.Stepped(0, 2, 1.0, 1.0, 1, "hash", 1.0))
-    log.append(events.Failed(0, "The job failed at step 3.", 1))
-    log.flush()
-    run = BitsIdentity("", "", {}, {7: "a", 8: "b", 50: "c"}, {})
-
-    def recorded(examples: dict[int, str]) -> dict[int, str] | None:
-        return mend.examples if (mend := Mend.of(store, order, run, replace(run, examples=examples))) else None
-
-    assert recorded(run.examples | {50: "d"}) is recorded(run.examples | {7: "d", 8: "d"}) is None
-    assert recorded(mended := run.examples | {8: "d", 50: "d"}) == mended
-    assert recorded({7: "a"}) == {7: "a", 50: "c"}, "a host that had no time for a sample may have mended it"
-
-
-@pytest.mark.parametrize("size", [1, 2, 5, 64, 1000])
-def test_the_position_of_an_example_can_be_found(size: int) -> None:
-    for order in (DataOrder(size, 1, 1, seed=3, shuffle=shuffle) for shuffle in (False, True)):
-        assert [order.first_position(order.example(position)) for position in range(size)] == list(range(size))
-
-
 def test_a_host_that_is_refused_leaves_the_run_s_record_alone(tmp_path: Path) -> None:
     (job := tmp_path / "job.py").write_text(BAD_LABEL)
     with EtcdCluster(tmp_path, size=1) as etcd:
@@ -224,10 +199,10 @@ def test_a_host_that_is_refused_leaves_the_run_s_record_alone(tmp_path: Path) ->
         with join(steps=3) as live, ExitStack() as stack:
             live.wait_for("paused")
             eventually(lambda: read_status(open_store(str(tmp_path / "run"))), "a status")
-            record, hashes = (tmp_path / "run" / "run.json").read_bytes(), files(tmp_path / "run" / "fingerprints")
+            record, hashes = (tmp_path / "run" / "run.json").read_bytes(), files(tmp_path / "run" / "pins")
             assert "steps is 3" in stack.enter_context(join(steps=400)).wait(2).errors
             assert (tmp_path / "run" / "run.json").read_bytes() == record
-            assert set((tmp_path / "run" / "fingerprints").glob("steps-*")) <= hashes.keys()
+            assert files(tmp_path / "run" / "pins") == hashes
 
 
 def test_an_export_replaces_an_earlier_one_only_of_its_own_run(original: Path, tmp_path: Path) -> None:

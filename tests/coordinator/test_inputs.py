@@ -94,7 +94,7 @@ def test_a_job_that_pads_in_uninitialised_memory_trains_in_stages_and_resumes(tm
     for steps in (4, 8):
         flags = "--json", "--workers", 2, "--stages", 2, *sets(pads=True, steps=steps)
         run = unbroken("run", JOB, "--dir", tmp_path, *flags)
-        assert max(run.bits()) == steps and "Only the examples are compared" in run.all("warning")[0]["message"]
+        assert max(run.bits()) == steps and not run.all("warning")
 
 
 def test_padding_that_appears_only_after_the_start_stops_no_run(tmp_path: Path) -> None:
@@ -103,18 +103,10 @@ def test_padding_that_appears_only_after_the_start_stops_no_run(tmp_path: Path) 
     assert max(run.bits()) == 10
 
 
-def test_a_job_whose_batches_note_their_process_trains_in_stages_and_resumes(tmp_path: Path) -> None:
-    for steps in (3, 6):
-        flags = "--json", "--workers", 2, "--stages", 2, "--schedule", "1f1b", *sets(notes=True, steps=steps)
-        run = unbroken("run", JOB, "--dir", tmp_path, *flags)
-        assert max(run.bits()) == steps and "Noted.process (int)" in run.all("warning")[0]["message"]
-
-
-def test_a_batch_s_dictionary_may_have_a_random_id_of_its_process(tmp_path: Path) -> None:
-    for steps in (3, 6):
-        flags = "--json", "--workers", 2, "--stages", 2, "--schedule", "1f1b", *sets(session=True, steps=steps)
-        run = unbroken("run", JOB, "--dir", tmp_path, *flags, *sets(eval_every=2))
-        assert max(run.bits()) == steps and not any("tried once more" in w["message"] for w in run.all("warning"))
+@pytest.mark.parametrize(("flag", "part"), [("notes", "target"), ("session", "target['session']")])
+def test_a_batch_with_a_mark_of_its_process_is_refused_before_step_1(tmp_path: Path, flag: str, part: str) -> None:
+    refused = unbroken("run", JOB, "--dir", tmp_path, "--json", "--workers", 1, *sets(**{flag: True}), status=2)
+    assert f"another {part}. " in refused.errors and "drop it in `collate`" in refused.errors and not refused.bits()
 
 
 def test_a_lone_host_refuses_an_edit_of_a_held_out_set_that_is_too_slow_to_hash_ahead(tmp_path: Path) -> None:

@@ -97,7 +97,6 @@ def test_what_a_checkpoint_cannot_hold_may_change_later_if_it_has_no_effect() ->
 
 
 def test_an_attribute_that_is_added_later_counts_as_a_change() -> None:
-    """Unlike in a batch, where it is a cache."""
     before = contents_digest(box := Box())
     box.gain = 0.5
     assert contents_digest(box) != before

@@ -164,8 +164,8 @@ TAMPERING: list[tuple[Callable[[Path], object], Promise, str]] = [
     (lambda d: cut_short(d / "arithmetic.json"), CHECKPOINTS, "arithmetic.json"),
     (lambda d: (d / "arithmetic.json").unlink(), CHECKPOINTS, "arithmetic.json is missing"),
     *(
-        (lambda d, name=name: (d / "fingerprints" / name).write_text("["), CHECKPOINTS, f"{name} cannot be read")
-        for name in ("rates.json", "hashing.json", "steps-000000000.json", "held-out-000000000.json")
+        (lambda d, name=name: (d / name).write_text("["), CHECKPOINTS, f"{name} cannot be read")
+        for name in ("fingerprints/rates.json", "fingerprints/hashing.json", "pins/0/start.json", "pins/0/1-0.jsonl")
     ),
     (lambda d: (d / entry_path(2)).unlink(), CHECKPOINTS, f"{entry_path(2)} is missing"),
     (lambda d: cut_short(d / entry_path(2)), CHECKPOINTS, f"{entry_path(2)} does not match"),
@@ -354,8 +354,7 @@ def test_a_changed_digit_in_the_record_of_the_arithmetic_fails(honest: Path, tmp
 
 def test_a_changed_digit_in_any_record_of_the_job_fails(honest: Path, tmp_path: Path) -> None:
     copy = shutil.copytree(honest / "run", tmp_path / "copy")
-    records = [copy / "run.json", *(copy / "fingerprints").glob("[hrs]*.json")]
-    assert len(records) >= 4
+    records = [copy / "run.json", copy / "fingerprints" / "rates.json", copy / "pins" / "0" / "start.json"]
     for record in records:
         sound = record.read_text()
         record.write_text(re.sub("[2-9]", "1", sound, count=1))

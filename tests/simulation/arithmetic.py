@@ -214,6 +214,9 @@ class Step:
     def witness(self, micro_batches: Collection[int]) -> None:
         """All hosts have the same data."""
 
+    def load_again(self) -> None:
+        """No data is in files."""
+
     def summing_seconds(self) -> float:
         return 0.0
 

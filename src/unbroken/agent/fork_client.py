@@ -24,10 +24,11 @@ from unbroken.agent.whereabouts import explain_wait
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.system import STOP_SIGNALS
 from unbroken.coordinator.election import Candidacy
+from unbroken.data.pins import DataPlan
 from unbroken.device.arithmetic import Arithmetic, environment
 from unbroken.errors import Refused, UnbrokenError, error_for
 from unbroken.numerics.rate_hashes import RateHashes
-from unbroken.preflight.fingerprint import PreflightResult
+from unbroken.preflight.fingerprint import PreflightResult, Samples
 
 T = TypeVar("T")
 
@@ -55,15 +56,17 @@ class DataCheckRole(msgspec.Struct, frozen=True, tag="ub-data-check"):
 
     settings: Settings
     rates: RateHashes
+    samples: Samples
     live: bool  # Whether other hosts may be in the run.
-    is_new: bool = False  # Whether this host has just begun the run.
+    is_brief: bool = False  # Whether to load only what the preflight has loaded, since other loads hung or crashed.
 
 
 class DataFinding(msgspec.Struct, frozen=True):
     """Warnings come first, and then one of the other kinds, unless the job's code hung or crashed the process."""
 
-    kind: Literal["warning", "passed", "differs", "store error", "damaged"]
+    kind: Literal["warning", "passed", "differs", "refused", "store error", "damaged"]
     text: str = ""
+    plan: DataPlan | None = None  # If it has passed.
 
 
 class WorkerRole(msgspec.Struct, frozen=True, tag="ub-worker"):
@@ -118,14 +121,14 @@ class Answer(msgspec.Struct, Generic[T], frozen=True):
 
 
 class DataNotReproducible(Refused):
-    """A host's first workers loaded different examples from those that its preflight saw. A restart would not help."""
+    """One of a host's first processes loaded other data than the one before it. A restart would not help."""
 
     worker_status = os.EX_DATAERR  # A worker exits with this status, and its agent then raises the same error.
 
-    def __init__(self) -> None:
+    def __init__(self, detail: str) -> None:
         super().__init__(
-            "The data set cannot be made exact: when the job was loaded again, it had other examples. Give its random "
-            "generator a seed, or use the global ones of torch, numpy or random. Then start in a new --dir."
+            f"The data set cannot be made exact: when the job was loaded again, it had other examples. {detail} Give "
+            "any random generator a seed, or use the global ones of torch, numpy or random. Then start in a new --dir."
         )
 
 

@@ -29,6 +29,7 @@ from unbroken.comm.settings import Settings
 from unbroken.comm.system import set_urgent
 from unbroken.comm.timings import FIRST_CALL
 from unbroken.coordinator.server import stand
+from unbroken.data.watch import DataWatch
 from unbroken.errors import UnbrokenError, user_traceback
 from unbroken.numerics.split_backward import backward
 from unbroken.torch_private import forbid_eager_fallback
@@ -87,7 +88,8 @@ def _child_main(run: Callable[[], int | None], last_words: int) -> NoReturn:
     status = 1
     try:
         status = run() or 0
-    except DataNotReproducible:
+    except DataNotReproducible as error:
+        os.write(last_words, msgspec.msgpack.encode((error.status, str(error))))
         status = DataNotReproducible.worker_status
     except UnbrokenError as error:
         os.write(last_words, msgspec.msgpack.encode((error.status, str(error))))
@@ -120,12 +122,12 @@ def run_role(role: Role, agent: socket.socket, descriptors: list[int]) -> None:
                 check_inputs(role, _call_timeout(settings), descriptors[0])
         case fork_client.WorkerRole():
             settings, allow = role.settings, partial(CallWatchdog(descriptors[0]).write, 0, "")
-            timeout = _call_timeout(settings)
-            job = open_profiled(settings.job, role.preflight, timeout, settings.memory, role.restarted, allow)
+            timeout, data = _call_timeout(settings), DataWatch(role.preflight.data, settings.directory)
+            job = open_profiled(settings.job, role.preflight, timeout, settings.memory, role.restarted, allow, data)
             forbid_eager_fallback(stop=True)  # Otherwise a job could compile at every step, for ever.
             if os.fstat(descriptors[1]).st_size and has_other_sources(role.preflight):
                 os.ftruncate(descriptors[1], 0)  # The last worker's rates may not be this one's.
-            work(job, role.preflight, settings, role.credentials, role.name, role.restarted, agent, *descriptors)
+            work(job, data, role.preflight, settings, role.credentials, role.name, role.restarted, agent, *descriptors)
         case fork_client.CheckerRole(settings, profiled, sources):
             profiled = import_from(sources, profiled)
             load = partial(

@@ -21,6 +21,7 @@ from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.comm.etcd import Etcd, EtcdAway, EtcdDenies
 from unbroken.comm.settings import Settings
+from unbroken.data.pins import DataPlan
 from unbroken.errors import Refused
 
 T = TypeVar("T")
@@ -44,6 +45,8 @@ class Host:
     """Closes when the agent exits."""
     held_warnings: list[str] = field(default_factory=list)
     """These are shown after `started`, since a host that is refused prints no event."""
+    data_plan: DataPlan = field(default_factory=DataPlan)
+    """What the check of the data has found, for the workers."""
 
     @property
     def is_local(self) -> bool:

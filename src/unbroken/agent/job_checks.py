@@ -1,7 +1,6 @@
 """The stages of an agent's start that concern the job: the preflight, and the comparison with the run in --dir."""
 
 import time
-from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -14,7 +13,7 @@ from unbroken.agent.fork_client import Answer, CheckerRole, DataCheckRole, DataF
 from unbroken.agent.host import Host
 from unbroken.agent.spot_checks.source_snapshot import read_sources
 from unbroken.checkpoint import catalog
-from unbroken.checkpoint.records.fingerprints import read_hashing
+from unbroken.checkpoint.records.fingerprints import has_old_hashes
 from unbroken.checkpoint.records.footprints import agree_on_footprint, like_footprint, read_footprints
 from unbroken.checkpoint.records.run import (
     RunRecord,
@@ -26,7 +25,7 @@ from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm.settings import Settings
 from unbroken.errors import Damaged, Refused
 from unbroken.plan.planner import Planner
-from unbroken.preflight.fingerprint import PreflightResult
+from unbroken.preflight.fingerprint import PreflightResult, Samples
 from unbroken.preflight.profile import JobProfile
 
 _RECENT_SECONDS = 30.0
@@ -65,8 +64,8 @@ def recheck_job(host: Host, job: CheckedJob) -> CheckedJob:
 
 def match_run(host: Host, preflight: PreflightResult) -> RunRecord:
     """Records a new run in --dir, or refuses a job or data that differ from those of the run there."""
-    data_check = DataCheckRole(host.settings, preflight.rates, live=not host.is_local)
-    changed = partial(changed_inputs, host.fork_client, host.store, data_check, host.held_warnings.append)
+    samples = Samples(preflight.bits.examples, preflight.first_batch)
+    changed = partial(_changed_inputs, host, DataCheckRole(host.settings, preflight.rates, samples, not host.is_local))
     run = register_run(host.store, preflight, host.settings.workers > 0, changed)
     host.use_only_run(run.id)
     return run
@@ -75,11 +74,9 @@ def match_run(host: Host, preflight: PreflightResult) -> RunRecord:
 def agree_with_other_hosts(host: Host, preflight: PreflightResult) -> PreflightResult:
     """The preflight's result, with the run's values in place of those measurements that all hosts must share."""
     footprint = agree_on_footprint(host.store, preflight.profile.footprint)
-    preflight = replace(preflight, profile=_fitting_profile(preflight, footprint, host.settings))
-    if hashing := read_hashing(host.store):
-        preflight = replace(preflight, hashed=hashing.hashed, notes=hashing.notes, constants=hashing.constants)
-        preflight = replace(preflight, profile=replace(preflight.profile, hashing_is_agreed=True))
-    return preflight
+    profile = _fitting_profile(preflight, footprint, host.settings)
+    profile = replace(profile, hashing_is_agreed=not has_old_hashes(host.store))
+    return replace(preflight, profile=profile, data=host.data_plan)
 
 
 def preflight_job(fork_client: ForkClient, settings: Settings, saved_step: int = 0) -> PreflightResult:
@@ -89,24 +86,26 @@ def preflight_job(fork_client: ForkClient, settings: Settings, saved_step: int =
     return msgspec.msgpack.decode(data, type=Answer[PreflightResult]).result()
 
 
-def changed_inputs(
-    fork_client: ForkClient, store: Store, role: DataCheckRole, warn: Callable[[str], None], is_new: bool
-) -> str:
-    """How this host's data or learning rates differ from the run's, or ""."""
-    role = replace(role, is_new=is_new, live=role.live and _is_recent(read_status(store)))
-    findings = msgspec.json.Decoder(DataFinding).decode_lines(fork_client.run(role))
-    for text in dict.fromkeys(finding.text for finding in findings if finding.kind == "warning"):
-        warn(text)
+def _changed_inputs(host: Host, role: DataCheckRole) -> str:
+    """How this host's data or learning rates differ from the run's, or "". In that case it sets `host.data_plan`."""
+    role = replace(role, live=role.live and _is_recent(read_status(host.store)))
+    findings = msgspec.json.Decoder(DataFinding).decode_lines(host.fork_client.run(role))
+    host.held_warnings.extend(dict.fromkeys(finding.text for finding in findings if finding.kind == "warning"))
     match findings[-1] if findings else DataFinding("warning"):
+        case DataFinding("warning") if role.is_brief:
+            raise Refused("The data cannot be pinned, since loading the job or its first batch hung or crashed.")
         case DataFinding("warning"):
-            warn("Not all of this host's data could be compared with the run's, since loading it hung or crashed.")
+            host.held_warnings.append("Few batches could be compared with the run's, since loading hung or crashed.")
+            return _changed_inputs(host, replace(role, is_brief=True))
         case DataFinding("store error", text):
             raise StoreError(text)
         case DataFinding("damaged", text):
             raise Damaged(text)
-        case DataFinding("differs", text):
-            return text
-    return ""
+        case DataFinding("refused", text):
+            raise Refused(text)
+        case DataFinding("passed", _, plan) if plan:
+            host.data_plan = plan
+    return findings[-1].text
 
 
 def _is_recent(status: Status | None) -> bool:

@@ -18,7 +18,6 @@ from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger.changes import GoBack
 from unbroken.checkpoint.manifest import Manifest, shard_prefix
-from unbroken.checkpoint.records.fingerprints import read_hashing
 from unbroken.checkpoint.records.logs import (
     Evidence,
     evidence_log,
@@ -32,8 +31,8 @@ from unbroken.checkpoint.records.run import open_registered, record_later_rates,
 from unbroken.checkpoint.shards import serialise, write_shard
 from unbroken.checkpoint.store import Store, open_store
 from unbroken.comm.messages import SequenceNumber, first_generation, first_term
+from unbroken.data.lone_watch import LoneWatch
 from unbroken.errors import Damaged, Refused
-from unbroken.numerics.constants import Constants
 from unbroken.numerics.digests import model_hash
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, empty_model
@@ -52,7 +51,8 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
         claim_directory(store, directory, stack, alone=True)
         _refuse_a_run_s_directory(store, directory)
         preflight = older_runs.guarded(preflight, store, directory)
-        job = open_profiled(file, preflight, math.inf, memory_share(1), restarted=False)
+        data = LoneWatch(directory)
+        job = open_profiled(file, preflight, math.inf, memory_share(1), restarted=False, watch=data)
         forbid_eager_fallback(stop=True)
         run = register_run(store, preflight, computes=True)
         store = open_registered(directory, run.id)
@@ -73,6 +73,7 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
         def evaluate_if_due(step: int) -> None:
             if (held_out := preflight.profile.held_out) and held_out.is_due(step, job.steps):
                 loss, count = evaluate(model, step, held_out.micro_batches)
+                data.check(f"After step {step}")
                 recorded.check_evaluation(evaluated := events.Evaluated(time.time(), step, loss, count))
                 report(evaluated)
 
@@ -81,13 +82,13 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
         warned = False
         model = empty_model(job)
         model.allowed_uses, model.rates = preflight.profile.allowed_uses, preflight.rates
-        if hashing := read_hashing(store):
-            model.hasher.hashed, model.hasher.notes = hashing.hashed, hashing.notes
-            model.hasher.constants = Constants(hashing.constants)
+        model.loading = data.loading
         model.sparse_dims = preflight.profile.sparse_dims
         build_whole(model)
+        data.ignore_other_files()
         evaluate_if_due(0)
         for step, before, after, result in train(model):
+            data.check(f"At step {result.step}")
             recorded.check_result(result)
             recorded.check_hash(result.step, after)
             now = time.time()

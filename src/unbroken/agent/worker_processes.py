@@ -148,7 +148,7 @@ class WorkerProcesses:
             slot.loads, slot.load_began = loads, slot.seen
         slot.seen = now
         if status == DataNotReproducible.worker_status and slot.starts == 1 and not call.name:
-            raise DataNotReproducible
+            raise child.error or DataNotReproducible("")
         if call.generation or (watchdog.has_started and now - slot.started > _SHORT_LIFE):
             self.setbacks.started(slot.name)
         if status is not None:

@@ -14,7 +14,8 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from unbroken.events import Evaluated, Event, Evicted, Failed, Stepped
+from unbroken.data.pins import DataUsed
+from unbroken.events import Evaluated, Event, Evicted, Failed, Pins, Stepped
 from unbroken.numerics.digests import Digests
 from unbroken.numerics.step_result import Losses, StepResult, StepStats
 from unbroken.plan.layout import Layout, Quotas, Routes
@@ -107,6 +108,8 @@ class Decision(msgspec.Struct, frozen=True):
     """The evaluation of the state that the step began from."""
     held_out: int = 0
     """For `Stepped.held_out`."""
+    pins: Pins = {}
+    """For `Stepped.pins`."""
 
 
 class RecentHistory(msgspec.Struct, frozen=True):
@@ -303,6 +306,8 @@ class Disputed(msgspec.Struct, frozen=True):
 
     batches: tuple[int, ...] = ()
     held_out: tuple[int, ...] = ()
+    files: tuple[str, ...] = ()
+    """The keys of the pins that differed. All workers hash their copies."""
 
 
 class Work(_Message, frozen=True):
@@ -491,6 +496,7 @@ class Vote(_Message, frozen=True):
     """The part of `busy` for which it waited for a core."""
     held_out_batches: tuple[tuple[int, int], ...] = ()
     """The number and the hash of each micro-batch that it loaded of the held-out set."""
+    data: DataUsed = DataUsed()
 
 
 class Done(_Message, frozen=True):

@@ -29,6 +29,7 @@ from unbroken import events
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records.results import Diverged
 from unbroken.comm import messages as m
+from unbroken.coordinator import inputs
 from unbroken.coordinator.admission import Admission
 from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.catch_up import CatchUpTracker, up_to_date
@@ -218,8 +219,8 @@ class CommitProtocol:
         keep = self.catch_up.updates_to_keep(self.membership.may_rejoin({*members, *self.catch_up.learners}), step)
         seconds, self.step_started_at = self.membership.now - self.step_started_at, self.membership.now
         evaluated = self.evaluations.combine(step - 1, votes.values(), self.out.wall) if command.evaluate else None
-        held_out = self.counter.held_out_hash(votes)
-        decision = self.log.decide(m.Decision(command.seq, result, seconds, keep, evaluated, held_out))
+        held_out, pins = self.counter.held_out_hash(votes), inputs.added_pins(votes, self.log.pins)
+        decision = self.log.decide(m.Decision(command.seq, result, seconds, keep, evaluated, held_out, pins))
         self.catch_up.decided(decision)
         continues = step < self.config.profile.steps and not self.stop.ends_training()
         if continues and not self.admission.hold_for_learners(self.state.step) and self._layout_should_change():

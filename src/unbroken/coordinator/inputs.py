@@ -1,4 +1,4 @@
-"""Compares what the workers used for one step: their learning rates, and the micro-batches that they loaded.
+"""Compares what the workers used for one step: their learning rates, their files, and the batches that they loaded.
 
 A difference is tried once more, in case it was one bad read. Every worker then loads the disputed micro-batch, with
 new memory zeroed, so that uninitialised padding no longer differs and a majority can show who is right.
@@ -6,23 +6,26 @@ new memory zeroed, so that uninitialised padding no longer differs and a majorit
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 from unbroken.comm.messages import Disputed, Vote, host_of, slot_of
 from unbroken.coordinator.parties import count_parties, party_among
+from unbroken.data.pins import add_pins, changed_keys, describe_change, describe_key, is_written, new_pins
+from unbroken.events import Pins
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.step_result import data_hash
 
 _SAME_JOB = "Give every host the same job files and the same --set."
-_SAME_DATA = (
-    "Give every host the same copy of the data set. If they have it, the data set or collate depends on earlier "
-    "reads, or on its process. An object in a batch can leave such an attribute out of its __getstate__."
+_DROP_IT = (
+    "If a batch has a rank, a folder, a time or a cache in it, drop that in `collate`. An object can also leave such "
+    "an attribute out of its __getstate__."
 )
+_SAME_DATA = f"Give every host the same copy of the data set. {_DROP_IT}"
 _MAX_DISPUTES = 2
 """For one step. Data that differs somewhere else in each attempt is not one host's bad copy."""
 
-Subject = tuple[Literal["rates", "batch", "held-out"], int]
-"""What differs, and in which micro-batch."""
+Subject = tuple[Literal["rates", "batch", "held-out", "file"], int | str]
+"""What differs, with the number of the micro-batch or the key of the pin."""
 
 
 class Difference(NamedTuple):
@@ -30,6 +33,8 @@ class Difference(NamedTuple):
     message: str
     values: list[tuple[str, str]]
     """Each worker with what it had. As text, so that NaN equals NaN."""
+    wrong_hosts: frozenset[str] = frozenset()
+    """Those that differ from a pin, which needs no majority."""
 
 
 class Disputes:
@@ -47,8 +52,10 @@ class Disputes:
     def of(self, step: int) -> Disputed | None:
         if step != self._step:
             return None
-        batches, held_out = ([n for kind, n in self._subjects if kind == wanted] for wanted in ("batch", "held-out"))
-        return Disputed(tuple(batches), tuple(held_out))
+        of_kind: dict[str, list[Any]] = defaultdict(list)
+        for kind, which in self._subjects:
+            of_kind[kind].append(which)
+        return Disputed(tuple(of_kind["batch"]), tuple(of_kind["held-out"]), tuple(of_kind["file"]))
 
     def open(self, step: int, difference: Difference) -> bool:
         """Returns whether the difference is new, and so gets another attempt."""
@@ -69,7 +76,7 @@ class Disputes:
             return None
         for subject, difference in self._subjects.items():
             party = party_among([worker for worker, _ in difference.values])
-            if party is slot_of or len(left := {*map(party, votes)}) > 1:
+            if difference.wrong_hosts or party is slot_of or len(left := {*map(party, votes)}) > 1:
                 continue
             own = {value for worker, value in difference.values if party(worker) in left}
             others = {value for worker, value in difference.values if party(worker) not in left}
@@ -80,6 +87,8 @@ class Disputes:
 
     def outvoted(self, difference: Difference) -> set[str]:
         """The hosts that differ from most parties. Newcomers may share a stale copy, and outvote no earlier host."""
+        if difference.wrong_hosts:
+            return set(difference.wrong_hosts)
         seen: dict[str, set[str]] = defaultdict(set)
         for worker, value in difference.values:
             seen[host_of(worker)].add(value)
@@ -92,6 +101,31 @@ class Disputes:
             return set()
         since = min(self._first_steps[host] for host in seen.keys() - odd)
         return odd if all(self._first_steps[host] >= since for host in odd) else set()
+
+
+def file_difference(step: int, votes: Mapping[str, Vote], pinned: Pins) -> Difference | None:
+    """A file that differs from its pin, or between two workers that are the first to use it."""
+    reports = {worker: vote.data for worker, vote in votes.items() if vote.data.pins}
+    first: Pins = {}
+    for used in reports.values():
+        add_pins(first, used.pins)
+    keys = {key for used in reports.values() for known in (pinned, first) for key in changed_keys(known, used.pins)}
+    keys |= {used.changed for used in reports.values() if used.changed}
+    if not (key := min((key for key in keys if not is_written(key, pinned, first)), default="")):
+        return None
+    found = {worker: used.pins[key].contents for worker, used in reports.items() if key in used.pins}
+    values = [(worker, repr(contents)) for worker, contents in found.items()]
+    wrong = [worker for worker in found if changed_keys(pinned, {key: reports[worker].pins[key]})]
+    if wrong := sorted(wrong or [worker for worker in found if reports[worker].changed == key]):
+        message = f"At step {step}, on worker {wrong[0]}, {describe_change(key)}."
+        return Difference(("file", key), message, values, frozenset(map(host_of, wrong)))
+    message = f"At step {step}, workers {_two_that_differ(values)} have different contents in {describe_key(key)}."
+    return Difference(("file", key), f"{message} Give every host the same copy of the data set.", values)
+
+
+def added_pins(votes: Mapping[str, Vote], pinned: Pins) -> Pins:
+    """For `Decision.pins`."""
+    return new_pins(pinned, [vote.data.pins for vote in votes.values()])
 
 
 def input_difference(step: int, votes: Mapping[str, Vote], order: DataOrder) -> Difference | None:
@@ -110,8 +144,7 @@ def held_out_difference(step: int, votes: Mapping[str, Vote], expected: int) -> 
         return None
     message = (
         f"After step {step - 1}, the held-out set is not the one of the run's earlier evaluations. Put that one back. "
-        "If it was not edited, the held-out set or collate depends on earlier reads, or on its process. An object in "
-        "a batch can leave such an attribute out of its __getstate__."
+        + _DROP_IT
     )
     return Difference(("held-out", 0), message, [(worker, repr(found)) for worker in votes])
 
@@ -136,7 +169,7 @@ def _differences(step: int, votes: Mapping[str, Vote], order: DataOrder) -> Iter
         if pair := _two_that_differ(values):
             when, what = f"After step {step - 1}", f"micro-batch {micro_batch} of the held-out set"
             if kind == "batch":
-                examples = [order.example(position) for position in order.positions(step, micro_batch)]
+                examples = [order.example(position) for position in order.positions(step, int(micro_batch))]
                 when, what = f"At step {step}", f"the examples {examples}"
             message = f"{when}, workers {pair} loaded different data for {what}. {_SAME_DATA}"
             yield Difference((kind, micro_batch), message, values)

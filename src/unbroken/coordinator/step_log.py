@@ -12,8 +12,9 @@ from msgspec.structs import replace
 
 from unbroken.checkpoint.records.results import RecordedResults
 from unbroken.comm.messages import Decision, Inventory, RecentHistory, SequenceNumber, StateHashes
+from unbroken.data.pins import add_pins
 from unbroken.errors import Refused
-from unbroken.events import Stepped
+from unbroken.events import Pins, Stepped
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.digests import model_hash, whole_hash
 
@@ -34,6 +35,9 @@ class StepLog:
         self.last: Stepped | None = None
         self.saved = 0
         """The step of the newest checkpoint."""
+        self.pins: Pins = {}
+        """Of the run's data files. It lacks those that only the store has until `found_pins`."""
+        self._added_pins: Pins = {}
         self._order, self._held_out = order, 0
         self._examples: dict[int, tuple[int, ...]] = {}
         self._agreed = self._recorded = 0
@@ -50,6 +54,10 @@ class StepLog:
     def held_out(self) -> int:
         """The hash of the held-out set, as the run's evaluations have found it. 0 if none has."""
         return self._held_out or self.earlier.held_out
+
+    def found_pins(self, stored: Pins) -> None:
+        add_pins(stored, self._added_pins)
+        self.pins = stored
 
     def carried_rates(self, step: int) -> int:
         """The `carried_rates` of a step that an earlier coordinator reported. 0 if they are not known."""
@@ -103,10 +111,15 @@ class StepLog:
             result = decision.result
             figures = result.loss, result.grad_norm, result.count, model_hash(state.digests), decision.seconds
             inputs = result.data, result.rates, decision.held_out, result.rates_from, whole_hash(state.digests)
-            events[result.step] = Stepped(time, result.step, *figures, None, decision.evaluated, *inputs)
+            # A step that is computed again adds no pins, and its first report may never reach the store.
+            pins = first.pins | decision.pins if (first := self._unrecorded.get(result.step)) else decision.pins
+            events[result.step] = Stepped(time, result.step, *figures, None, decision.evaluated, *inputs, pins)
         due = [events[step] for step in sorted(events)]
         self._unrecorded |= {event.step: event for event in due if event.step > self._recorded}
         self._unsent += due
+        for event in due:
+            add_pins(self.pins, event.pins)
+            add_pins(self._added_pins, event.pins)
         self._bind(due)
         if due:
             self.last, self._agreed = due[-1], max(self._agreed, due[-1].step)

@@ -13,6 +13,7 @@ from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import LogEnd, history_log, read_recorded_results, retractions
 from unbroken.checkpoint.records.open_checks import choose_reserve, read_open_checks, read_reserve, write_open_checks
+from unbroken.checkpoint.records.pins import PinLog
 from unbroken.checkpoint.records.results import unbound
 from unbroken.checkpoint.records.run import Status, read_status
 from unbroken.checkpoint.records.status_writer import StatusWriter
@@ -23,7 +24,7 @@ from unbroken.comm.settings import FEWEST_KEPT
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, FindRival, MarkInDoubt
 from unbroken.errors import Damaged, Refused, UnbrokenError, WentBack, vital
-from unbroken.events import Event, Evicted, Failed, LaidOut, Stepped
+from unbroken.events import Event, Evicted, Failed, LaidOut, Pins, Stepped
 
 _FLUSH_SECONDS = 1.0
 _RETRY_SECONDS = 0.5
@@ -58,6 +59,7 @@ class StorageThread:
         """Gives up on a request that keeps hanging, since checkpoints can go on without a clean-up."""
         self._coordinator, self._post, self._keep = coordinator, post, keep
         self._log = history_log(self._store, coordinator.config.generation)
+        self._pins = PinLog(self._store, coordinator.config.generation, self._found_pins)
         self._status_writer = StatusWriter(self._ledger)
         self.wrote_status = self._status_writer.written
         self._changed = threading.Condition()
@@ -120,6 +122,9 @@ class StorageThread:
             self._closing = True
             self._changed.notify()
         self._thread.join(seconds)
+
+    def _found_pins(self, stored: Pins) -> None:
+        self._post(partial(self._coordinator.log.found_pins, stored))
 
     def _report_silence(self, error: StoreError, seconds: float) -> None:
         self._post(partial(self._coordinator.store_silent, error, seconds))
@@ -272,9 +277,10 @@ class StorageThread:
         with self._changed:
             events, self._events = self._events, []
         for event in events:
-            self._log.append(event)
+            self._log.append(self._pins.take_pins(event))
             self._logged = max(self._logged, event.step if isinstance(event, Stepped) else 0)
             self._evictions += isinstance(event, Evicted)
+        self._pins.flush()
         self._log.flush()
         self.has_log |= bool(events)
         self.logged = self._logged, self._log.end

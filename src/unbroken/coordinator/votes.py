@@ -99,7 +99,8 @@ class VoteCounter:
         return self.log.held_out or self.profile.hashing_is_agreed * inputs.held_out_hash(votes)
 
     def _input_difference(self, step: int, votes: Votes) -> inputs.Difference | None:
-        among_workers = inputs.input_difference(step, votes, self.profile.order)
+        among_workers = inputs.file_difference(step, votes, self.log.pins)
+        among_workers = among_workers or inputs.input_difference(step, votes, self.profile.order)
         is_new = step - 1 not in self.log.earlier.evaluations  # A recorded evaluation must give its loss again.
         expected = self.log.held_out if is_new and self.profile.hashing_is_agreed else 0
         unsettled = among_workers or self.input_disputes.unsettled(step, votes)

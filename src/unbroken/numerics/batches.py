@@ -1,11 +1,9 @@
 """Loads a micro-batch. The data set's random draws are seeded by position, so every process loads the same batch."""
 
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Mapping
 from contextlib import AbstractContextManager, nullcontext, suppress
-from dataclasses import dataclass, replace
-from functools import cache, partial
-from itertools import count, islice
+from dataclasses import dataclass
 from typing import Any
 
 from torch import Tensor
@@ -13,12 +11,10 @@ from torch.utils.data import default_collate
 
 from unbroken.device.interface import Device
 from unbroken.device.older_bits import Change
-from unbroken.errors import CallRaised, JobFailed, Refused
+from unbroken.errors import CallRaised, Refused
 from unbroken.job import Job
 from unbroken.numerics import new_memory
-from unbroken.numerics.batch_hashes import ValueFinder
-from unbroken.numerics.data_order import DataOrder, Hashed, HeldOut
-from unbroken.numerics.digests import keyed
+from unbroken.numerics.data_order import DataOrder, HeldOut
 from unbroken.numerics.model import Model
 from unbroken.numerics.model import data_order as data_order
 from unbroken.numerics.names import COLLATE, DATA_SET, HELD_OUT_SET
@@ -27,8 +23,6 @@ from unbroken.torch_private import tree_map_only
 
 _RETRY_PAUSES = (0.1, 1.0)
 """Seconds before each further attempt to load an example, in the preflight and in `reference`."""
-FEWEST_SAMPLES = 9
-"""A place must have one value in this many of `sample_values` to be a constant."""
 
 
 @dataclass(frozen=True)
@@ -44,10 +38,6 @@ class Batch:
     """The hash of the inputs and the target, by which hosts and resumes compare their data."""
     relations: Relations = UNRELATED
     """Which inputs shared memory with each other or with the target, before they were copied."""
-    marks: str = ""
-    """The places in which this process has other values than the hash stands for. See both_ways.py."""
-    as_hashed: "Callable[[], Batch] | None" = None
-    """If there are any, loads the batch that the hash stands for. A layer may have changed this one's objects."""
 
 
 def held_out(job: Job) -> HeldOut | None:
@@ -55,74 +45,20 @@ def held_out(job: Job) -> HeldOut | None:
 
 
 def load_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> Batch:
-    return _comparable(model, partial(_load_batch, model, order, step, micro_batch), is_held_out=False)
-
-
-def load_held_out(model: Model, micro_batch: int, when: str) -> Batch:
-    return _comparable(model, partial(_load_held_out, model, micro_batch, when), is_held_out=True)
-
-
-def sample_values(model: Model, is_held_out: bool) -> Iterator[ValueFinder | None]:
-    """Looks at the first micro-batch, and then at others for ever. None stands for one that does not load."""
-    order, hasher = model.order, model.hasher
-    steps = -(-order.size // order.global_batch)
-    for number in count():
-        drawn = keyed(number - 1) if number else 0  # From all over the data set, which may be sorted by its labels.
-        step, micro_batch = divmod(drawn % (steps * order.micro_batches), order.micro_batches)
-        model.hasher = finder = ValueFinder()
-        try:
-            if is_held_out:
-                _load_held_out(model, drawn % model.held_out_size // order.micro_batch, "")
-            else:
-                _load_batch(model, order, step + 1, micro_batch)
-            loaded = True
-        except JobFailed:
-            loaded = False
-        finally:
-            model.hasher = hasher
-        yield finder if loaded else None
-
-
-def _comparable(model: Model, load: Callable[..., Batch], is_held_out: bool) -> Batch:
-    """The batch, with the hash that any other process would find."""
-    batch, constants = _without_caches(model, load), model.hasher.constants
-    if constants.unusual:  # The value may be this process's constant.
-        constants.learn(found.values for found in islice(sample_values(model, is_held_out), FEWEST_SAMPLES) if found)
-        batch = _without_caches(model, load)  # In any case, since `collate` may have refilled one of its buffers.
-        constants.unusual.clear()
-    if marks := model.hasher.marks:
-        return replace(batch, marks=" or ".join(sorted(marks)), as_hashed=cache(partial(load, as_hashed=True)))
-    return batch
-
-
-def _without_caches(model: Model, load: Callable[[], Batch]) -> Batch:
-    def load_other(key: Any) -> Batch:
-        return _load_held_out(model, key[1], "") if key[0] == "held-out" else _load_batch(model, model.order, *key)
-
-    batch, caches = load(), model.hasher.caches
-    if caches.filled and caches.learn(load_other):
-        batch = load()  # The other loads may have changed its objects.
-    if caches.filled:
-        with caches.emptied(caches.filled.values()), suppress(CallRaised):
-            return replace(batch, hash=load().hash)
-    return batch
-
-
-def _load_batch(model: Model, order: DataOrder, step: int, micro_batch: int, as_hashed: bool = False) -> Batch:
     when, indices, examples = f"at step {step}", [], []
-    with _memory(model):
+    with model.loading(), _memory(model):
         for position in order.positions(step, micro_batch):
             indices.append(index := order.example(position))
             examples.append(_load(model, model.job.dataset, index, DATA_SET, when, "example", position))
-        return _collate(model, examples, indices, when, as_hashed, step, micro_batch)
+        return _collate(model, examples, indices, when, step, micro_batch)
 
 
-def _load_held_out(model: Model, micro_batch: int, when: str, as_hashed: bool = False) -> Batch:
+def load_held_out(model: Model, micro_batch: int, when: str) -> Batch:
     dataset, size = model.job.eval_dataset, model.job.micro_batch
     indices = list(range(micro_batch * size, min((micro_batch + 1) * size, model.held_out_size)))
-    with _memory(model):
+    with model.loading(), _memory(model):
         examples = [_load(model, dataset, index, HELD_OUT_SET, when, "held-out example", index) for index in indices]
-        return _collate(model, examples, indices, when, as_hashed, "held-out", micro_batch)
+        return _collate(model, examples, indices, when, "held-out", micro_batch)
 
 
 def _memory(model: Model) -> AbstractContextManager[None]:
@@ -140,10 +76,7 @@ def _load(model: Model, dataset: Any, index: int, name: str, when: str, *key: in
         return dataset[index]
 
 
-def _collate(model: Model, examples: Any, indices: list[int], when: str, as_hashed: bool, *key: int | str) -> Batch:
-    hasher = model.hasher
-    if as_hashed and hasher.hashed == Hashed.EXAMPLES:
-        examples = hasher.as_hashed(examples, *key)
+def _collate(model: Model, examples: Any, indices: list[int], when: str, *key: int | str) -> Batch:
     with model.calls(COLLATE, f"{when}, on examples {indices}", "collate", *key):
         collated = (model.job.collate or default_collate)(examples)
     if isinstance(collated, Mapping) and "labels" in collated:  # As transformers' collators give.
@@ -153,8 +86,6 @@ def _collate(model: Model, examples: Any, indices: list[int], when: str, as_hash
             "Each example of the data set must be a pair (input, target), and so must a collated batch. "
             "Or the batch may be a mapping, whose `labels` are the target."
         )
-    if as_hashed and hasher.hashed != Hashed.EXAMPLES:
-        collated = hasher.as_hashed(collated, *key)
 
     def copy(tensor: Tensor) -> Tensor:
         """Copies a tensor, since a layer that works in place must not change the data set."""
@@ -172,7 +103,7 @@ def _collate(model: Model, examples: Any, indices: list[int], when: str, as_hash
     # A list with no tensor in it, such as one of strings, is a single argument.
     several = isinstance(inputs, tuple | list) and any(isinstance(item, Tensor) for item in inputs)
     arguments = tuple(inputs) if several else (inputs,)
-    return Batch(arguments, target, tuple(indices), 0 if as_hashed else hasher(examples, collated, *key), relations)
+    return Batch(arguments, target, tuple(indices), model.hash_batch(collated, *key), relations)
 
 
 def _copy(tensor: Tensor, device: Device) -> Tensor:

@@ -1,21 +1,10 @@
 """Which examples each step takes: a function of the seed and the step, so there is no loader state."""
 
-from enum import Enum
-
 import msgspec
 
 from unbroken.numerics.digests import keyed
 
 _ROUNDS = 6
-
-
-class Hashed(Enum):
-    """What the hash of a micro-batch covers. Less than the `BATCH`, if some of its bytes vary from load to load."""
-
-    BATCH = "batch"
-    EXAMPLES = "examples"
-    BATCH_WITHOUT_OBJECTS = "batch without objects"
-    NOTHING = "nothing"
 
 
 class DataOrder(msgspec.Struct, frozen=True):
@@ -43,18 +32,6 @@ class DataOrder(msgspec.Struct, frozen=True):
 
     def examples(self, step: int) -> tuple[int, ...]:
         return tuple(map(self.example, range((step - 1) * self.global_batch, step * self.global_batch)))
-
-    def first_position(self, index: int) -> int:
-        """The inverse of `example` in the first epoch."""
-        half = ((self.size - 1).bit_length() + 1) // 2
-        mask = (1 << half) - 1
-        while self.shuffle:
-            left, right = index >> half, index & mask
-            for round_number in reversed(range(_ROUNDS)):
-                left, right = right ^ (keyed(self.seed, 0, round_number, left) & mask), left
-            if (index := left << half | right) < self.size:
-                break
-        return index
 
     def _permute(self, index: int, epoch: int) -> int:
         # A Feistel network permutes a power of four. Applied until the result is in range, it permutes the range.

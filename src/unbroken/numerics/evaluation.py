@@ -5,7 +5,6 @@ The seeds leave out the step, so every evaluation sees the same examples and the
 
 from collections.abc import Iterator, Sequence, Set
 from contextlib import contextmanager, suppress
-from functools import partial
 from typing import Any
 
 import torch
@@ -14,7 +13,6 @@ from torch import Tensor, nn
 from unbroken.errors import CallRaised
 from unbroken.numerics import new_memory, split_backward
 from unbroken.numerics.batches import Batch, load_held_out
-from unbroken.numerics.both_ways import both_ways
 from unbroken.numerics.model import Model
 from unbroken.numerics.outputs import checked_loss, checked_outputs
 from unbroken.numerics.related_inputs import Watch, guard_of
@@ -41,11 +39,7 @@ class Evaluation:
         where = f"in the evaluation of step {self._step}, on micro-batch {micro_batch}"
         batch = self._load(micro_batch) if layers[0] == 0 or layers[-1] == last else None
         for index in layers:
-            compute = partial(self._forward, index, micro_batch, inputs, where)
-            if batch and batch.as_hashed and index in (0, last):
-                inputs = both_ways(compute, batch, lambda: self.losses.get(micro_batch), where)
-            else:
-                inputs = compute(batch)
+            inputs = self._forward(index, micro_batch, inputs, where, batch)
         return inputs
 
     def witness(self, micro_batches: Set[int]) -> None:

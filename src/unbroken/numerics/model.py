@@ -2,6 +2,7 @@
 
 from array import array
 from collections.abc import Callable, Collection, Mapping
+from contextlib import AbstractContextManager, nullcontext
 from functools import cached_property, partial
 
 import torch
@@ -12,7 +13,7 @@ from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 from unbroken.device.interface import Device, default_device
 from unbroken.errors import JobFailed, Refused
 from unbroken.job import Job
-from unbroken.numerics.batch_hashes import BatchHasher
+from unbroken.numerics.batch_hashes import batch_hash
 from unbroken.numerics.calls import Calls
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.digests import Digests
@@ -55,7 +56,9 @@ class Model:
         self.layer_states: dict[str, LayerState] = {}
         self.allowed_uses: Mapping[int, InputUses] | None = None
         """By layer, from the preflight. Setting it turns on the checks of related_inputs.py in every forward pass."""
-        self.hasher = BatchHasher()
+        self.hash_batch = batch_hash
+        self.loading: Callable[[], AbstractContextManager[None]] = nullcontext
+        """Goes around the calls of the data sets and of `collate`, for `DataWatch` to see which files they read."""
         self.loads_into_zeros = False
         """Whether new memory is zeroed while a batch is loaded, so that uninitialised padding is alike everywhere."""
         self.rates = RateHashes()

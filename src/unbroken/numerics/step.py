@@ -10,7 +10,7 @@ which of their tensors would share memory or an autograd graph in a plain loop: 
 import math
 from collections.abc import Container, Sequence, Set
 from contextlib import nullcontext
-from functools import cached_property, partial
+from functools import cached_property
 from statistics import median_low
 from typing import Any
 
@@ -21,7 +21,6 @@ from unbroken.device.interface import Mark
 from unbroken.numerics import fixed_point, own_rates, split_backward
 from unbroken.numerics.accumulator import Bucket, ParameterView, UnexpectedlySparse
 from unbroken.numerics.batches import Batch, load_batch
-from unbroken.numerics.both_ways import both_ways
 from unbroken.numerics.digests import keyed
 from unbroken.numerics.lone_updates import check_idle_steps, checking_new_groups
 from unbroken.numerics.miniatures import check_twins, trial_settings, trial_steps_due
@@ -115,11 +114,7 @@ class Step:
             layer, start = self._layers[index], mark()
             if batch is None and index in (0, self._last):
                 batch = self._load(micro_batch)
-            if batch is not None and batch.as_hashed and index in (0, self._last):
-                compute, where = partial(self._forward, layer, micro_batch, inputs), layer.forward.where(micro_batch)
-                inputs = both_ways(compute, batch, lambda: self._losses.get(micro_batch), where)
-            else:
-                inputs = self._forward(layer, micro_batch, inputs, batch)
+            inputs = self._forward(layer, micro_batch, inputs, batch)
             layer.forward_times.append((start, mark()))
         return () if layers[-1] == self._last else inputs
 
@@ -158,6 +153,11 @@ class Step:
     def witness(self, micro_batches: Set[int]) -> None:
         """Loads these micro-batches if it has not yet, only so that `stats` has their hashes."""
         for micro_batch in sorted(micro_batches - {loaded for loaded, _ in self._batch_hashes}):
+            self._load(micro_batch)
+
+    def load_again(self) -> None:
+        """Repeats each load, so that `stats` has two hashes for a micro-batch that has changed."""
+        for micro_batch in sorted({loaded for loaded, _ in self._batch_hashes}):
             self._load(micro_batch)
 
     def inputs_read(self, index: int, micro_batch: int) -> set[int]:

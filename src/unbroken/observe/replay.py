@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator, Mapping
 
 from unbroken.agent import older_runs
 from unbroken.agent.preflight_runner.batch_reader import BatchReader
-from unbroken.agent.preflight_runner.data_check import InputCheck
+from unbroken.agent.preflight_runner.recorded_inputs import InputCheck
 from unbroken.agent.reference import preflight_in_child
 from unbroken.checkpoint.catalog import check_checkpoint_exists, is_kept, read_manifest, saved_steps
 from unbroken.checkpoint.manifest import damaged

@@ -8,8 +8,9 @@ from typing import TypeVar
 
 import msgspec
 
+from unbroken.data.pins import DataPlan
 from unbroken.device.arithmetic import Arithmetic
-from unbroken.numerics.data_order import DataOrder, Hashed, HeldOut
+from unbroken.numerics.data_order import DataOrder, HeldOut
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.optimizer_plan import OptimizerPlan
 from unbroken.numerics.rate_hashes import RateHashes
@@ -51,6 +52,13 @@ class BitsIdentity(msgspec.Struct, frozen=True):
     """By name, for each layer's initial weights, outputs, gradients and update."""
 
 
+class Samples(msgspec.Struct, frozen=True):
+    """`BitsIdentity.examples` and `PreflightResult.first_batch`."""
+
+    examples: dict[int, str] = {}
+    first_batch: dict[str, int] = {}
+
+
 class PreflightResult(msgspec.Struct, frozen=True):
     """All that is learnt about a job before step 1."""
 
@@ -67,12 +75,10 @@ class PreflightResult(msgspec.Struct, frozen=True):
     call_times: dict[str, CallTimes] = {}
     """By the calls' names. Workers derive their call timeouts from these."""
     rates: RateHashes = RateHashes()
-    hashed: Hashed = Hashed.BATCH
-    """What the run hashes of a batch. The agent takes it from the run's directory."""
-    notes: tuple[str, ...] = ()
-    """Likewise. See `BatchHasher.notes`."""
-    constants: dict[str, str] = {}
-    """Likewise. See `Constants.of_run`."""
+    first_batch: dict[str, int] = {}
+    """See `first_batch_hashes`."""
+    data: DataPlan = DataPlan()
+    """The agent adds it, once it has compared the data with the run's."""
     optimizers: OptimizerPlan = OptimizerPlan()
     """Whoever trains the job must first pass it to `with_plan`."""
     older_run: str = ""

@@ -33,13 +33,13 @@ from unbroken.comm.spot_checks import SpotCheckResult
 from unbroken.comm.system import REAL_SYSTEM, Inbox, do_nothing, hurry_sockets
 from unbroken.comm.timings import Stopwatch
 from unbroken.comm.transport import Transport
+from unbroken.data.watch import DataWatch
 from unbroken.device.interface import default_device
 from unbroken.errors import vital
 from unbroken.job import Job
 from unbroken.numerics.calls import Calls
-from unbroken.numerics.constants import Constants
 from unbroken.numerics.model import Model
-from unbroken.numerics.names import BETWEEN_CALLS, BUILDING, LOADING
+from unbroken.numerics.names import BETWEEN_CALLS, BUILDING, DATA_FILES, LOADING
 from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.worker.call_timer import CallTimer
 from unbroken.worker.coordinator_connection import CoordinatorConnection
@@ -62,6 +62,7 @@ _GIVE_UP_LOAD = signal.SIGRTMIN
 
 def work(
     job: Job,
+    data: DataWatch,
     preflight: PreflightResult,
     settings: Settings,
     credentials: Credentials,
@@ -88,8 +89,9 @@ def work(
     device = default_device()
     model = Model(job, Calls(job.seed, device, training.announce_call), device)
     model.calls.retries_loads, model.allowed_uses = False, profile.allowed_uses
-    model.hasher.hashed, model.hasher.notes, model.rates = preflight.hashed, preflight.notes, preflight.rates
-    model.hasher.constants, model.rates_file = Constants(preflight.constants), rates_file
+    model.rates, model.rates_file = preflight.rates, rates_file
+    model.loading, model.loads_into_zeros = data.loading, data.plan.loads_into_zeros
+    data.each_block = partial(model.calls, DATA_FILES, "in a step", "pins")
     model.sparse_dims, model.order = profile.sparse_dims, profile.order
     model.held_out_size = profile.held_out.size if profile.held_out else 0
     store = open_registered(settings.directory, credentials.run)
@@ -97,6 +99,7 @@ def work(
     spot_checks = SpotChecks(profile, transport, agent, inbox.post)
     reader = CheckpointReader(store, deadline)
     trainer = Trainer(settings, Replica(model, profile, Numerics()), transport, backend, reader, writer, spot_checks)
+    trainer.data = data
 
     thread = _NetworkThread(trainer, protocol, inbox, training, network, agent, CallWatchdog(watchdog), timer, store)
     signal.signal(signal.SIGTERM, do_nothing)  # The job may have set another handler.

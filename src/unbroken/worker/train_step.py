@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from unbroken.checkpoint.records.logs import Evidence
 from unbroken.checkpoint.writer import Writer
 from unbroken.comm.messages import Decision, Vote
+from unbroken.data.watch import DataWatch
 from unbroken.worker.attempt import for_vote
 from unbroken.worker.evaluation import EvaluationShare
 from unbroken.worker.pipeline import StageRuntime
@@ -17,7 +18,13 @@ from unbroken.worker.trace import Trace
 
 
 def train_step(
-    task: Compute, stage: StageRuntime, replica: Replica, spot_checks: SpotChecks, writer: Writer, trace: Trace
+    task: Compute,
+    stage: StageRuntime,
+    replica: Replica,
+    data: DataWatch,
+    spot_checks: SpotChecks,
+    writer: Writer,
+    trace: Trace,
 ) -> Generator[Vote, Decision, None]:
     """Computes the next step, yields this worker's vote, and applies the update once it is sent the decision.
 
@@ -37,6 +44,7 @@ def train_step(
     # Prepare: collect the losses and gradient norms, and confirm by hash that no bit of the state has flipped.
     with trace("commit", "check"):
         step.witness(stage.witnessed(number, task.disputed))  # Two hosts load each micro-batch, to compare their data.
+        files = data.report(task.disputed.files if task.disputed else (), step.load_again)
         stats = step.stats()
         replica.verify()
     with trace("commit", "spot checks"):
@@ -47,10 +55,11 @@ def train_step(
     # Vote. When every worker has voted, the coordinator computes the global loss and norm, and commits the step.
     vote = Vote(stats, checksums=for_vote(held_out.checksums, attempt.checksums), **times._asdict())
     with trace("commit", "wait"):
-        decision = yield replace(vote, held_out=held_out.losses, held_out_batches=held_out.batches)
+        decision = yield replace(vote, held_out=held_out.losses, held_out_batches=held_out.batches, data=files)
 
     # Apply: clip the gradients, step the optimizers, and hash the new state. The coordinator compares replicas' hashes.
     assert decision.voted_seq == task.seq
+    data.confirm(decision.pins)
     before = replica.state_hashes.digests
     with trace("update"):
         with spot_checks.checking_update(step, replica, decision.result, stage.spare_memory):

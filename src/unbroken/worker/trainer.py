@@ -14,6 +14,7 @@ from unbroken.comm.distributed.group import GroupFailed
 from unbroken.comm.frames import Malformed
 from unbroken.comm.settings import Settings
 from unbroken.comm.transport import Abandoned, Transport
+from unbroken.data.watch import DataWatch
 from unbroken.errors import CallRaised, Damaged, UnbrokenError
 from unbroken.numerics.state import State
 from unbroken.numerics.step_result import StepStats
@@ -62,6 +63,8 @@ class Trainer:
 
     def __post_init__(self) -> None:
         self.trace = Trace()
+        self.data = DataWatch()
+        """A real worker replaces it with one that has begun."""
         self.stage: StageRuntime | None = None
         """None while the worker has no place in a layout."""
         self._prepared: Generator[m.Vote, m.Decision, None] | None = None
@@ -156,7 +159,7 @@ class Trainer:
         if task.quotas:
             stage.set_quotas(task.quotas)
             self.transport.watch(task.seq.generation, stage.peers())
-        step = train_step(task, stage, replica, self.spot_checks, self.writer, self.trace)
+        step = train_step(task, stage, replica, self.data, self.spot_checks, self.writer, self.trace)
         vote = next(step)  # Runs all the passes and all-reduces.
         self._prepared = step
         return vote
@@ -178,7 +181,8 @@ class Trainer:
         self.replica.verify()
         self.spot_checks.submit_evaluation(self.replica, task.seq.generation)
         stats = StepStats({}, {}, {}, fits=True, finite=True, non_finite=None)
-        return m.Vote(stats, busy=0.0, checksums=for_vote(checksums), held_out=losses, held_out_batches=batches)
+        data = self.data.report(task.disputed.files if task.disputed else ())
+        return m.Vote(stats, 0.0, for_vote(checksums), held_out=losses, held_out_batches=batches, data=data)
 
     def _snapshot(self, stage: StageRuntime, task: Snapshot) -> None:
         """Hands this worker's shards of a checkpoint to the writer, which copies them and uploads them later."""
@@ -224,6 +228,7 @@ class Trainer:
             replica.verify()  # A pause can be long, and a bit that flipped in it would be blamed on the receivers.
         loader = LayoutLoader(command, replica, transport, self.settings.memory)
         loader.run(self.reader, self.writer, self.trace)
+        self.data.ignore_other_files()
         if command.force_zeromq or not loader.layers:
             self.backend.release()
         if loader.layers:

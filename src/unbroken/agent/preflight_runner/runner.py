@@ -5,29 +5,28 @@ than they do. plain_loop_check.py then checks that the layers compute in isolati
 """
 
 import gc
-import math
 import resource
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, closing, nullcontext, suppress
 from functools import partial
-from itertools import islice
 from typing import Any
 
 import msgspec
 import psutil
 
-from unbroken.agent.fork_client import DataNotReproducible
 from unbroken.agent.preflight_runner.code_pages import BLOCK, Block, map_code, resident_code
 from unbroken.agent.preflight_runner.confinement import confine
 from unbroken.agent.preflight_runner.late_trials import LateTrials
 from unbroken.agent.preflight_runner.plain_loop_check import PlainLoopCheck
+from unbroken.agent.preflight_runner.same_data import check_same_data
 from unbroken.agent.preflight_runner.subprocesses import CallLog, NoAnswer, in_child, limit_growth
 from unbroken.checkpoint.shards import check_round_trip
 from unbroken.comm import frames
+from unbroken.data.watch import DataWatch
 from unbroken.errors import JobFailed, Refused
 from unbroken.job import Job
-from unbroken.numerics.batches import data_order, held_out
+from unbroken.numerics.batches import held_out
 from unbroken.numerics.calls import open_job
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, empty_model
@@ -38,12 +37,12 @@ from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.preflight.checks import all_rates
 from unbroken.preflight.checks.comparison import allowed_uses, compare_with_probes, layer_groups
 from unbroken.preflight.checks.counters import check_counters, check_optimizer_counters
-from unbroken.preflight.checks.dataset import SAMPLING_SECONDS, check_examples, sample_examples
+from unbroken.preflight.checks.dataset import SAMPLING_SECONDS, check_examples, first_batch_hashes, sample_examples
 from unbroken.preflight.checks.held_out import check_held_out
 from unbroken.preflight.checks.layers import check_no_modes
 from unbroken.preflight.checks.lr_schedules import check_learning_rate, check_rate_after_passes, learning_rates
 from unbroken.preflight.checks.whole_optimizer import check_whole_optimizer
-from unbroken.preflight.fingerprint import PreflightResult, bits_differences, example_of, job_differences
+from unbroken.preflight.fingerprint import PreflightResult, bits_differences, job_differences
 from unbroken.preflight.overwrites import spare_files_in
 from unbroken.preflight.profile import CallTimes
 from unbroken.preflight.profiling.assembly import assemble, source_digest
@@ -52,7 +51,6 @@ from unbroken.preflight.profiling.probe import LayerProbe, builder_signature, pr
 _RUNTIME_BYTES = 40 << 20  # What a worker's sockets, threads and kernels add to a process that has loaded the job.
 _RESERVED_BYTES = 96 << 20  # The same plus the threads' stacks, which are mapped but hardly touched.
 _MAX_GROWTH = 0.125  # A process that has grown by this fraction of a worker's memory probes no further layer.
-_RECHECK_ONE_IN = 8  # A restarted worker reloads one in this many of the examples that the preflight hashed.
 _LOAD_MARGIN = 10  # A worker may take this many times as long as the preflight to load the job, plus one timeout.
 _COUNTER_SECONDS, _COUNTER_PASSES = 20.0, 20  # Added up, the limit on a call while a layer's counters are tried.
 _WINDOW_DIVISOR = 3  # The plain loop holds as many layers at once as fit in a third of a worker's free memory.
@@ -81,7 +79,8 @@ def preflight(
         began, job = time.monotonic(), open_job(file, threads=False)
     loading = {STARTING: CallTimes(0.0, time.monotonic() - began)}
     result = _preflight(job, file, call_timeout, memory, saved_step, earlier_step)
-    return msgspec.structs.replace(result, call_times=result.call_times | loading)
+    first_batch = _hash_first_batch(job, file.arithmetic.threads, call_timeout)
+    return msgspec.structs.replace(result, call_times=result.call_times | loading, first_batch=first_batch)
 
 
 def _preflight(
@@ -228,6 +227,14 @@ def _hash_examples(model: Model, threads: int, log: CallLog) -> dict[int, str]:
     return examples
 
 
+def _hash_first_batch(job: Job, threads: int, call_timeout: float) -> dict[str, int]:
+    """A hang or crash in the held-out set is left for the first evaluation to report."""
+    with suppress(JobFailed):
+        hashes = partial(first_batch_hashes, empty_model(job))
+        return dict(in_child(lambda: "the data set", lambda: hashes().items(), tuple[str, int], threads, call_timeout))
+    return {}
+
+
 def _hash_rates(model: Model, probes: list[LayerProbe], threads: int) -> RateHashes:
     """A hang or crash in `learning_rate` ends the table, and is left for its step to report."""
 
@@ -266,6 +273,7 @@ def open_profiled(
     memory: int,
     restarted: bool,
     allow: Callable[[float], None] = lambda _: None,
+    watch: DataWatch | None = None,
 ) -> Job:
     """Loads the job for a worker, and refuses it if it has changed. A worker may start weeks after the preflight.
 
@@ -282,16 +290,7 @@ def open_profiled(
             raise Refused(f"A worker cannot start, because the job's files have changed: {differences[0]}.")
         allow(seconds)
     job = with_plan(open_job(file, older_run=profiled.older_run), profiled.optimizers)
-    if (data_order(job), held_out(job)) != (profiled.profile.order, profiled.profile.held_out):
-        raise Refused("A worker cannot start, because the data set is no longer as long as it was.")
-    known = profiled.bits.examples
-    count = math.ceil(len(known) / _RECHECK_ONE_IN) if restarted else min(len(known), 1)
-    for index, hashed in islice(sample_examples(empty_model(job)), count):
-        if known.get(index, hashed) != hashed:
-            if not restarted:
-                raise DataNotReproducible
-            example, of = example_of(index)
-            raise Refused(f"A worker cannot start, because example {example} of {of} has changed. Put it back.")
+    check_same_data(job, profiled, restarted, watch)
     map_code(profiled.code)
     return job
 

@@ -6,7 +6,7 @@ results      the recorded results that a resumed run must reproduce
 in_doubt     the steps that a failed spot check has put in doubt
 unmarked     failed spot checks that wait in notes until the store can be told
 checked_json the checksum of the small JSON files
-mends        sampled examples that the user has changed after a failure
+pins         the hashes of the data that the run uses
 footprints   the memory that PyTorch and the job take, which all of a run's coordinators plan with
 traces       the timelines that `--trace` records
 """

@@ -11,7 +11,6 @@ from unbroken.checkpoint.catalog import LARGEST_RECORD, RUN_RECORD, saved_steps
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger.changes import End, Resume
 from unbroken.checkpoint.records import checked_json
-from unbroken.checkpoint.records.mends import Mend
 from unbroken.checkpoint.records.model_record import record_model
 from unbroken.checkpoint.store import Owner, Store, open_store
 from unbroken.comm.messages import timeline_of
@@ -78,27 +77,23 @@ class Status(msgspec.Struct, frozen=True):
 
 
 def register_run(
-    store: Store, preflight: PreflightResult, computes: bool, changed_inputs: Callable[[bool], str] | None = None
+    store: Store, preflight: PreflightResult, computes: bool, changed_inputs: Callable[[], str] | None = None
 ) -> RunRecord:
     """Records a new run, or refuses a job that differs from the recorded one.
 
     `computes` is False for a host that only coordinates, whose processor does not matter. `changed_inputs` describes
-    how the data or the rates differ from the run's, and is told whether the run is new. It is slow, so it comes last.
+    how the data or the rates differ from the run's. It is slow, so it comes last.
     """
     proposed = RunRecord(secrets.token_hex(8), preflight.job, tuple(preflight.profile.layer_states()), preflight.file)
     run = _write_once(store, _RUN, proposed)
     _refuse(_explained(list(job_differences(run.job, preflight.job)), preflight))
     if computes:
         bits, here = _write_once(store, _BITS, preflight.bits), preflight.bits
-        mend = Mend.of(store, run.job.order, bits, here) if changed_inputs else None
-        if not mend:
+        # If only examples differ, `changed_inputs` knows whether they have been mended.
+        if not changed_inputs or any(bits_differences(msgspec.structs.replace(bits, examples={}), here)):
             _refuse(_explained(list(bits_differences(bits, here)), preflight))
-        if changed_inputs and (difference := changed_inputs(run.id == proposed.id)):
+        if changed_inputs and (difference := changed_inputs()):
             _refuse([difference])
-        if mend and not mend.claim():
-            _refuse(list(bits_differences(bits, here)))
-        if mend:
-            store.put(_BITS, _encode(msgspec.structs.replace(bits, examples=mend.examples)))
         record_model(store, preflight.model_record)
     return run
 

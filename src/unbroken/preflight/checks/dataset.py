@@ -3,10 +3,11 @@
 import time
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
+from functools import partial
 
 from unbroken.errors import JobFailed, Refused
-from unbroken.numerics.batch_hashes import example_digest
-from unbroken.numerics.batches import data_order, held_out
+from unbroken.numerics.batch_hashes import example_digest, part_hashes
+from unbroken.numerics.batches import data_order, held_out, load_batch, load_held_out
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.model import Model
 from unbroken.preflight.fingerprint import example_of
@@ -30,6 +31,22 @@ def sample_examples(model: Model) -> Iterator[tuple[int, str]]:
             return
 
 
+def first_batch_hashes(model: Model) -> dict[str, int]:
+    """The hash of each part of the first micro-batch of step 1, and of the held-out set's."""
+    loads = {"": partial(load_batch, model, model.order, 1, 0)}
+    if held_out(model.job):
+        loads["held-out "] = partial(load_held_out, model, 0, "")
+    hashes: dict[str, int] = {}
+    usual, model.loads_into_zeros = model.loads_into_zeros, True
+    for prefix, load in loads.items():
+        with suppress(JobFailed):
+            batch = load()
+            inputs = batch.inputs[0] if len(batch.inputs) == 1 else batch.inputs
+            hashes |= part_hashes(inputs, f"{prefix}input") | part_hashes(batch.target, f"{prefix}target")
+    model.loads_into_zeros = usual
+    return hashes
+
+
 def check_examples(model: Model, examples: Mapping[int, str]) -> None:
     """Reads sampled examples again, in a process that has read none: backwards, and first under another seed."""
     end = time.monotonic() + SAMPLING_SECONDS / 2
@@ -51,5 +68,5 @@ def check_examples(model: Model, examples: Mapping[int, str]) -> None:
 def _hash_example(model: Model, key: int) -> str:
     index, name = example_of(key)
     dataset, seed = (model.job.dataset, "sample") if key >= 0 else (model.job.eval_dataset, "held-out example")
-    with model.calls(name, "", seed, index):
+    with model.loading(), model.calls(name, "", seed, index):
         return example_digest(dataset[index])[:8]

@@ -1,0 +1,130 @@
+"""Compares this host's learning rates and batches with those of the steps in the run's history."""
+
+import math
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+
+from msgspec.structs import replace
+
+from unbroken.agent.preflight_runner.batch_reader import BatchReader, Unreadable
+from unbroken.checkpoint.catalog import saved_steps
+from unbroken.checkpoint.records import fingerprints, pins
+from unbroken.checkpoint.records.logs import read_backwards, read_recorded_results
+from unbroken.checkpoint.store import Store
+from unbroken.errors import Refused
+from unbroken.events import Failed, Stepped
+from unbroken.numerics.rate_hashes import RateHashes
+
+_SAMPLED_STEPS = 256
+"""The job's fingerprint has the rate of each step up to this one."""
+
+
+@dataclass
+class InputCheck:
+    """Its checks raise `Refused`, with a clause that says what differs."""
+
+    store: Store
+    from_save: int | None
+    warn: Callable[[str], None]
+
+    def __post_init__(self) -> None:
+        self._start = max(saved_steps(self.store), default=0) if self.from_save is None else self.from_save
+        recorded = read_recorded_results(self.store, self._start, self._damaged).steps
+        self._recomputed = [recorded[step] for step in sorted(recorded) if step > self._start]
+        self.trained = max(self._start, *recorded, 0)
+        """The last step that the run has reported."""
+        self.has_steps = bool(recorded)
+        """False for a new fork, which has only its first checkpoint."""
+        self._missing = 0
+        """The last step that the history has turned out to lack."""
+        self.has_old_hashes = fingerprints.has_old_hashes(self.store)
+
+    def check_rates(self, rates: RateHashes, live: bool) -> None:
+        """The rates of recorded steps must not change. Later ones may, unless the run is `live`."""
+        last = next(self._earlier_steps(), None)
+        for event in ([last] if last else []) + self._recomputed:
+            _check_rates_of(event, rates)
+        if live and (theirs := fingerprints.read_rates(self.store)) and (step := rates.first_difference(theirs)):
+            raise Refused(f"the learning rate of step {step} is not the one that the run's other hosts have")
+        compared = last.step if last and _is_comparable(rates, last) else 0
+        if self._start > max(compared, _SAMPLED_STEPS) and rates.constant is None:
+            self.warn(f"Only samples of the learning rates up to step {self._start} could be compared with the run's.")
+
+    def record_rates(self, rates: RateHashes, live: bool) -> None:
+        theirs = fingerprints.read_rates(self.store)
+        if theirs is None or (rates != theirs and (not live or rates.end > theirs.end)):
+            fingerprints.write_rates(self.store, rates)
+
+    def check_step(self, reader: BatchReader, rates: RateHashes, event: Stepped) -> None:
+        """Compares the inputs of one recorded step, as far as it can. It writes nothing."""
+        _check_rates_of(event, rates)
+        _, baseline = pins.read_baseline(self.store)
+        reader.look_for_padding()
+        with suppress(Unreadable):
+            self._check_batch(reader, event, baseline.since if baseline else event.step, math.inf)
+
+    def check_batches(self, reader: BatchReader, since: int, end: float) -> int:
+        """Loads the recorded steps again: those that will be recomputed, and then earlier ones, newest first.
+
+        It stops at the time `end`, or unless that is infinite, once it has seen every example. Returns the last step
+        that it could not compare, or 0. `since` is as in `Baseline`.
+        """
+        skipped = 0
+        for events in (self._recomputed, self._earlier_steps()):
+            for event in events:
+                if reader.has_seen_all and end < math.inf:
+                    return skipped
+                try:
+                    self._check_batch(reader, event, since, end)
+                except Unreadable:
+                    skipped = max(skipped, event.step)
+                    if reader.now() > end:
+                        return skipped
+        return max(skipped, self._missing)
+
+    def last_failure(self) -> Failed | None:
+        """The run's failure, if there has been no step since."""
+        outcomes = (e for e in read_backwards(self.store, self._damaged) if isinstance(e, Stepped | Failed))
+        return last if isinstance(last := next(outcomes, None), Failed) else None
+
+    def _check_batch(self, reader: BatchReader, event: Stepped, since: int, end: float) -> None:
+        is_old = event.step <= since
+        if not event.data or (is_old and (self.has_old_hashes or reader.loads_into_zeros)) or reader.now() > end:
+            raise Unreadable
+        if reader.matches(partial(reader.step, event.step, end), event.data):
+            return
+        if not (is_old and reader.step_of_first_format(event.step) == event.data):
+            raise Refused(
+                f"the data set differs: the batch of step {event.step} is not the one that the run trained on "
+                "(`unbroken history DIR --examples` lists its examples). To go on with other batches, fork the run "
+                "with --init-from"
+            )
+
+    def _damaged(self, message: str) -> None:
+        self.warn(f"{message} This host's data and rates cannot be compared with a step whose record is lost.")
+
+    def _earlier_steps(self) -> Iterator[Stepped]:
+        """The recorded steps that will not be computed again, newest first."""
+        due, early = self._start, dict[int, Stepped]()  # A run that went back and returned has lower steps later.
+        for event in read_backwards(self.store, self._damaged) if due else ():
+            if isinstance(event, Stepped) and event.step <= due:
+                early.setdefault(event.step, replace(event, examples=None))
+            while due in early:
+                yield early.pop(due)
+                if not (due := due - 1):
+                    return
+        if due:
+            self._missing = due
+            self.warn(f"The history lacks step {due}, so this host's data and rates cannot be compared with it.")
+        yield from (early[step] for step in sorted(early, reverse=True))
+
+
+def _check_rates_of(event: Stepped, rates: RateHashes) -> None:
+    if _is_comparable(rates, event) and rates.after(event.step) != event.rates:
+        raise Refused(f"the learning rates up to step {event.step} are not those that the run trained with")
+
+
+def _is_comparable(rates: RateHashes, event: Stepped) -> bool:
+    return bool(event.rates and rates.after(event.step) and (event.rates_from or not rates.is_random))

@@ -1,0 +1,13 @@
+"""Pins a job's data by its contents, so that no step counts on other data than the run's. Start at watch.py.
+
+pins       what a pin is, and how a step's pins compare with the run's
+watch      `DataWatch`, which gives the pins of all that a process has loaded since its last vote
+lone_watch the same for `unbroken reference`, which compares its pins itself
+finder     which files the loads have used, with `mappings` (the touched pages), `accesses` (files read unseen)
+           and `data_paths` (which files can be data at all)
+hashing    hashes those files, or only the used blocks of a mapped one, unless they are known not to have changed
+names      gives a file the same name on every host, wherever its copy lies
+memory     hashes the data that `job()` has read into memory or generated
+
+checkpoint/records/pins.py stores the pins. journal/pinned-data.md has the reasons for this design.
+"""

@@ -1,0 +1,225 @@
+"""Finds the files that a job's loads use. There are three ways to read a file, and each shows differently:
+
+opened     Python's audit hook reports each `open` during a load. The whole file counts as used.
+mapped     The page table shows which pages were touched, so only their blocks count.
+standing   The file stays open between loads, or `data_files` names it. Nothing shows which part is read.
+"""
+
+import fcntl
+import mmap
+import os
+import stat
+import sys
+import threading
+import time
+import traceback
+import weakref
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
+from functools import cache
+from pathlib import Path
+from types import FrameType
+from typing import Any
+
+from unbroken.data.accesses import Accesses
+from unbroken.data.data_paths import DataPaths
+from unbroken.data.mappings import Mapping, MappingTable, mapped_pages, parse_maps, read_maps
+from unbroken.data.pins import BLOCK_BYTES
+
+_WRITING = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND
+"""O_RDWR is not among them, since `numpy.memmap` opens a file that way by default."""
+_FEW_FILES, _FEW_BYTES = 64, 256 << 20
+"""Up to so many standing files simply count as used by every step."""
+_SCAN_SHARE = 0.01
+"""The page table is read before each vote, and after a load if that takes no more than this share of the time."""
+_OWN_CODE = f"{Path(__file__).parents[1]}/"
+_EVENTS = frozenset({"open", "mmap.__new__", "os.rename"})
+
+_finders: "weakref.WeakSet[FileFinder]" = weakref.WeakSet()
+"""An audit hook belongs to the process, and can never be removed."""
+
+
+@dataclass
+class Used:
+    whole: dict[str, None] = field(default_factory=dict)
+    """Paths, in the order in which they were found."""
+    blocks: dict[Mapping, set[int]] = field(default_factory=dict)
+    written: set[str] = field(default_factory=set)
+
+    def paths(self) -> list[str]:
+        """Of the files that were only read."""
+        return [path for path in (*(mapping.path for mapping in self.blocks), *self.whole) if path not in self.written]
+
+
+class FileFinder:
+    """Create it once the job is loaded, and before any example is."""
+
+    def __init__(self, paths: DataPaths, writable: Collection[str], run_directory: str = "") -> None:
+        """`writable` is `DataInMemory.writable`. Other writable mappings are no data: a database's locks, say."""
+        self._paths, self._used = paths, Used()
+        self._own_folder = os.path.realpath(run_directory) + "/" if run_directory else "/proc/"
+        self._loader: int | None = None
+        """The thread that is loading a batch, if one is."""
+        self._opened: dict[str, None] = {}
+        self._mapped_by_python = Counter[str]()
+        self._callers: list[FrameType] = []
+        """Of `mmap`. All three are of the current load."""
+        self._kept_alive: list[mmap.mmap] = []
+        """What those callers have mapped. A data set may map its file anew for each example."""
+        self._lines, self._scan_due = read_maps(), 0.0
+        mapped = (mapping for mapping in parse_maps(self._lines) if paths.may_be_data(mapping.path))
+        self._set_mappings(mapping for mapping in mapped if mapping.mode != "rw-s" or mapping.path in writable)
+        self._table.take_touched()  # What `job()` made of those pages is in memory, and is pinned there.
+        self._accounted_for, self._may_hold_more = set[str](), False
+        self._standing, self._accesses = [*paths.named, *self._held_files()], None
+        self._accounted_for.update(self._standing)
+        self._held: list[str] = []
+        """The files that loads have opened and kept open. Every step counts them as used."""
+        if len(self._standing) > _FEW_FILES or sum(map(os.path.getsize, self._standing)) > _FEW_BYTES:
+            with suppress(OSError):  # Then every step looks at all of them, which costs only time.
+                self._accesses = Accesses(self._standing)
+        _finders.add(self)
+        _install_hook()
+
+    def all_known(self) -> Used:
+        """All that the job has mapped, holds open or names, whether it has been used or not."""
+        blocks = {one: _blocks(one.offset, one.offset + one.end - one.start - 1) for one in self._mappings.values()}
+        return Used(dict.fromkeys([*self._standing, *self._held]), blocks)
+
+    @contextmanager
+    def loading(self) -> Iterator[None]:
+        """Goes around the calls of the data set and of `collate`."""
+        pages, descriptor = mapped_pages(), _free_descriptor()
+        self._loader = threading.get_ident()
+        try:
+            yield
+        finally:
+            self._loader = None
+            self._may_hold_more |= bool(self._opened)
+            variables = (value for frame in self._callers for value in frame.f_locals.values())
+            self._kept_alive += [value for value in variables if type(value) is mmap.mmap]
+            if self._mapped_by_python or pages != mapped_pages():
+                self._take_up_new_mappings()
+            if descriptor != _free_descriptor():
+                self._look_for_held_files()
+            if time.monotonic() >= self._scan_due:
+                self._note_touched()
+            self._used.whole |= self._opened
+            self._opened, self._mapped_by_python, self._callers = {}, Counter(), []
+
+    def ignore_other_files(self) -> None:
+        """Call it after layers have been built. The files that they have mapped or opened are no data."""
+        self._lines |= read_maps()
+        self._accounted_for |= set(self._held_files()) - {*self._held, *self._used.whole}
+
+    def take(self) -> Used:
+        """What has been used since the last call."""
+        self._note_touched()
+        if self._kept_alive:
+            self._kept_alive.clear()
+            self._drop_ended_mappings(read_maps())
+        if self._may_hold_more:
+            self._look_for_held_files()
+        used, self._used = self._used, Used()
+        read = self._accesses.take() if self._accesses else self._standing
+        used.whole |= dict.fromkeys([*read, *self._held])
+        used.written = set(filter(os.path.isfile, used.written))  # The others were temporary.
+        return used
+
+    def on_audit_event(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if self._loader is None or (self._loader != threading.get_ident() and _is_own_thread()):
+            return
+        if event == "mmap.__new__":
+            with suppress(OSError):  # The descriptor is -1 for plain memory.
+                self._mapped_by_python[os.readlink(f"/proc/self/fd/{arguments[0]}")] += 1
+                self._callers.append(sys._getframe(2))
+        elif not isinstance(given := arguments[event == "os.rename"], int):
+            if not self._paths.may_be_data(path := os.path.abspath(os.fsdecode(given))):
+                return
+            if event == "os.rename" or arguments[2] & _WRITING:
+                self._used.written |= {path, os.path.realpath(path)}
+            else:
+                self._opened[path] = None
+
+    def _set_mappings(self, mappings: Iterable[Mapping]) -> None:
+        self._mappings = {mapping.start: mapping for mapping in mappings}
+        self._table = MappingTable(self._mappings.values())
+
+    def _note_touched(self) -> None:
+        """Pages also leave the table if memory is short, or their file is rewritten. So the sooner the better."""
+        began = time.monotonic()
+        for mapping, first, last in self._table.take_touched():
+            self._used.blocks.setdefault(mapping, set()).update(_blocks(first, last))
+        self._scan_due = began + (time.monotonic() - began) / _SCAN_SHARE
+
+    def _take_up_new_mappings(self) -> None:
+        lines = read_maps()
+        new = [one for one in parse_maps(lines - self._lines) if self._paths.may_be_data(one.path)]
+        for ended in self._drop_ended_mappings(lines):  # Its pages can no longer tell what was read.
+            self._used.whole[ended.path] = None
+        new = [mapping for mapping in new if mapping.mode != "rw-s" or mapping.path in self._mapped_by_python]
+        if new:
+            self._set_mappings([*self._mappings.values(), *new])
+        # A file that was opened only to be mapped counts by its blocks. A header may have been read from the first.
+        alive = Counter(mapping.path for mapping in new)
+        only_mapped = {path for path, count in self._mapped_by_python.items() if alive[path] >= count}
+        if only_mapped:
+            self._opened = {path: None for path in self._opened if os.path.realpath(path) not in only_mapped}
+            for mapping in (mapping for mapping in new if mapping.path in only_mapped):
+                self._used.blocks.setdefault(mapping, set()).add(0)
+
+    def _drop_ended_mappings(self, lines: set[bytes]) -> list[Mapping]:
+        gone, self._lines = self._lines - lines, lines
+        if not gone:
+            return []
+        # The line of a mapping also changes if its file is renamed or deleted.
+        there = {(int(line.partition(b"-")[0], 16), int(line.split()[4])) for line in lines}
+        if ended := [one for one in self._mappings.values() if (one.start, one.inode) not in there]:
+            self._set_mappings(set(self._mappings.values()) - set(ended))
+        return ended
+
+    def _look_for_held_files(self) -> None:
+        self._used.whole |= dict.fromkeys(self._held)  # One that is closed now may have been read before.
+        self._held, self._may_hold_more = self._held_files(), False
+
+    def _held_files(self) -> list[str]:
+        """The files that are open only for reading, and are not mapped."""
+        held, mapped = [], {mapping.path for mapping in self._mappings.values()}
+        for descriptor in map(int, os.listdir("/proc/self/fd")):
+            with suppress(OSError):
+                if descriptor < 3 or fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY:
+                    continue
+                if (path := os.readlink(f"/proc/self/fd/{descriptor}")) in mapped or path in self._accounted_for:
+                    continue
+                is_data = self._paths.may_be_data(path) and not path.startswith(self._own_folder)
+                if is_data and stat.S_ISREG((status := os.fstat(descriptor)).st_mode) and status.st_nlink:
+                    held.append(path)
+        return held
+
+
+def _blocks(first_byte: int, last_byte: int) -> set[int]:
+    return set(range(first_byte // BLOCK_BYTES, last_byte // BLOCK_BYTES + 1))
+
+
+def _free_descriptor() -> int:
+    """The lowest. It changes if a library opens a file and keeps it open."""
+    os.close(descriptor := os.dup(2))
+    return descriptor
+
+
+def _is_own_thread() -> bool:
+    """Whether this thread is one of Unbroken's, such as the one that writes checkpoints, and not one of the job's."""
+    files = (frame.f_code.co_filename for frame, _ in traceback.walk_stack(sys._getframe()))
+    return any(file.startswith(_OWN_CODE) and file != __file__ for file in files)
+
+
+@cache
+def _install_hook() -> None:
+    def hook(event: str, arguments: tuple[Any, ...]) -> None:
+        if event in _EVENTS:
+            for finder in _finders:
+                finder.on_audit_event(event, arguments)
+
+    sys.addaudithook(hook)

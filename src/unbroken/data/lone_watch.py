@@ -1,0 +1,25 @@
+"""The pins of `unbroken reference`, which has no coordinator. They last as long as its process."""
+
+from msgspec.structs import replace
+
+from unbroken.data.memory import DataInMemory
+from unbroken.data.pins import describe_change
+from unbroken.data.watch import DataWatch
+from unbroken.errors import Refused
+from unbroken.job import Job
+
+
+class LoneWatch(DataWatch):
+    def __init__(self, run_directory: str) -> None:
+        super().__init__(run_directory=run_directory)
+
+    def begin(self, job: Job) -> None:
+        self.plan = replace(self.plan, writable=frozenset(DataInMemory(job).writable))
+        super().begin(job)
+        self.confirm(self.as_time_allows(self.pins_of(self.all_known())))
+
+    def check(self, when: str) -> None:
+        """Call it before a result is reported."""
+        if (used := self.report()).changed:
+            raise Refused(f"{when}, {describe_change(used.changed)}.")
+        self.confirm(used.pins)

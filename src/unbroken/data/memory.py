@@ -1,0 +1,259 @@
+"""Hashes the data that `job()` has read into memory or generated: all that the data sets and `collate` can reach.
+
+Only *bulk* counts: arrays, long texts, and containers of many items. A single number or name may be a rank, a folder
+or the job's `steps`. If it changes the examples, the samples of those show it.
+"""
+
+import ctypes
+import mmap
+import os
+import sys
+import sysconfig
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import cache, cached_property
+from itertools import islice
+from pathlib import Path
+from pickle import PickleBuffer
+from types import CodeType, FunctionType, MethodType, ModuleType
+from typing import Any
+
+import msgspec
+import numpy
+import torch
+from numpy.lib.array_utils import byte_bounds
+from torch import Tensor
+
+from unbroken.data.mappings import MappingTable, parse_maps, read_maps, starts_of_mappings_with
+from unbroken.device.host import tensor_digest
+from unbroken.job import Job
+from unbroken.numerics.digests import digest
+
+_FEW_ITEMS, _FEW_ENTRIES, _FEW_CHARACTERS = 16, 256, 1024
+"""The most that a list or an array, a dictionary, and a text can have without being bulk."""
+_DEEPEST = 40
+_WORTH_REMEMBERING = 64
+"""Values. A smaller object is hashed again each time it is reached."""
+_COPIED_BYTES = 64 << 20
+_SCALARS = (type(None), bool, int, float, complex, numpy.generic)
+_BUFFERS = (bytes, bytearray, memoryview, mmap.mmap, PickleBuffer)
+_SEQUENCES = (list, tuple, set, frozenset)
+_CLIENTS = {"boto3", "botocore", "fsspec", "gcsfs", "httpx", "requests", "s3fs", "tqdm", "urllib3", "wandb"}
+_WITHOUT_DATA = (sys.stdlib_module_names | _CLIENTS) - {
+    "__main__",
+    "argparse",
+    "array",
+    "collections",
+    "functools",
+    "types",
+}
+"""The packages whose objects hold no data, but state that may differ each time: loggers, pools and sessions."""
+_STANDARD_LIBRARY = sysconfig.get_path("stdlib") + "/"
+
+
+class DataInMemory:
+    """Create it before any example is loaded, since a load may fill a cache."""
+
+    def __init__(self, job: Job) -> None:
+        self.digests: dict[str, str] = {}
+        """By a name such as `dataset.tensors[0]`."""
+        self.writable: set[str] = set()
+        """The existing files that the data sets have mapped for writing, as `numpy.memmap` does by default."""
+        self._mapped = MappingTable(parse_maps(read_maps()))
+        self._seen: dict[int, object] = {}
+        self._known: dict[int, tuple[object, str]] = {}
+        """Both are by `id`, and keep the object alive so that no other gets its `id`."""
+        self._values = 0
+        for name in ("dataset", "eval_dataset", "collate"):
+            self._look_for_bulk(name, getattr(job, name), 0)
+        self._seen, self._known = {}, {}
+
+    def _look_for_bulk(self, name: str, value: object, depth: int) -> None:
+        if id(value) in self._seen or depth > _DEEPEST:
+            return
+        self._seen[id(value)] = value
+        if not _is_bulk(value):
+            for suffix, part in _parts(value):
+                self._look_for_bulk(name + suffix, part, depth + 1)
+        elif hashed := self._digest(value, depth):
+            self.digests[name] = hashed
+
+    def _digest(self, value: Any, depth: int) -> str:
+        """Empty for what is pinned as a file, or holds nothing."""
+        self._values += 1
+        if isinstance(value, _SCALARS):
+            return repr(value)
+        if isinstance(value, str | os.PathLike):
+            text = os.fsdecode(value)
+            return _without_folder(text) if _is_path(value) else digest(text.encode(errors="replace"))
+        if known := self._known.get(id(value)):
+            return known[1]
+        self._known[id(value)], before = (value, ""), self._values  # A value that contains itself ends here.
+        if isinstance(value, (Tensor, numpy.ndarray, *_BUFFERS)):
+            hashed = self._digest_of_array(value, depth)
+        else:
+            hashed = self._digest_of_parts(value, depth) if depth <= _DEEPEST else ""
+        if self._values - before < _WORTH_REMEMBERING:
+            del self._known[id(value)]
+        else:
+            self._known[id(value)] = value, hashed
+        return hashed
+
+    def _digest_of_parts(self, value: Any, depth: int) -> str:
+        if isinstance(value, (dict, *_SEQUENCES)) and len(value) > _FEW_ITEMS and _begins_plainly(value):
+            with suppress(TypeError, ValueError, OverflowError, RecursionError):  # A hundred times as fast.
+                self._values += len(value)
+                return digest(msgspec.msgpack.encode(value, order="deterministic"))
+        parts = value.items() if isinstance(value, dict) else (part for _, part in _parts(value))
+        hashes = [self._digest(part, depth + 1) for part in parts]
+        ordered = sorted(hashes) if isinstance(value, dict | set | frozenset) else hashes
+        return digest(" ".join(ordered).encode(errors="replace")) if any(hashes) else ""
+
+    def _digest_of_array(self, value: Any, depth: int) -> str:
+        if isinstance(value, _BUFFERS):
+            try:
+                value = numpy.frombuffer(memoryview(value), numpy.uint8)
+            except (ValueError, BufferError):  # It is closed, or has gaps.
+                return ""
+        if isinstance(value, numpy.ndarray) and value.dtype.hasobject:
+            return self._digest(value.tolist(), depth + 1)
+        if isinstance(value, Tensor) and value.is_nested:
+            return self._digest(value.unbind(), depth + 1)
+        if isinstance(value, Tensor) and value.layout != torch.strided:
+            entries = value.detach().to_sparse_coo().coalesce()
+            return self._digest((entries.indices(), entries.values()), depth + 1)
+        start, end = _bounds(value)
+        self._values += (end - start) >> 10
+        if not start or self._is_pinned_as_a_file(value, start):
+            return ""
+        if end - start > value.nbytes:  # It has gaps, which are no part of it.
+            rows = max(len(value) * _COPIED_BYTES // value.nbytes, 1)
+            pieces = (value[row : row + rows] for row in range(0, len(value), rows))
+            contents = [tensor_digest(p) if isinstance(p, Tensor) else digest(p.tobytes()) for p in pieces]
+        else:  # Windows may overlap, and a copy of those would be far larger than the data.
+            contents = [digest((ctypes.c_char * (end - start)).from_address(start))]
+        return digest(f"{value.dtype} {tuple(value.shape)} {contents}".encode())
+
+    def _is_pinned_as_a_file(self, value: object, start: int) -> bool:
+        for mapping in self._mapped.overlapping(start, start + 1):
+            if mapping.mode == "rw-s" and getattr(value, "mode", "") != "w+":
+                self.writable.add(mapping.path)
+            return mapping.mode != "rw-p" or mapping.start not in self._changed_mappings
+        return False
+
+    @cached_property
+    def _changed_mappings(self) -> set[int]:
+        """Private mappings that `job()` has written to. Their contents are no longer the file's."""
+        return starts_of_mappings_with(b"Anonymous")
+
+
+def _is_bulk(value: Any) -> bool:
+    if isinstance(value, Tensor):
+        return value.numel() > _FEW_ITEMS
+    if isinstance(value, numpy.ndarray):
+        return value.size > _FEW_ITEMS
+    if isinstance(value, (str, bytes, bytearray)):
+        return len(value) > _FEW_CHARACTERS
+    if isinstance(value, dict):
+        return len(value) > _FEW_ENTRIES
+    return len(value) > _FEW_ITEMS if isinstance(value, _SEQUENCES) else isinstance(value, _BUFFERS)
+
+
+def _bounds(value: Any) -> tuple[int, int]:
+    """The addresses of an array's first byte, and of the one after its last. Zeros if it has none in main memory."""
+    if not value.nbytes:
+        return 0, 0
+    if isinstance(value, numpy.ndarray):
+        return byte_bounds(value)
+    with suppress(RuntimeError):  # A tensor that wraps others has no memory of its own.
+        if value.is_cpu:
+            last = sum((size - 1) * stride for size, stride in zip(value.shape, value.stride(), strict=True))
+            return value.data_ptr(), value.data_ptr() + (last + 1) * value.element_size()
+    return 0, 0
+
+
+def _is_path(value: object) -> bool:
+    if isinstance(value, str) and "/" in value and "\n" not in value and len(value) <= _FEW_CHARACTERS:
+        return value.startswith("/") or " " not in value
+    return isinstance(value, os.PathLike)
+
+
+def _without_folder(path: str) -> str:
+    """A copy of the data may be in any folder. A name without a suffix is likely to be such a folder itself."""
+    return name if "." in (name := path.rpartition("/")[2]) else "/"
+
+
+def _begins_plainly(value: Any, depth: int = 0) -> bool:
+    """Whether a container's first item has only numbers, and texts that are no paths."""
+    if isinstance(value, (dict, *_SEQUENCES)) and depth < _DEEPEST:
+        items = value.items() if isinstance(value, dict) else value
+        is_record = depth and len(value) <= _FEW_ENTRIES
+        return all(_begins_plainly(item, depth + 1) for item in islice(items, None if is_record else 1))
+    return type(value) in (type(None), bool, int, float, str) and not _is_path(value)
+
+
+def _parts(value: Any) -> Iterator[tuple[str, object]]:
+    """What `value` refers to, each with the suffix for its name."""
+    if isinstance(value, (*_SCALARS, str, *_BUFFERS, Tensor, numpy.ndarray, torch.Generator)):
+        return
+    if isinstance(value, dict):
+        yield from ((f"[{key!r}]", item) for key, item in value.items())
+    elif isinstance(value, _SEQUENCES):
+        yield from ((f"[{position}]", item) for position, item in enumerate(value))
+    if isinstance(value, FunctionType):
+        yield from _named_by(value)
+    elif isinstance(value, MethodType):
+        yield from (("", value.__self__), ("", value.__func__))
+    elif isinstance(value, type):
+        own = (base for base in value.__mro__ if _is_own_module(base.__module__))
+        yield from ((f".{name}", item) for base in own for name, item in list(vars(base).items()))
+    elif isinstance(value, staticmethod | classmethod | property):
+        yield "", value.fget if isinstance(value, property) else value.__func__
+    elif _may_hold_data(str(type(value).__module__)):
+        yield from _state_of(value)
+        yield "", type(value)
+
+
+def _state_of(value: Any) -> Iterator[tuple[str, object]]:
+    """An object's attributes. For one that is written in C, what `pickle` would store."""
+    with suppress(Exception):
+        state: Any = object.__getstate__(value)  # The object's own `__getstate__` may close its files.
+        if attributes := {**(state[0] or {}), **state[1]} if isinstance(state, tuple) else state:
+            return ((f".{name}", item) for name, item in list(attributes.items()))
+    with suppress(Exception):
+        if not _is_own_module(type(value).__module__) and not isinstance(reduced := value.__reduce_ex__(5), str):
+            return (("", list(part) if isinstance(part, Iterator) else part) for part in reduced[1:])
+    return iter(())
+
+
+def _named_by(function: FunctionType) -> Iterator[tuple[str, object]]:
+    """The variables of a function's closure, and for the job's own code its defaults and the globals that it names."""
+    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+        with suppress(ValueError):  # The variable is not set.
+            yield f" > {name}", cell.cell_contents
+    if not _is_own_module(function.__module__):
+        return
+    yield " > defaults", (function.__defaults__, function.__kwdefaults__)
+    names = sorted(_names_in(function.__code__))
+    for name in (name for name in names if name in function.__globals__):
+        if not isinstance(found := function.__globals__[name], ModuleType):
+            yield f" > {name}", found
+        elif _is_own_module(found.__name__):
+            yield from ((f" > {name}.{other}", vars(found)[other]) for other in names if other in vars(found))
+
+
+def _names_in(code: CodeType) -> set[str]:
+    return set(code.co_names).union(*(_names_in(inner) for inner in code.co_consts if isinstance(inner, CodeType)))
+
+
+def _may_hold_data(module: str) -> bool:
+    return module.partition(".")[0] not in _WITHOUT_DATA and not module.startswith("numpy.random")
+
+
+@cache
+def _is_own_module(name: str | None) -> bool:
+    """Whether it is the job file, or another module that is no part of an installed package."""
+    if not (file := getattr(sys.modules.get(name or ""), "__file__", None)) or file.startswith(_STANDARD_LIBRARY):
+        return False
+    root = os.path.join(file, *[".."] * (1 + str(name).count(".") + file.endswith("__init__.py")))
+    return name == "unbroken_job" or not any(Path(os.path.abspath(root)).glob("*.dist-info"))

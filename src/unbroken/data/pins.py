@@ -1,0 +1,102 @@
+"""A pin is the hash of a data file, or of one block of it. The first step that uses the file sets it for the run."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+
+import msgspec
+
+from unbroken.data.names import FileNames
+from unbroken.events import Pin, Pins
+
+BLOCK_BYTES = 2 << 20
+"""A mapped file is pinned in blocks of this size. Runs have stored their hashes, so it must not change."""
+WRITTEN = Pin(0, 0)
+"""Stands for a file that the data set writes, such as a cache or a log. Its contents are not compared."""
+MOST_REMEMBERED = 250_000
+"""How many of the run's pins a worker keeps, in about 60 MB. It hashes any other block again whenever it uses it."""
+_SEPARATOR = "//"
+"""Comes between a file's name and the number of a block. No normalised path contains it."""
+
+
+class DataPlan(msgspec.Struct, frozen=True):
+    """What a host's check of its data passes on to its workers."""
+
+    names: FileNames = FileNames()
+    paths: FileNames = FileNames()
+    """From this host's paths to the run's names for the files, and back."""
+    pins: Pins = {}
+    """The run's pins so far, or the first of them. Those that this host has checked have the stamps of its copy."""
+    memory: dict[str, str] | None = None
+    """`DataInMemory.digests`, which each worker must find again. None if the data has not been checked."""
+    writable: frozenset[str] = frozenset()
+    """`DataInMemory.writable`."""
+    has_files: bool = False
+    loads_into_zeros: bool = False
+    """Whether batches have uninitialised padding."""
+
+
+class DataUsed(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The files that one worker has read for a step."""
+
+    pins: Pins = {}
+    changed: str = ""
+    """A key for which the worker knows another pin. A new coordinator may not have read the run's pins yet."""
+
+
+def block_key(name: str, block: int) -> str:
+    return f"{name}{_SEPARATOR}{block}"
+
+
+def split_key(key: str) -> tuple[str, int | None]:
+    """The file's name, and the block's number unless the key stands for the whole file."""
+    name, separator, block = key.rpartition(_SEPARATOR)
+    return (name, int(block)) if separator and name else (key, None)
+
+
+def describe_key(key: str) -> str:
+    name, block = split_key(key)
+    return name if block is None else f"{name} (from byte {block * BLOCK_BYTES})"
+
+
+def changed_keys(pinned: Mapping[str, Pin], found: Mapping[str, Pin]) -> list[str]:
+    """The keys for which `found` has other contents than are `pinned`."""
+    differing = (key for key, pin in found.items() if pinned.get(key, pin).contents != pin.contents)
+    return [key for key in differing if not is_written(key, pinned, found)]
+
+
+def is_written(key: str, *tables: Mapping[str, Pin]) -> bool:
+    name, _ = split_key(key)
+    return any(table.get(name) == WRITTEN for table in tables)
+
+
+def add_pins(pinned: Pins, new: Mapping[str, Pin]) -> None:
+    """The first contents stay, unless the file turns out to be written. A later stamp replaces an earlier one."""
+    for key, pin in new.items():
+        if pin == WRITTEN or pinned.get(key, pin).contents == pin.contents:
+            pinned[key] = pin
+
+
+def new_pins(pinned: Mapping[str, Pin], by_worker: Iterable[Pins]) -> Pins:
+    """What a step adds to the run's pins, once no worker's differ.
+
+    If all the workers that read a file have the same new stamp, they share a copy, and others need not read it again.
+    """
+    found: dict[str, set[Pin]] = defaultdict(set)
+    for used in by_worker:
+        for key, pin in used.items():
+            if not is_written(key, pinned):
+                found[key].add(pin)
+    news = {}
+    for key, pins in found.items():
+        pin = WRITTEN if WRITTEN in pins else max(pins)
+        if key not in pinned or pin == WRITTEN or (len(pins) == 1 and pin.stamp not in (0, pinned[key].stamp)):
+            news[key] = pin
+    return news
+
+
+def describe_change(key: str) -> str:
+    """A clause for an error message."""
+    return (
+        f"the data set differs: the copy of {describe_key(key)} does not have the contents that the run has pinned. "
+        "Put the run's data back, or fork the run with --init-from. If the file is no data, name it in `unpinned_files`"
+    )

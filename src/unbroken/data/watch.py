@@ -1,0 +1,168 @@
+"""Watches a process's loads, and gives the pins of the files that they have used. Each vote carries those pins."""
+
+import os
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import AbstractContextManager, nullcontext, suppress
+from itertools import islice
+
+from unbroken.data import hashing, mappings
+from unbroken.data.data_paths import DataPaths
+from unbroken.data.finder import FileFinder, Used
+from unbroken.data.pins import (
+    BLOCK_BYTES,
+    MOST_REMEMBERED,
+    WRITTEN,
+    DataPlan,
+    DataUsed,
+    add_pins,
+    block_key,
+    changed_keys,
+    is_written,
+    split_key,
+)
+from unbroken.events import Pin, Pins
+from unbroken.job import Job
+from unbroken.numerics.digests import keyed
+
+Found = Iterator[tuple[str, Pin]]
+
+_START_SECONDS = 1.0
+"""How long a start may hash files that no step has used yet."""
+
+
+class _OutOfTime(Exception):
+    pass
+
+
+class DataWatch:
+    """It watches nothing until `begin`."""
+
+    def __init__(self, plan: DataPlan | None = None, run_directory: str = "") -> None:
+        self.plan, self._run_directory = plan or DataPlan(), run_directory
+        self.each_block: Callable[[], AbstractContextManager[object]] = nullcontext
+        """Goes around each read. A worker makes it a call of its own, so that a large file is not taken for a hang."""
+        self._finder: FileFinder | None = None
+        self._of_run: Pins = dict(self.plan.pins)
+        self._own: Pins = {}
+        """What this process has hashed, with the stamps of its own copy."""
+        self._unconfirmed: Pins = {}
+        """The data set may cache what it has read, so a pin is reported until a step with it has been decided."""
+        self._loading_since: float | None = None
+        self._changed_meanwhile = False
+
+    def begin(self, job: Job) -> None:
+        """Call it once the job is loaded, and before any example is."""
+        self._finder = FileFinder(DataPaths(job), self.plan.writable, self._run_directory)
+
+    def loading(self) -> AbstractContextManager[None]:
+        """For `Model.loading`."""
+        self._loading_since = self._loading_since or time.time()
+        return self._finder.loading() if self._finder else nullcontext()
+
+    def ignore_other_files(self) -> None:
+        """Call it after layers have been built. The files that they have mapped or opened are no data."""
+        if self._finder:
+            self._finder.ignore_other_files()
+
+    def report(self, disputed: Iterable[str] = (), load_again: Callable[[], None] = lambda: None) -> DataUsed:
+        """For a vote. It also has the `disputed` keys, whether they were used or not.
+
+        A file that has changed during the loads may have been put back since. `load_again` then repeats the loads.
+        """
+        self._changed_meanwhile = False
+        self._unconfirmed.update(self.pins_of(self.take_used()))
+        if self._changed_meanwhile:
+            load_again()
+            self._unconfirmed.update(self.pins_of(self.take_used()))
+        self._unconfirmed.update(self.pins_of_keys(key for key in disputed if key not in self._unconfirmed))
+        self._loading_since = None
+        return DataUsed(dict(self._unconfirmed), min(changed_keys(self._of_run, self._unconfirmed), default=""))
+
+    def confirm(self, new: Mapping[str, Pin]) -> None:
+        """Call it with each decision's pins."""
+        self._unconfirmed.clear()
+        add_pins(self._of_run, dict(islice(new.items(), max(MOST_REMEMBERED - len(self._of_run), 0))))
+
+    def know(self, pins: Mapping[str, Pin]) -> None:
+        """Takes all of the run's pins, so that no file with one of their stamps is read."""
+        self._of_run = dict(pins)
+
+    def take_used(self) -> Used:
+        return self._finder.take() if self._finder else Used()
+
+    def all_known(self) -> Used:
+        return self._finder.all_known() if self._finder else Used()
+
+    def as_time_allows(self, found: Found, now: Callable[[], float] = time.monotonic) -> Pins:
+        """As many as a start can wait for. A file that cannot be read is left for its step to report."""
+        end, usual, pins = now() + _START_SECONDS, self.each_block, Pins()
+
+        def check_time() -> AbstractContextManager[None]:
+            if now() > end:
+                raise _OutOfTime
+            return nullcontext()
+
+        self.each_block = check_time
+        with suppress(_OutOfTime, OSError):
+            for key, pin in islice(found, MOST_REMEMBERED):
+                pins[key] = pin
+                check_time()
+        self.each_block = usual
+        return pins
+
+    def pins_of(self, used: Used) -> Found:
+        names = self.plan.names
+        written = {names(path): WRITTEN for path in used.written}
+        yield from ((name, pin) for name, pin in written.items() if self._of_run.get(name) != WRITTEN)
+        for mapping, blocks in used.blocks.items():
+            if not is_written(name := names(mapping.path), self._of_run, written):
+                yield from self._pins_of_mapping(mapping, name, blocks)
+        for path in used.whole:
+            # A file that is gone was a temporary one, or a cache that the data set has looked for in vain.
+            if not is_written(name := names(path), self._of_run, written) and (status := hashing.regular_status(path)):
+                yield from self._pins_of_file(path, status, name, None)
+
+    def pins_of_keys(self, keys: Iterable[str]) -> Found:
+        """Those of this host's copies, where it has them."""
+        for name, block in map(split_key, keys):
+            if status := hashing.regular_status(path := self.plan.paths(name)):
+                yield from self._pins_of_file(path, status, name, block)
+
+    def _pins_of_mapping(self, mapping: mappings.Mapping, name: str, blocks: Iterable[int]) -> Found:
+        status = hashing.regular_status(mapping.path)
+        for block in blocks:
+            if status and status.st_ino == mapping.inode:
+                yield from self._pins_of_file(mapping.path, status, name, block)
+                continue
+            with self.each_block():
+                contents = hashing.hash_mapped_block(mapping, block)
+            mappings.MappingTable([mapping]).take_touched()  # That reading must not count as a use.
+            yield block_key(name, block), Pin(contents, 0)
+
+    def _pins_of_file(self, path: str, status: os.stat_result, name: str, block: int | None) -> Found:
+        """The pin of one `block`, or of the whole file."""
+        key, is_small = name if block is None else block_key(name, block), status.st_size <= BLOCK_BYTES
+        stamp = hashing.stamp_of(status, is_cheap_to_hash=is_small or block is not None)
+        known = [pin for pin in (self._own.get(key), self._of_run.get(key)) if pin and stamp and pin.stamp == stamp]
+        if known:
+            self._note_change(status)
+            yield key, known[0]
+            return
+        hashes = {}
+        for number in range(status.st_size // BLOCK_BYTES + 1) if block is None else [block]:
+            with self.each_block():
+                hashes[number] = hashing.hash_block(path, number)
+        self._note_change(hashing.regular_status(path) or status)
+        pin = Pin(keyed(*hashes.values()) if block is None else hashes[block], stamp)
+        if stamp and (len(self._own) < MOST_REMEMBERED or len(hashes) > 1):
+            self._own[key] = pin
+        yield key, pin
+        if block is None:  # Another process may have mapped this file, and so have pinned its blocks.
+            parts = {block_key(name, number): Pin(contents, 0) for number, contents in hashes.items()}
+            yield from ((part, parts[part]) for part in changed_keys(self._of_run, parts))
+
+    def _note_change(self, status: os.stat_result) -> None:
+        slack = hashing.CLOCK_SECONDS
+        if self._loading_since and self._loading_since - slack < status.st_ctime < time.time() + slack:
+            self._changed_meanwhile = True
