@@ -16,7 +16,8 @@ For the other hosts, the coordinator of such a run opens a second port with the 
 
 **What remains.** With `--ports`, an older host that has no workers, was already running, or joins a `run`. The range need have no room for a second port, and a worker that finds none is restarted for ever.
 
-**Test.** `tests/checkpoint/test_revision.py::test_a_cluster_that_resumes_a_run_of_the_first_revision_turns_older_hosts_away`.
-`tests/agent/test_newcomers.py::test_a_host_from_before_the_salted_keys_is_told_too` is expected to fail with `--ports`. The second port was also tried with a real host of fae5830.
+**Test.** None.
 
 **Cost.** One more open port in a run of revision 1. fae5830 cannot resume such a run, even before its first new checkpoint. Stop all hosts before you upgrade any.
+
+**Since then.** There is [only one arithmetic](../one-arithmetic.md). The second port and the mark in `arithmetic.json` went with revision 1, since they only served hosts that are two versions behind. Upgrade all hosts together.

@@ -13,6 +13,8 @@ A mean that was multiplied by a fixed count on purpose looks just like one that 
 
 A run whose evaluation has a memory has trained rightly, so it goes on. Its new `evaluated` events have the loss `null`, instead of one that depends on the layout.
 
-**Test.** `tests/preflight/test_hidden_state.py::test_a_run_of_the_first_revision_is_refused_only_if_its_auxiliary_loss_was_weakened`, `tests/checkpoint/test_revision.py::test_a_run_of_the_first_revision_goes_on_though_its_evaluations_are_not_exact`
+**Test.** `tests/preflight/test_hidden_state.py::test_an_injected_loss_is_refused_however_it_is_weighted`
 
 **Cost.** One more pass in the preflight of such a run. A few sound runs need that one line in their job.
+
+**Since then.** There is [only one arithmetic](../one-arithmetic.md). Such a job is refused in an older run as in a new one.

@@ -13,6 +13,6 @@ counting the variants of layers that are gone.
 For a run of revision 1, the preflight also runs each compiled kind of layer and its update in eager mode. If the bits are the same, falling back did the run no harm, and it gets the limit of 256.
 If they differ, its bits depended on the layout from the ninth variant on. It stops there with the reason, as before, and goes on if the job raises the limit.
 
-**Test.** In `tests/preflight/test_recompute.py`: `test_a_compiled_layer_may_come_to_a_worker_any_number_of_times` and `test_an_older_run_passes_8_variants_unless_eager_mode_had_other_bits`.
+**Test.** In `tests/preflight/test_recompute.py`: `test_a_compiled_layer_may_come_to_a_worker_any_number_of_times`.
 
 **Cost.** Two more builds and four passes for each kind of layer in the preflight of a compiled job of revision 1. The variants of layers that are gone stay in memory.

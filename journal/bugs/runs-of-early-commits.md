@@ -10,7 +10,9 @@ Severity: lost work. Status: fixed.
 **Fix.** The two older forms are now revisions -1 and 0 of the arithmetic. If a run that recorded revision 1 has other layer hashes than the preflight finds, `run`, `join` and `replay`
 try those two, and take one only if every layer's hash then matches. Such a run's checkpoints still lack extra state, so it is refused, or stops, if that state changes.
 
-**Test.** `tests/golden/test_golden.py::test_a_run_from_before_extra_state_was_saved_resumes`, `tests/checkpoint/test_optimizer_state.py::test_an_early_run_is_refused_if_its_extra_state_changes`
+**Test.** `tests/golden/test_golden.py::test_a_run_from_before_extra_state_was_saved_goes_on_as_a_fork`
 
 **Cost.** Up to two more preflights for such a run, and before an edited job is refused in a run of revision 1. A run from before Unbroken had its own matrix product needs `UNBROKEN_PRODUCTS=stock`, as its refusal says.
 Runs of b700613, 0359964 and 5f69e10 also resume with their own bits. One of 744e4cb, from before the project had a README or a first version, is still refused.
+
+**Since then.** There is [only one arithmetic](../one-arithmetic.md). Revisions -1 and 0 are gone, and such a run goes on as a fork, with the same bits.

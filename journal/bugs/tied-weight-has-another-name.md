@@ -8,6 +8,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** Revision 2 gives `optimizer` the name in the earliest layer. Checkpoints keep the other name.
 
-**Test.** `tests/preflight/test_whole_optimizer.py::test_a_recipe_trains_as_in_the_plain_loop`, `tests/preflight/test_whole_optimizer.py::test_an_earlier_run_that_trained_wrongly_is_refused`
+**Test.** `tests/preflight/test_whole_optimizer.py::test_a_recipe_trains_as_in_the_plain_loop`, `tests/golden/test_older_runs.py`
 
 **Cost.** An earlier run is refused if the name changes a setting.

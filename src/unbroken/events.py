@@ -48,6 +48,15 @@ class Started(_Event, frozen=True, tag="started"):
     discards_from: int = 0  # If --forget-run began the timeline for a backup, the first step that the backup lacked.
 
 
+class Forked(_Event, frozen=True, tag="forked"):
+    """The run began with another's checkpoint. Only `unbroken history` shows this, from the run's record."""
+
+    parent: str  # The parent's directory.
+    run: str  # The parent's id.
+    step: int
+    hash: str
+
+
 class LaidOut(_Event, frozen=True, tag="layout", omit_defaults=False):
     """The workers were assigned to pipeline stages. `generation` numbers the layouts of a run."""
 
@@ -154,7 +163,9 @@ class Failed(_Event, frozen=True, tag="failed"):
     rejected: int | None = None  # A step that was applied but not recorded, since its hash contradicts the history.
 
 
-Event = Started | LaidOut | Stepped | Evaluated | Saved | Evicted | Paused | Restored | Finished | Warned | Failed
+Event = (
+    Forked | Started | LaidOut | Stepped | Evaluated | Saved | Evicted | Paused | Restored | Finished | Warned | Failed
+)
 
 
 def is_overtaken(event: Event, shown: Saved | None) -> bool:

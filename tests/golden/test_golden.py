@@ -56,8 +56,11 @@ def test_a_checkpoint_of_that_commit_resumes(old_run: Path, flags: tuple[object,
 
 
 @pytest.mark.parametrize("name", ["before-eed2d49", "before-39609cd"])
-def test_a_run_from_before_extra_state_was_saved_is_not_resumed(name: str, tmp_path: Path) -> None:
+def test_a_run_from_before_extra_state_was_saved_goes_on_as_a_fork(name: str, tmp_path: Path) -> None:
+    """The parents of those commits wrote the directories, and ended with this hash when they ran all 6 steps."""
     directory, job = extracted(ARCHIVE.with_name("early.tar.xz"), name, tmp_path), ARCHIVE.with_name("early_job.py")
-    flags = "--set", "steps=6", "--arithmetic", "portable", "--workers", 2, "--json"
-    unbroken("run", job, "--dir", directory, *flags, status=2)
+    flags = "--set", "steps=6", "--arithmetic", "portable", "--json"
+    assert f"--init-from {directory}" in unbroken("run", job, "--dir", directory, *flags, status=2).errors
+    fork = unbroken("run", job, "--dir", tmp_path / "fork", "--init-from", directory, *flags)
+    assert [event["hash"] for event in fork.all("finished")] == ["7e7dc7f8e20331693266ca7af6e29bd7"]
     unbroken("verify", directory)

@@ -21,7 +21,7 @@ import psutil
 from unbroken.agent.job_processes import kill_with_descendants
 from unbroken.agent.linux import die_with_parent, read_whole
 from unbroken.agent.whereabouts import explain_wait
-from unbroken.comm.settings import Credentials, Settings
+from unbroken.comm.settings import Credentials, InitFrom, Settings
 from unbroken.comm.system import STOP_SIGNALS
 from unbroken.coordinator.election import Candidacy
 from unbroken.data.pins import DataPlan
@@ -59,6 +59,14 @@ class DataCheckRole(msgspec.Struct, frozen=True, tag="ub-data-check"):
     samples: Samples
     live: bool  # Whether other hosts may be in the run.
     is_brief: bool = False  # Whether to load only what the preflight has loaded, since other loads hung or crashed.
+
+
+class InitFromRole(msgspec.Struct, frozen=True, tag="ub-init-from"):
+    """Copies the checkpoint that --init-from names, and answers with an `Answer[Origin]`."""
+
+    settings: Settings
+    preflight: PreflightResult
+    flag: InitFrom
 
 
 class DataFinding(msgspec.Struct, frozen=True):
@@ -103,8 +111,8 @@ class RelayRole(msgspec.Struct, frozen=True, tag="ub-relayer"):
     credentials: Credentials
 
 
-Role = PreflightRole | DataCheckRole | WorkerRole | CheckerRole | CandidateRole | RelayRole
-JOB_ROLES = (PreflightRole, DataCheckRole, WorkerRole, CheckerRole)
+Role = PreflightRole | InitFromRole | DataCheckRole | WorkerRole | CheckerRole | CandidateRole | RelayRole
+JOB_ROLES = (PreflightRole, InitFromRole, DataCheckRole, WorkerRole, CheckerRole)
 """The roles that run the job's code."""
 
 
@@ -237,7 +245,7 @@ class ForkClient:
                 self._start()
         raise UnbrokenError("Could not start a process. Is PyTorch installed, and is there memory left?")
 
-    def run(self, role: PreflightRole | DataCheckRole) -> bytes:
+    def run(self, role: PreflightRole | InitFromRole | DataCheckRole) -> bytes:
         """Runs a process to its end, and returns the answer that it wrote."""
         with open(os.memfd_create("unbroken-answer"), "rb") as answer, open(os.memfd_create("unbroken-place")) as place:
             child, began = self.start(role, answer.fileno(), place.fileno()), time.monotonic()

@@ -16,6 +16,7 @@ import torch
 
 from unbroken.agent import fork_client
 from unbroken.agent.fork_client import Answer, DataNotReproducible, Role
+from unbroken.agent.init_from.copying import copy_checkpoint
 from unbroken.agent.job_processes import ignore_sigterm, let_forks_be_terminated
 from unbroken.agent.linux import fork_for, read_whole
 from unbroken.agent.preflight_runner.data_check import check_inputs
@@ -108,15 +109,14 @@ def run_role(role: Role, agent: socket.socket, descriptors: list[int]) -> None:
         let_forks_be_terminated()
     match role:
         case fork_client.PreflightRole(settings, saved_step):
-            try:
-                loading = noting_whereabouts(descriptors[1], f"loading {settings.job.path}")
-                earlier = partial(earlier_step, settings, saved_step)
-                timeout = _call_timeout(settings)
-                result = Answer(preflight(settings.job, timeout, settings.memory, saved_step, loading, earlier))
-            except UnbrokenError as error:
-                result = Answer(error=(error.status, str(error)))
-            with open(descriptors[0], "wb") as answer:
-                answer.write(msgspec.msgpack.encode(result))
+            loading = noting_whereabouts(descriptors[1], f"loading {settings.job.path}")
+            earlier, timeout = partial(earlier_step, settings, saved_step), _call_timeout(settings)
+            _answer(
+                descriptors[0], partial(preflight, settings.job, timeout, settings.memory, saved_step, loading, earlier)
+            )
+        case fork_client.InitFromRole():
+            with noting_whereabouts(descriptors[1], f"copying the checkpoint of {role.flag}"):
+                _answer(descriptors[0], partial(_copy_checkpoint, role))
         case fork_client.DataCheckRole(settings):
             with noting_whereabouts(descriptors[1], "loading the job's data, to compare it with the run's"):
                 check_inputs(role, _call_timeout(settings), descriptors[0])
@@ -138,6 +138,21 @@ def run_role(role: Role, agent: socket.socket, descriptors: list[int]) -> None:
             stand(role.candidacy, agent)
         case fork_client.RelayRole():
             relay_for_others(role.settings, role.credentials, agent)
+
+
+def _copy_checkpoint(role: fork_client.InitFromRole) -> object:
+    settings = role.settings
+    job = open_profiled(settings.job, role.preflight, _call_timeout(settings), settings.memory, restarted=False)
+    return copy_checkpoint(job, role.preflight, settings.directory, settings.deadline, role.flag)
+
+
+def _answer(descriptor: int, compute: Callable[[], object]) -> None:
+    try:
+        result = Answer(compute())
+    except UnbrokenError as error:
+        result = Answer(error=(error.status, str(error)))
+    with open(descriptor, "wb") as answer:
+        answer.write(msgspec.msgpack.encode(result))
 
 
 def _call_timeout(settings: Settings) -> float:

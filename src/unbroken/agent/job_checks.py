@@ -9,10 +9,20 @@ import msgspec
 from msgspec.structs import replace
 
 from unbroken.agent import older_runs
-from unbroken.agent.fork_client import Answer, CheckerRole, DataCheckRole, DataFinding, ForkClient, PreflightRole
+from unbroken.agent.fork_client import (
+    Answer,
+    CheckerRole,
+    DataCheckRole,
+    DataFinding,
+    ForkClient,
+    InitFromRole,
+    PreflightRole,
+)
 from unbroken.agent.host import Host
+from unbroken.agent.init_from import start as init_from
 from unbroken.agent.spot_checks.source_snapshot import read_sources
 from unbroken.checkpoint import catalog
+from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records.fingerprints import has_old_hashes
 from unbroken.checkpoint.records.footprints import agree_on_footprint, like_footprint, read_footprints
 from unbroken.checkpoint.records.run import (
@@ -22,8 +32,8 @@ from unbroken.checkpoint.records.run import (
     register_run,
 )
 from unbroken.checkpoint.store import Store, StoreError
-from unbroken.comm.settings import Settings
-from unbroken.errors import Damaged, Refused
+from unbroken.comm.settings import InitFrom, Settings
+from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.plan.planner import Planner
 from unbroken.preflight.fingerprint import PreflightResult, Samples
 from unbroken.preflight.profile import JobProfile
@@ -45,6 +55,9 @@ def check_job(host: Host) -> CheckedJob:
     saved, footprints = 0, list[int]()
     with suppress(StoreError):
         saved, footprints = _saved_step(host.store), read_footprints(host.store)
+    with suppress(StoreError):
+        flag, directory = host.settings.init_from, host.settings.directory
+        saved = saved or init_from.expected_step(flag, host.store, directory, host.stack, refuses=host.is_local)
     preflight = preflight_job(host.fork_client, host.settings, saved)
     checker = CheckerRole(host.settings, preflight, read_sources(preflight))
     _fitting_profile(preflight, like_footprint(footprints, preflight.profile.footprint), host.settings)
@@ -66,9 +79,19 @@ def match_run(host: Host, preflight: PreflightResult) -> RunRecord:
     """Records a new run in --dir, or refuses a job or data that differ from those of the run there."""
     samples = Samples(preflight.bits.examples, preflight.first_batch)
     changed = partial(_changed_inputs, host, DataCheckRole(host.settings, preflight.rates, samples, not host.is_local))
-    run = register_run(host.store, preflight, host.settings.workers > 0, changed)
+    register = partial(register_run, host.store, preflight, host.settings.workers > 0, changed)
+    copy = partial(_copy_parent_s_checkpoint, host, preflight)
+    run = init_from.open_or_begin(
+        host.settings.init_from, host.store, host.settings.directory, preflight, copy, register
+    )
     host.use_only_run(run.id)
     return run
+
+
+def _copy_parent_s_checkpoint(host: Host, preflight: PreflightResult, flag: InitFrom) -> Origin | None:
+    if not (data := host.fork_client.run(InitFromRole(host.settings, preflight, flag))):
+        raise JobFailed(f"The process that copied the checkpoint of {flag} has died. The same command goes on with it.")
+    return msgspec.msgpack.decode(data, type=Answer[Origin]).result()
 
 
 def agree_with_other_hosts(host: Host, preflight: PreflightResult) -> PreflightResult:

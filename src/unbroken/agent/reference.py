@@ -3,13 +3,15 @@
 import math
 import time
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 from typing import cast
 
 from unbroken import events
 from unbroken.agent import older_runs
 from unbroken.agent.fork_server import warm_up
+from unbroken.agent.init_from import start as init_from
+from unbroken.agent.init_from.copying import copy_checkpoint
 from unbroken.agent.memory_limit import memory_share
 from unbroken.agent.preflight_runner.runner import open_profiled, preflight
 from unbroken.agent.preflight_runner.subprocesses import NoAnswer, in_child
@@ -17,7 +19,7 @@ from unbroken.agent.startup_checks import claim_directory
 from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger.changes import GoBack
-from unbroken.checkpoint.manifest import Manifest, shard_prefix
+from unbroken.checkpoint.manifest import Manifest, damaged, shard_prefix
 from unbroken.checkpoint.records.logs import (
     Evidence,
     evidence_log,
@@ -28,9 +30,10 @@ from unbroken.checkpoint.records.logs import (
 )
 from unbroken.checkpoint.records.results import unbound
 from unbroken.checkpoint.records.run import open_registered, record_later_rates, register_run
-from unbroken.checkpoint.shards import serialise, write_shard
-from unbroken.checkpoint.store import Store, open_store
+from unbroken.checkpoint.shards import read_layer_states, serialise, write_shard
+from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.comm.messages import SequenceNumber, first_generation, first_term
+from unbroken.comm.settings import InitFrom
 from unbroken.data.lone_watch import LoneWatch
 from unbroken.errors import Damaged, Refused
 from unbroken.numerics.digests import model_hash
@@ -41,20 +44,27 @@ from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.torch_private import forbid_eager_fallback
 
 _FLUSH_SECONDS = 1.0
+_STORE_DEADLINE = 5.0  # Seconds, as the default of --deadline.
 
 
-def reference(file: JobFile, directory: str, show: Callable[[events.Event], None]) -> None:
-    """Always starts from step 0, since resumed runs are checked against it."""
-    preflight = preflight_in_child(file)
+def reference(
+    file: JobFile, directory: str, show: Callable[[events.Event], None], fork_of: InitFrom | None = None
+) -> None:
+    """Always starts from step 0, or from a fork's first checkpoint, since resumed runs are checked against it."""
     store = open_store(directory)
     with ExitStack() as stack:
+        with suppress(StoreError):  # `claim_directory` reports that.
+            init_from.expected_step(fork_of, store, directory, stack, refuses=True)
+        preflight = preflight_in_child(file)
         claim_directory(store, directory, stack, alone=True)
         _refuse_a_run_s_directory(store, directory)
         preflight = older_runs.guarded(preflight, store, directory)
         data = LoneWatch(directory)
         job = open_profiled(file, preflight, math.inf, memory_share(1), restarted=False, watch=data)
         forbid_eager_fallback(stop=True)
-        run = register_run(store, preflight, computes=True)
+        copy = partial(copy_checkpoint, job, preflight, directory, _STORE_DEADLINE)
+        register = partial(register_run, store, preflight, True, None)
+        run = init_from.open_or_begin(fork_of, store, directory, preflight, copy, register)
         store = open_registered(directory, run.id)
         if catalog.newest_step(store) > job.steps:
             raise Refused(f"{directory} holds a checkpoint beyond the job's {job.steps} steps. Use another --dir.")
@@ -77,7 +87,7 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
                 recorded.check_evaluation(evaluated := events.Evaluated(time.time(), step, loss, count))
                 report(evaluated)
 
-        report(events.Started(time.time(), None, 0, None, job.steps))
+        report(events.Started(time.time(), None, run.first_step, None, job.steps))
         began = flushed = time.time()
         warned = False
         model = empty_model(job)
@@ -85,9 +95,10 @@ def reference(file: JobFile, directory: str, show: Callable[[events.Event], None
         model.loading = data.loading
         model.sparse_dims = preflight.profile.sparse_dims
         build_whole(model)
+        load_checkpoint(model, store, run.first_step)
         data.ignore_other_files()
-        evaluate_if_due(0)
-        for step, before, after, result in train(model):
+        evaluate_if_due(run.first_step)
+        for step, before, after, result in train(model, run.first_step):
             data.check(f"At step {result.step}")
             recorded.check_result(result)
             recorded.check_hash(result.step, after)
@@ -129,6 +140,17 @@ def preflight_in_child(file: JobFile) -> PreflightResult:
     except NoAnswer:
         raise Refused(f"The job file {file.path} ended its process while it was loaded.") from None
     return cast(PreflightResult, result)
+
+
+def load_checkpoint(model: Model, store: Store, step: int) -> None:
+    """For a model that holds all layers. Step 0 is the state that they were built with."""
+    if not step:
+        return
+    manifest = catalog.read_manifest(store, step)
+    for name, state in read_layer_states(store, manifest, list(model.layer_states)):
+        model.layer_states[name].load(state, step)
+    if model.digests() != manifest.layer_states:
+        raise damaged(manifest.path, "lists hashes that do not match its tensors")
 
 
 def _drop_a_damaged_checkpoint(ledger: Ledger, steps: int) -> int:

@@ -5,16 +5,17 @@ import resource
 import secrets
 import sys
 import time
-from argparse import Namespace
+from argparse import ArgumentTypeError, Namespace
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 from unbroken.cli import IMPORTED, flags
 from unbroken.cli.display import display
-from unbroken.cli.parser import AddCommand
+from unbroken.cli.parser import AddCommand, at_least, location
 from unbroken.cli.watched import watched
 from unbroken.comm.etcd import plain_endpoints
+from unbroken.comm.settings import InitFrom
 from unbroken.errors import MustStartAgain, Refused
 from unbroken.numerics.job_file import JobFile
 
@@ -26,6 +27,8 @@ def register(add_command: AddCommand) -> None:
     for parser in (run, join, reference):
         flags.add_job_flags(parser)
         flags.add_output_flags(parser)
+        about = "begin as a fork of another run's checkpoint, by default its newest; may stay on the line"
+        parser.option("--init-from DIR[@STEP]", _checkpoint_of_a_run, about, unset="begin at step 0")
     for parser in (run, join):
         flags.add_host_flags(parser)
         flags.add_dashboard_flag(parser, optional=True)
@@ -39,6 +42,16 @@ def register(add_command: AddCommand) -> None:
     join.option("--advertise HOST", str, "name or address at which other hosts reach this one", "", unset=route)
     about = "address or interface to listen on"
     join.option("--bind ADDRESS", str, about, "", unset=f"{route}, or all with --advertise")
+
+
+def _checkpoint_of_a_run(text: str) -> InitFrom:
+    """Only digits after the last @ are a step. The path is made absolute, since a job may change directory."""
+    place, at, step = text.rpartition("@")
+    has_step = bool(at) and step.isdecimal()
+    if not (place := location(place if has_step else text)) or not place.isprintable():
+        raise ArgumentTypeError(f"{text!r} is not a run's directory or s3:// URL, with an optional @STEP")
+    place = place.rstrip("/") if place.startswith("s3://") else str(Path(place).absolute())
+    return InitFrom(place, at_least(0)(step) if has_step else None)
 
 
 def _run(args: Namespace) -> int:
@@ -97,5 +110,5 @@ def _train_reference(args: Namespace, file: JobFile) -> int:
     from unbroken.agent.reference import reference
 
     with display(args.json) as show:
-        reference(file, flags.directory(args), show)
+        reference(file, flags.directory(args), show, args.init_from)
     return 0

@@ -27,6 +27,17 @@ class Cadence(msgspec.Struct, frozen=True):
     seconds: float | None = None
 
 
+class InitFrom(msgspec.Struct, frozen=True):
+    """`--init-from`."""
+
+    directory: str
+    step: int | None = None
+    """None for the newest checkpoint."""
+
+    def __str__(self) -> str:
+        return self.directory if self.step is None else f"{self.directory}@{self.step}"
+
+
 class Settings(msgspec.Struct, frozen=True):
     job: JobFile
     directory: str
@@ -37,6 +48,7 @@ class Settings(msgspec.Struct, frozen=True):
     deadline: float
     cadence: Cadence
     exchange: BackendName
+    init_from: InitFrom | None = None
     from_save: int | None = None
     timeline: int | None = None
     """The number of the timeline that `from_save` is to begin."""

@@ -12,7 +12,7 @@ from unbroken.checkpoint.records.logs import changed_results, read_terms
 from unbroken.checkpoint.records.run import RunRecord, read_run
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.errors import Damaged, Refused
-from unbroken.events import Event, Evicted, Saved, SeenEvictions, Stepped, is_overtaken, is_repeated
+from unbroken.events import Event, Evicted, Forked, Saved, SeenEvictions, Stepped, is_overtaken, is_repeated
 from unbroken.numerics.job_file import JobFile
 
 
@@ -61,13 +61,20 @@ def terms_with_examples(store: Store, run: RunRecord) -> list[list[Event]]:
     return [list(map(completed, term)) for term in read_terms(store)]
 
 
+def lineage(run: RunRecord) -> tuple[Forked, ...]:
+    """The forks that led to this run, oldest first."""
+    origins = reversed(list(run.origin.lineage())) if run.origin else ()
+    return tuple(Forked(one.time, one.directory, one.run, one.step, one.hash) for one in origins)
+
+
 def history(directory: str, examples: bool) -> Iterator[Event]:
-    """A step recomputed after a restore appears twice."""
+    """A step recomputed after a restore appears twice. A fork has its lineage first, and then only its own steps."""
     evictions: SeenEvictions = {}
     store, run = open_run(directory)
     terms = terms_with_examples(store, run) if examples else read_terms(store)
     for change in changed_results(store):
         raise Damaged(f"The run's record is damaged: {change}.")
+    yield from lineage(run)
     for event in _in_order(chain.from_iterable(terms)):
         if isinstance(event, Stepped):
             event = msgspec.structs.replace(event.brief(), examples=event.examples if examples else None)

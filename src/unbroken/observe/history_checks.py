@@ -27,10 +27,10 @@ def differences(first: Stepped, second: Stepped) -> str:
     return ", ".join(found + ["other examples"] * (first.examples != second.examples))
 
 
-def check_steps(terms: Sequence[Term], steps: Mapping[int, Stepped]) -> Iterator[Finding]:
-    """No step may be missing, and every report of a step must equal its first."""
+def check_steps(terms: Sequence[Term], steps: Mapping[int, Stepped], first_step: int = 0) -> Iterator[Finding]:
+    """No step after `first_step` may be missing, and every report of a step must equal its first."""
     named = {e.step for term in terms for e in term if isinstance(e, Saved | Restored | Finished)}
-    previous = 0
+    previous = first_step
     for step in sorted(steps.keys() | {max(named | steps.keys(), default=0) + 1}):
         if step > previous + 1:
             gap = f"steps {previous + 1} to {step - 1}" if step > previous + 2 else f"step {step - 1}"
@@ -54,11 +54,13 @@ def compare_evaluations(terms: Sequence[Term], others: Mapping[int, Evaluated], 
             yield Promise.EXACT, f"the evaluation of step {event.step} differs from {name}: loss and count {a} and {b}"
 
 
-def check_evaluations(terms: Sequence[Term], last: int, held_out: HeldOut | None) -> Iterator[Finding]:
+def check_evaluations(
+    terms: Sequence[Term], last: int, held_out: HeldOut | None, first_step: int = 0
+) -> Iterator[Finding]:
     """An evaluation is due before the next step is reported, and the final one before the last checkpoint."""
     if held_out is None:
         return
-    found, due = evaluations(terms), set(range(0, last, held_out.every))
+    found, due = evaluations(terms), {step for step in range(0, last, held_out.every) if step >= first_step}
     for term in terms:
         due |= {e.step for e in term if isinstance(e, Finished)}
     for step in sorted(due - found.keys()):

@@ -8,12 +8,10 @@ from collections.abc import Callable, Iterator, Mapping
 from unbroken.agent import older_runs
 from unbroken.agent.preflight_runner.batch_reader import BatchReader
 from unbroken.agent.preflight_runner.recorded_inputs import InputCheck
-from unbroken.agent.reference import preflight_in_child
-from unbroken.checkpoint.catalog import check_checkpoint_exists, is_kept, read_manifest, saved_steps
-from unbroken.checkpoint.manifest import damaged
+from unbroken.agent.reference import load_checkpoint, preflight_in_child
+from unbroken.checkpoint.catalog import check_checkpoint_exists, is_kept, saved_steps
 from unbroken.checkpoint.records.logs import Evidence, read_evidence
 from unbroken.checkpoint.records.run import RunRecord, read_bits
-from unbroken.checkpoint.shards import read_layer_states
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Damaged, Refused
 from unbroken.events import Saved, Stepped
@@ -35,6 +33,8 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sh
     store, run = open_run(directory)
     terms = terms_with_examples(store, run)
     reports = history_checks.first_reports(terms)
+    if run.origin and min(number - 1, number if from_save is None else from_save) < run.origin.step:
+        raise Refused(f"This run is a fork of {run.origin}. Replay the steps up to {run.origin.step} in that run.")
     if number not in reports:
         raise Refused(f"The run has not reported step {number}. Its last is step {max(reports, default=0)}.")
     once_saved = any(isinstance(event, Saved) and event.step < number for term in terms for event in term)
@@ -48,6 +48,8 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sh
             f"The run has cleaned up the checkpoint of step {start} meanwhile. Run `replay` again to use another, if "
             "there is one. To keep older checkpoints in future, give the run a larger --keep-saves."
         ) from None
+    if run.origin:
+        show(f"a fork of {run.origin}")
     show(f"replaying steps {start + 1} to {number} from {f'the checkpoint of step {start}' if start else 'the start'}")
     evidence, matches = defaultdict(list), True
     for record in read_evidence(store):
@@ -101,12 +103,7 @@ def _load_model(
     model = empty_model(dataclasses.replace(job, steps=last))
     model.sparse_dims = preflight.profile.sparse_dims
     build_whole(model)
-    if start:
-        manifest = read_manifest(store, start)
-        for name, state in read_layer_states(store, manifest, list(model.layer_states)):
-            model.layer_states[name].load(state, start)
-        if model.digests() != manifest.layer_states:
-            raise damaged(manifest.path, "lists hashes that do not match its tensors")
+    load_checkpoint(model, store, start)
     return model, preflight.rates
 
 

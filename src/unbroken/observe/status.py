@@ -20,8 +20,8 @@ from unbroken.comm.etcd import Etcd, EtcdAway
 from unbroken.coordinator import pulse
 from unbroken.coordinator.election import has_claim, is_claimed
 from unbroken.errors import UnbrokenError
-from unbroken.events import Evaluated, Failed, Finished, LaidOut, Started, Stepped
-from unbroken.observe.history import open_run
+from unbroken.events import Evaluated, Failed, Finished, Forked, LaidOut, Started, Stepped
+from unbroken.observe.history import lineage, open_run
 
 _WAIT_SECONDS = 4.0  # How long to wait for a change. A live coordinator rewrites its status every second.
 _EVIDENCE_WAIT_SECONDS = 6.0  # How much longer to wait for other hosts' workers, which write evidence every 5 s.
@@ -45,6 +45,7 @@ class StatusReport(msgspec.Struct, frozen=True):
     etcd: str
     evaluated: Evaluated | None = None  # The latest evaluation.
     relays: tuple[str, ...] = ()
+    lineage: tuple[Forked, ...] = ()  # For a fork: where it began, after where its ancestors did.
 
 
 def status(directory: str) -> StatusReport:
@@ -74,7 +75,7 @@ def status(directory: str) -> StatusReport:
         state="unknown" if unknown else "dead" if dead else latest.state,
         live=unknown or (latest.live and not dead),
         detail=why if dead else latest.detail,
-        step=step,
+        step=max(step, run.first_step),
         steps=latest.steps,
         loss=loss,
         saved=saved,
@@ -84,6 +85,7 @@ def status(directory: str) -> StatusReport:
         etcd=latest.etcd,
         evaluated=evaluated,
         relays=latest.relays,
+        lineage=lineage(run),
     )
 
 

@@ -1,16 +1,19 @@
 """`unbroken verify`: checks a run's history, checkpoints and worker evidence. The run may be live."""
 
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 
+from unbroken.agent.init_from.parent import doubt_about
 from unbroken.checkpoint import catalog, ledger
 from unbroken.checkpoint.ledger import entries
 from unbroken.checkpoint.ledger.changes import Save
 from unbroken.checkpoint.manifest import Manifest
+from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records import fingerprints, in_doubt
 from unbroken.checkpoint.records.logs import changed_results, read_evidence, read_steps, retractions
-from unbroken.checkpoint.records.run import RunRecord, read_bits
-from unbroken.checkpoint.store import Store
-from unbroken.errors import Damaged
+from unbroken.checkpoint.records.run import RunRecord, open_registered, read_bits
+from unbroken.checkpoint.store import Store, StoreError
+from unbroken.errors import Damaged, Refused
 from unbroken.events import Event, Failed, Stepped
 from unbroken.numerics.digests import Digests
 from unbroken.observe import history_checks
@@ -46,9 +49,9 @@ def _verify(directory: str, against: str | None) -> Verification:
     independent = [step for step in common if steps[step].time != other_steps[step].time]
     found = [
         *((Promise.EXACT, change) for change in changed_results(store)),
-        *history_checks.check_steps(terms, steps),
+        *history_checks.check_steps(terms, steps, run.first_step),
         *history_checks.check_examples(steps, run.job.order),
-        *history_checks.check_evaluations(terms, max(steps, default=0), run.job.held_out),
+        *history_checks.check_evaluations(terms, max(steps, default=0), run.job.held_out, run.first_step),
         *history_checks.compare_evaluations(terms, other_evaluations, str(against)),
         *history_checks.check_layouts(terms, run.layer_states),
         *history_checks.check_no_rollback(terms),
@@ -77,6 +80,9 @@ def _verify(directory: str, against: str | None) -> Verification:
         Promise.EXACT: f"{len(steps)} steps",
         Promise.MEMBERSHIP: f"{evidence.updates} updates checked against the layout, but not eviction times",
     }
+    if run.origin:
+        found += [(Promise.EXACT, problem) for problem in _doubts_of_parents(run.origin)]
+        checked[Promise.EXACT] += "".join(f", after {origin}" for origin in run.origin.lineage())
     if against:
         copied = f" and {shared} merely shared with it" if (shared := len(common) - len(independent)) else ""
         checked[Promise.EXACT] += f", {len(independent)} of them compared with {against}{copied}"
@@ -85,6 +91,17 @@ def _verify(directory: str, against: str | None) -> Verification:
         checked[Promise.EXACT] += f"; {len(evaluations)} evaluations{compared}"
     findings = {promise: [text for broken, text in found if broken is promise] for promise in Promise}
     return Verification(findings, checked, len(steps), evidence.witnessed(), len(independent))
+
+
+def _doubts_of_parents(origin: Origin) -> Iterator[str]:
+    """A live parent may find out after the fork that its checkpoint was wrong. A parent that is gone is skipped."""
+    for ancestor in origin.lineage():
+        with suppress(StoreError, Damaged, Refused):
+            store = open_registered(ancestor.directory, ancestor.run)
+            if doubt_about(store, ancestor.step):
+                yield f"a failed spot check has since put the checkpoint {ancestor} in doubt"
+            elif any(e.hash != ancestor.hash for e in read_steps(store, range(ancestor.step, ancestor.step + 1))):
+                yield f"the parent has since retracted the checkpoint {ancestor}"
 
 
 def _doubts(state: ledger.LedgerState, events: Sequence[Event]) -> list[str]:
@@ -110,7 +127,9 @@ def _check_checkpoint(store: Store, run: RunRecord, save: Save, witnessed: Mappi
     except Damaged as error:
         problems = [str(error)]
     else:
-        problems = list(_check_manifest(manifest, witnessed, read_steps(store, range(step, step + 1))))
+        reported = [report.hash for report in read_steps(store, range(step, step + 1))]
+        reported = [run.origin.hash] if run.origin and step == run.origin.step else reported
+        problems = list(_check_manifest(manifest, witnessed, reported))
         for shard in manifest.shards:
             try:
                 read_checked(store, shard, run)
@@ -119,9 +138,9 @@ def _check_checkpoint(store: Store, run: RunRecord, save: Save, witnessed: Mappi
     return [(Promise.CHECKPOINTS, text) for text in problems] if problems and catalog.is_kept(store, step) else []
 
 
-def _check_manifest(manifest: Manifest, witnessed: Mapping[str, Digests], reports: list[Stepped]) -> Iterator[str]:
+def _check_manifest(manifest: Manifest, witnessed: Mapping[str, Digests], reported: list[str]) -> Iterator[str]:
     path = manifest.path
-    if [report.hash for report in reports] != [manifest.hash]:
+    if reported != [manifest.hash]:
         yield f"{path} does not have the hash that the history gives for step {manifest.step}"
     for name in (name for name, digests in witnessed.items() if manifest.layer_states.get(name) != digests):
         yield f"layer state {name} in {path} is not what the workers had after step {manifest.step}"

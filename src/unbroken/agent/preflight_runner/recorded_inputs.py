@@ -12,6 +12,7 @@ from unbroken.agent.preflight_runner.batch_reader import BatchReader, Unreadable
 from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.records import fingerprints, pins
 from unbroken.checkpoint.records.logs import read_backwards, read_recorded_results
+from unbroken.checkpoint.records.run import read_run
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Refused
 from unbroken.events import Failed, Stepped
@@ -30,7 +31,9 @@ class InputCheck:
     warn: Callable[[str], None]
 
     def __post_init__(self) -> None:
-        self._start = max(saved_steps(self.store), default=0) if self.from_save is None else self.from_save
+        self._first = run.first_step if (run := read_run(self.store)) else 0
+        """The history has only the steps after this one."""
+        self._start = max([self._first, *saved_steps(self.store)]) if self.from_save is None else self.from_save
         recorded = read_recorded_results(self.store, self._start, self._damaged).steps
         self._recomputed = [recorded[step] for step in sorted(recorded) if step > self._start]
         self.trained = max(self._start, *recorded, 0)
@@ -49,7 +52,7 @@ class InputCheck:
         if live and (theirs := fingerprints.read_rates(self.store)) and (step := rates.first_difference(theirs)):
             raise Refused(f"the learning rate of step {step} is not the one that the run's other hosts have")
         compared = last.step if last and _is_comparable(rates, last) else 0
-        if self._start > max(compared, _SAMPLED_STEPS) and rates.constant is None:
+        if self._start > max(compared, _SAMPLED_STEPS, self._first) and rates.constant is None:
             self.warn(f"Only samples of the learning rates up to step {self._start} could be compared with the run's.")
 
     def record_rates(self, rates: RateHashes, live: bool) -> None:
@@ -108,14 +111,14 @@ class InputCheck:
     def _earlier_steps(self) -> Iterator[Stepped]:
         """The recorded steps that will not be computed again, newest first."""
         due, early = self._start, dict[int, Stepped]()  # A run that went back and returned has lower steps later.
-        for event in read_backwards(self.store, self._damaged) if due else ():
+        for event in read_backwards(self.store, self._damaged) if due > self._first else ():
             if isinstance(event, Stepped) and event.step <= due:
                 early.setdefault(event.step, replace(event, examples=None))
             while due in early:
                 yield early.pop(due)
-                if not (due := due - 1):
+                if (due := due - 1) == self._first:
                     return
-        if due:
+        if due > self._first:
             self._missing = due
             self.warn(f"The history lacks step {due}, so this host's data and rates cannot be compared with it.")
         yield from (early[step] for step in sorted(early, reverse=True))

@@ -10,6 +10,7 @@ from unbroken.checkpoint import ledger
 from unbroken.checkpoint.catalog import LARGEST_RECORD, RUN_RECORD, saved_steps
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger.changes import End, Resume
+from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records import checked_json
 from unbroken.checkpoint.records.model_record import record_model
 from unbroken.checkpoint.store import Owner, Store, open_store
@@ -39,6 +40,12 @@ class RunRecord(msgspec.Struct, frozen=True, rename={"layer_states": "parts"}):
     job: JobIdentity
     layer_states: tuple[str, ...]
     file: JobFile | None = None  # As given to the host that wrote this record. Only `replay` reads it.
+    origin: Origin | None = None  # Set for a fork.
+
+    @property
+    def first_step(self) -> int:
+        """The step of the state that the run began with."""
+        return self.origin.step if self.origin else 0
 
 
 class Status(msgspec.Struct, frozen=True):
@@ -77,18 +84,25 @@ class Status(msgspec.Struct, frozen=True):
 
 
 def register_run(
-    store: Store, preflight: PreflightResult, computes: bool, changed_inputs: Callable[[], str] | None = None
+    store: Store,
+    preflight: PreflightResult,
+    computes: bool,
+    changed_inputs: Callable[[], str] | None = None,
+    origin: Origin | None = None,
 ) -> RunRecord:
     """Records a new run, or refuses a job that differs from the recorded one.
 
     `computes` is False for a host that only coordinates, whose processor does not matter. `changed_inputs` describes
     how the data or the rates differ from the run's. It is slow, so it comes last.
+    With an `origin`, a new run is a fork.
     """
-    proposed = RunRecord(secrets.token_hex(8), preflight.job, tuple(preflight.profile.layer_states()), preflight.file)
+    proposed = RunRecord(
+        secrets.token_hex(8), preflight.job, tuple(preflight.profile.layer_states()), preflight.file, origin
+    )
     run = _write_once(store, _RUN, proposed)
     _refuse(_explained(list(job_differences(run.job, preflight.job)), preflight))
     if computes:
-        bits, here = _write_once(store, _BITS, preflight.bits), preflight.bits
+        bits, here = _write_once(store, _BITS, preflight.bits, run.first_step), preflight.bits
         # If only examples differ, `changed_inputs` knows whether they have been mended.
         if not changed_inputs or any(bits_differences(msgspec.structs.replace(bits, examples={}), here)):
             _refuse(_explained(list(bits_differences(bits, here)), preflight))
@@ -203,10 +217,10 @@ def _read_status_file(store: Store) -> Status | None:
         return None
 
 
-def _write_once(store: Store, path: str, proposed: T) -> T:
+def _write_once(store: Store, path: str, proposed: T, first_step: int = 0) -> T:
     """Writes `proposed` unless the file exists, and returns what the file holds: the first host's record wins."""
     while (found := checked_json.read(store, path, type(proposed))) is None:
-        if saved_steps(store) and store.get(path, _LARGEST) is None:
+        if max(saved_steps(store), default=0) > first_step and store.get(path, _LARGEST) is None:
             raise Damaged(f"The run's record is damaged: {path} is missing. Put it back, or use a new --dir.")
         store.create(path, _encode(proposed))
     return found

@@ -1,0 +1,73 @@
+"""Compares a fork's job with its parent's. The model must be the same, and the recipe may differ.
+
+Only the parent's fingerprint is at hand, and not its code. So a change in what a layer computes is not noticed.
+"""
+
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from unbroken.preflight.fingerprint import JobIdentity
+
+_MODEL = re.compile(r"the number of layers|tied|layer \d+|the weight .*|the list of weights of layer \d+")
+"""The keys of `JobIdentity.settings` that describe the model."""
+_FROZEN = " frozen"
+_GROUP = re.compile(r"(\w+)\((.*?)\)(?:; |$)")
+_SETTING = re.compile(r"(\w+)=(.*?)(?=, \w+=|$)")
+_CHOICES_OF_KERNEL = ("fused", "foreach")
+
+
+@dataclass(frozen=True)
+class OptimizerSettings:
+    """A layer's optimizers as a job's fingerprint describes them, before step 1."""
+
+    classes: set[str]
+    values: dict[str, list[str]]
+    """For each setting that is a number, a string or a tuple of them: its value in each parameter group, as text."""
+    scheduler: str
+    """Empty if the job has no `lr_scheduler`."""
+    has_learning_rate: bool
+    frozen: set[str]
+    """The layer's weights that need no gradient."""
+
+    @classmethod
+    def of(cls, job: JobIdentity, layer: int) -> "OptimizerSettings":
+        classes, values = set[str](), dict[str, list[str]]()
+        for name, settings in _GROUP.findall(job.settings[f"the optimizer of layer {layer}"]):
+            classes.add(name)
+            for key, value in _SETTING.findall(settings):
+                values.setdefault(key, []).append(value)
+        scheduler = job.settings.get(f"the lr_scheduler of layer {layer}")
+        weights = job.settings[f"the list of weights of layer {layer}"].split(", ")
+        frozen = {name for name in weights if job.settings.get(f"the weight {name}", "").endswith(_FROZEN)}
+        return cls(classes, values, scheduler or "", scheduler is None and bool(job.rates), frozen)
+
+
+def obstacles(parent: JobIdentity, fork: JobIdentity) -> Iterator[str]:
+    """The reasons why a fork with this job cannot take over the parent's state, the most basic one first."""
+    if parent.revision > fork.revision:
+        yield "a later version of Unbroken began that run. Upgrade this host."
+    for name in filter(_MODEL.fullmatch, parent.settings):
+        was, now = (job.settings.get(name, "missing").removesuffix(_FROZEN) for job in (parent, fork))
+        if was != now:
+            yield f"that checkpoint is of another model: {name} is {was or 'empty'} there and {now or 'empty'} here."
+    for name in ("global_batch", "seed"):
+        if (was := getattr(parent.order, name)) != (now := getattr(fork.order, name)):
+            yield f"a fork cannot change {name}, which is {was} there and {now} here."
+    layers = min(int(job.settings["the number of layers"]) for job in (parent, fork))
+    for layer in range(layers):
+        for change in _changes_of_state(OptimizerSettings.of(parent, layer), OptimizerSettings.of(fork, layer)):
+            yield f"the optimizer of layer {layer} cannot go on from the saved state: {change}."
+
+
+def _changes_of_state(parent: OptimizerSettings, fork: OptimizerSettings) -> Iterator[str]:
+    """A switch such as `amsgrad` decides what an optimizer keeps, or what that means. A number usually does not."""
+    if parent.classes and fork.classes and parent.classes != fork.classes:
+        was, now = (" and ".join(sorted(one.classes)) for one in (parent, fork))
+        yield f"it is {was} there and {now} here"
+    for key in sorted(parent.values.keys() & fork.values.keys()):
+        before, after = set(parent.values[key]), set(fork.values[key])
+        is_switch = (before | after) <= {"True", "False"} and key not in _CHOICES_OF_KERNEL
+        needs_a_buffer = key == "momentum" and "RMSprop" in parent.classes and before <= {"0", "0.0"}
+        if before != after and (is_switch or needs_a_buffer):
+            yield f"{key} is {' or '.join(sorted(before))} there and {' or '.join(sorted(after))} here"

@@ -1,0 +1,113 @@
+"""The steps by which a host begins or resumes a fork. Each can be repeated, by any number of hosts at once.
+
+1. The host copies the parent's checkpoint into --dir. These files do not count yet.
+2. It creates run.json, with the `Origin`. That one write decides which checkpoint the fork begins with.
+3. It commits the copy. Any host of the fork does so if nobody has, and needs neither the flag nor the parent for it.
+"""
+
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from unbroken.agent.init_from import parts, recipe
+from unbroken.agent.init_from.parent import find_parent, refusal
+from unbroken.checkpoint import attempts, catalog
+from unbroken.checkpoint.origin import Origin
+from unbroken.checkpoint.records.run import RunRecord, read_run
+from unbroken.checkpoint.store import Store, StoreError, open_store
+from unbroken.checkpoint.store.timeouts import for_host
+from unbroken.comm.settings import InitFrom
+from unbroken.device.arithmetic import REVISION
+from unbroken.errors import Damaged, Refused
+from unbroken.preflight.fingerprint import PreflightResult
+
+_LOOKUP_SECONDS = 5.0
+"""The deadline for a parent's store, where it is only asked for its records."""
+
+
+def expected_step(flag: InitFrom | None, store: Store, directory: str, stack: ExitStack, refuses: bool) -> int:
+    """The step that a new fork will begin with, or 0. Call it before the preflight, and before --dir is made.
+
+    A host of a cluster must not yet refuse a missing parent, since --dir may hold the fork and be mounted late.
+    """
+    if flag is None:
+        return 0
+    if _is_within(directory, flag.directory):
+        raise refusal(flag, "a fork needs a --dir of its own, outside its parent's.")
+    if "://" not in directory and not Path(directory).exists():
+        absent = [folder for folder in (Path(directory), *Path(directory).parents) if not folder.exists()]
+        stack.callback(_remove_if_empty, absent)
+    elif read_run(store):
+        return 0
+    try:
+        return find_parent(flag, _LOOKUP_SECONDS).step
+    except Refused:
+        if refuses:
+            raise
+    return 0
+
+
+def _is_within(directory: str, parent: str) -> bool:
+    inner, outer = (path.rstrip("/") if "://" in path else str(Path(path).resolve()) for path in (directory, parent))
+    return f"{inner}/".startswith(f"{outer}/")
+
+
+def _remove_if_empty(folders: list[Path]) -> None:
+    """So that a fork which is refused leaves nothing behind."""
+    with suppress(OSError):
+        for folder in folders:
+            folder.rmdir()
+
+
+def open_or_begin(
+    flag: InitFrom | None,
+    store: Store,
+    directory: str,
+    preflight: PreflightResult,
+    copy_checkpoint: Callable[[InitFrom], Origin | None],
+    register_run: Callable[[Origin | None], RunRecord],
+) -> RunRecord:
+    """Returns the run in --dir, fork or not, once this host's job has been found to match it."""
+    origin = None
+    if flag and not read_run(store):
+        try:
+            origin = copy_checkpoint(flag)
+        except Refused:
+            if not read_run(store):  # Otherwise another host was quicker, and the parent is no longer needed.
+                raise
+    if flag and (run := read_run(store)):
+        _refuse_another_origin(flag, run)
+    try:
+        run = register_run(origin)
+    except Refused as error:
+        raise Refused(f"{error}{_advice_to_fork(store, directory, preflight)}") from None
+    if flag:
+        _refuse_another_origin(flag, run)  # Another host may have been first, with another flag.
+    if run.origin and not catalog.newest_step(store):
+        attempts.commit_first(store, parts.assemble(store, run, run.origin.parts, preflight.profile.aliases))
+    return run
+
+
+def _refuse_another_origin(flag: InitFrom, run: RunRecord) -> None:
+    """The parent may be gone, or at another path on this host. Only a different run at the flag's path is refused."""
+    remedy = "Use a new --dir for a new fork, or drop the flag to resume the run."
+    if (origin := run.origin) is None:
+        raise refusal(flag, f"--dir already holds a run that is not a fork. {remedy}")
+    named = None
+    if flag.directory != origin.directory:
+        with suppress(StoreError, Damaged):
+            named = read_run(for_host(open_store(flag.directory), _LOOKUP_SECONDS))
+    if flag.step not in (None, origin.step) or (named and named.id != origin.run):
+        raise refusal(flag, f"--dir already holds a fork of {origin}. {remedy}")
+
+
+def _advice_to_fork(store: Store, directory: str, preflight: PreflightResult) -> str:
+    """For a resume that is refused. Empty unless a fork would accept the job."""
+    run = read_run(store)
+    if run is None or not catalog.saved_steps(store) or any(recipe.obstacles(run.job, preflight.job)):
+        return ""
+    older = "The run began with an older arithmetic, which may be the cause. " * (run.job.revision < REVISION)
+    return (
+        f"\n{older}To carry on from its newest checkpoint with this job, fork it: run this command with a new --dir "
+        f"and `--init-from {directory}`."
+    )

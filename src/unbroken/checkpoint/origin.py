@@ -1,0 +1,34 @@
+"""What a fork records about the checkpoint that it began with."""
+
+from collections.abc import Iterator
+
+import msgspec
+
+
+class Origin(msgspec.Struct, frozen=True):
+    """Part of a fork's run.json. The fork has its own copy of the checkpoint, so it never needs the parent again."""
+
+    directory: str
+    """Where the parent was, for the host that began the fork."""
+    run: str
+    """The parent's id."""
+    step: int
+    hash: str
+    """Of the weights, as in the parent's `step` event."""
+    position: int
+    """How many examples the parent had used."""
+    time: float
+    parts: tuple[str, ...]
+    """The paths of the files that list the copy's shards: see agent/init_from/parts.py."""
+    earlier: "Origin | None" = None
+    """The parent's own origin, if that is a fork too."""
+
+    def __str__(self) -> str:
+        return f"{self.directory}@{self.step} (run {self.run})"
+
+    def lineage(self) -> Iterator["Origin"]:
+        """This origin, then that of the parent, and so on."""
+        origin: Origin | None = self
+        while origin:
+            yield origin
+            origin = origin.earlier

@@ -1,0 +1,100 @@
+"""A small job with a tie and dropout, whose recipe can change at a fork, or by itself after step `until`."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.optim import lr_scheduler
+
+from unbroken import Job
+
+RATE, DECAY, BATCH = 0.01, 0.1, 4
+
+
+class Ramp(torch.optim.SGD):
+    """Keeps state among its settings and in an attribute, as Prodigy and schedule-free optimizers do."""
+
+    def __init__(self, parameters: list[Tensor], lr: float, weight_decay: float, ramp: float) -> None:
+        super().__init__(parameters, lr, momentum=0.9, weight_decay=weight_decay)
+        self.param_groups[0]["ramp"], self.updates = ramp, 0
+
+    @torch.no_grad()
+    def step(self) -> None:
+        self.updates += 1
+        for group in self.param_groups:
+            group["ramp"] += 0.125
+            for parameter in group["params"]:
+                parameter.grad.mul_(group["ramp"] / self.updates)
+        super().step()
+
+
+class Switch(lr_scheduler.LRScheduler):
+    """What a fork after step `until` does, within one run."""
+
+    def __init__(self, optimizer: torch.optim.Optimizer, until: int, rate: float, decay: float) -> None:
+        self.until, self.rate, self.decay = until, rate, decay
+        super().__init__(optimizer)
+
+    def get_lr(self) -> list[Any]:
+        for group in self.optimizer.param_groups if self.last_epoch == self.until else ():
+            group["lr"], group["weight_decay"] = self.rate, self.decay
+        return [group["lr"] for group in self.optimizer.param_groups]
+
+
+def block(width: int, frozen: tuple[str, ...]) -> nn.Module:
+    module = nn.Sequential(nn.Linear(4, width), nn.Dropout(), nn.Linear(width, 4))
+    for name, parameter in module.named_parameters():
+        parameter.requires_grad_(name not in frozen)
+    return module
+
+
+def examples(first_changed: int, size: int) -> list[tuple[Tensor, Tensor]]:
+    return [(torch.arange(4.0).add(i).sin(), torch.full((4,), i % 3 + (i >= first_changed) / 2)) for i in range(size)]
+
+
+def job(
+    steps: int = 8,
+    optimizer: str = "AdamW",
+    rate: float = RATE,
+    decay: float = DECAY,
+    schedule: str = "",
+    until: int = 4,
+    options: dict[str, Any] | None = None,
+    ramp: float = 1.0,
+    groups: int = 1,
+    width: int = 4,
+    frozen: tuple[str, ...] = (),
+    first_changed: int = 64,
+    size: int = 64,
+    eval_every: int | None = None,
+    fields: dict[str, Any] | None = None,
+) -> Job:
+    first_rate, first_decay = (RATE, DECAY) if schedule in ("switch", "lambda") else (rate, decay)
+    kind = partial(Ramp, ramp=ramp) if optimizer == "own" else getattr(torch.optim, optimizer)
+
+    def make(named: list[tuple[str, Tensor]]) -> torch.optim.Optimizer:
+        given: Any = [{"params": [p]} for _, p in named] if groups > 1 else [p for _, p in named]
+        return kind(given, lr=first_rate, weight_decay=first_decay, **options or {})
+
+    schedulers: dict[str, Callable[[torch.optim.Optimizer], lr_scheduler.LRScheduler]] = {
+        "switch": lambda made: Switch(made, until, rate, decay),
+        "lambda": lambda made: lr_scheduler.LambdaLR(made, lambda step: 1 if step < until else rate / RATE),
+        "halving": lambda made: lr_scheduler.StepLR(made, 2, 0.5),
+        "cycle": lambda made: lr_scheduler.OneCycleLR(made, rate, total_steps=8),
+    }
+    usual = {"global_batch": BATCH, "micro_batch": 2, "shuffle": False}
+    return Job(
+        layers=[partial(nn.Linear, 4, 4), partial(block, width, frozen), partial(nn.Linear, 4, 4)],
+        tied=[[(0, "weight"), (2, "weight")]],
+        dataset=examples(first_changed, size),
+        loss=lambda output, target: ((output - target).square().sum(), len(target)),
+        optimizer=make,
+        lr_scheduler=schedulers.get(schedule),
+        learning_rate=(lambda step: RATE if step < until else rate) if schedule == "function" else None,
+        eval_dataset=eval_every and examples(0, 4),
+        eval_every=eval_every,
+        steps=steps,
+        **usual | (fields or {}),
+    )
