@@ -27,6 +27,8 @@ UNUSUAL = {
     "gemma3": "has a vision tower that text does not reach",
     "falcon_h1": "has buffers in its blocks that the model sets",
     "glm_moe_dsa": "passes a second output from block to block",
+    "gemma4_text": "embeds the tokens for each block, and its blocks share keys and values",
+    "zamba2": "has weights that blocks share",
     "roberta": "counts positions from the padding, and ties two weights within its head",
 }
 
@@ -37,7 +39,7 @@ def assemble(model: CausalLM) -> nn.Sequential:
 
 @pytest.mark.parametrize("model_type", [*TYPES.split(), *UNUSUAL])
 def test_it_trains_as_in_transformers(model_type: str, tmp_path: Path) -> None:
-    original = save_model(model_type, tmp_path, depth=2 if model_type != "gemma3_text" else 4)
+    original = save_model(model_type, tmp_path, depth=4)
     model = CausalLM(tmp_path)
     for form in ("plain", "padded", "packed"):
         assert agree(results(job_of(model, form)), own_results(copy.deepcopy(original), form)), form

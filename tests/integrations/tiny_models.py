@@ -13,8 +13,10 @@ from unbroken.numerics import reference
 from unbroken.numerics.model import empty_model
 
 VOCABULARY, LENGTH, STEPS, BATCH, MICRO_BATCH, RATE = 64, 12, 3, 4, 2, 0.05
+CLIP_NORM = 1.0
+"""Some tiny models have such steep gradients that unclipped steps would amplify any rounding error."""
 _SIZES = {
-    VOCABULARY: """vocab_size vocab_size_per_layer_input encoder_hash_byte_group_vocab max_position_embeddings
+    VOCABULARY: """vocab_size vocab_size_per_layer_input unpadded_vocab_size encoder_hash_byte_group_vocab max_position_embeddings
         n_positions max_seq_len mamba_d_ssm""",
     32: """hidden_size d_model n_embd emb_dim embed_dim word_embed_proj_dim embedding_size input_embedding_size
         output_embedding_size lru_width attention_hidden_size embedding_dim""",
@@ -24,23 +26,28 @@ _SIZES = {
     16: """moe_intermediate_size expert_ffn_hidden_size kv_lora_rank q_lora_rank o_lora_rank mamba_d_head index_head_dim
         head_dim d_head dim_head kv_channels v_head_dim global_head_dim swa_head_dim qk_head_dim""",
     8: """qk_rope_head_dim qk_nope_head_dim rotary_dim linear_key_head_dim linear_value_head_dim mamba_d_state
-        state_size ssm_state_size mamba_head_dim hidden_size_per_layer_input chunk_size mamba_chunk_size index_topk""",
+        state_size ssm_state_size mamba_head_dim hidden_size_per_layer_input chunk_size mamba_chunk_size index_topk linear_head_dim""",
     5: "sliding_window sliding_window_size attention_chunk_size window_size attention_window_size",
     4: "num_experts num_local_experts n_routed_experts moe_num_experts mamba_n_heads mamba_num_heads zero_expert_num",
     2: """num_attention_heads n_head n_heads num_heads decoder_attention_heads encoder_attention_heads
         num_key_value_heads num_experts_per_tok moe_topk moe_k top_k_experts linear_num_key_heads
-        linear_num_value_heads index_n_heads o_groups""",
-    1: "n_group topk_group n_groups mamba_n_groups first_k_dense_replace",
+        linear_num_value_heads index_n_heads o_groups linear_num_heads num_experts_per_token
+        swa_num_attention_heads swa_num_key_value_heads""",
+    1: "n_group num_expert_group topk_group n_groups mamba_n_groups first_k_dense_replace",
 }
 _SETTINGS = {name: size for size, names in _SIZES.items() for name in names.split()}
 _SETTINGS |= {"pad_token_id": 0, "bos_token_id": 1, "eos_token_id": 2, "is_decoder": True, "output_router_logits": True}
 _NEEDED = {"pad_token_id", "num_key_value_heads", "n_routed_experts", "num_experts_per_tok"}
 """Set even where the default is None."""
 _DEPTHS = ("num_hidden_layers", "n_layer", "n_layers", "num_layers", "decoder_layers", "encoder_layers", "depth")
+_QWEN4 = {"indexer_n_heads": 2, "indexer_kv_heads": 1, "indexer_head_dim": 16, "indexer_budget": 8}
+_QWEN4 |= {"indexer_compress_ratio": 2, "hc_lowrank": 8}
 _SPECIAL: dict[str, dict[str, Any]] = {
     "opt": {"word_embed_proj_dim": 16},
     "mamba2": {"num_heads": 4},
     "gpt_neo": {"attention_types": [[["global", "local"], 2]]},
+    "cpmant": {"init_std": 0.02},
+    "dots3_note_text": {"per_layer_config": {}, "shared_experts_intermediate_size": 16, "head_dim": 16},
     "dots1": {"n_shared_experts": 1},
     "dbrx": {
         "attn_config": {"kv_n_heads": 2, "rope_theta": 1e4, "clip_qkv": 8.0},
@@ -51,7 +58,10 @@ _SPECIAL: dict[str, dict[str, Any]] = {
         "intermediate_size": [24] * 4,
         "activation_sparsity_pattern": [0.0] * 4,
     },
-    "kimi_linear": {"num_experts_per_token": 2},
+    "kolibri1_1": {"index_num_heads": 1, "index_pool_size": 16, "index_compression": 2, "mlp_only_intermediate_size": 24},
+    "qwen4_exp_text": _QWEN4,
+    "cohere_compass_text": {"rope_parameters": {"full_attention": {"rope_type": "default", "rope_theta": 1e4}}},
+    "gemma4_text": {"num_kv_shared_layers": 2, "layer_types": ["sliding_attention", "full_attention"] * 2},
     "lfm2_moe": {"layer_types": ["conv", "full_attention"] * 2},
     "mimo_v2_flash": {"num_key_value_heads": 1},
     "reformer": {"axial_pos_embds": False, "attn_layers": ["local"] * 4, "local_attn_chunk_length": 4},
@@ -69,7 +79,7 @@ _SPECIAL: dict[str, dict[str, Any]] = {
 def tiny_config(model_type: str, depth: int = 4, **changes: Any) -> Any:
     """The type's default configuration with small sizes, no dropout, and its balance loss if it has one."""
     kind = CONFIG_MAPPING[model_type]
-    return kind(**_tiny_settings(kind(), depth) | copy.deepcopy(_SPECIAL.get(model_type, {})) | changes)
+    return kind(**_tiny_settings(kind(), depth) | changes)
 
 
 def _tiny_settings(default: Any, depth: int) -> dict[str, Any]:
@@ -85,7 +95,7 @@ def _tiny_settings(default: Any, depth: int) -> dict[str, Any]:
             settings[name] = 0.0
     if "qk_rope_head_dim" in settings and "head_dim" in settings:
         settings["head_dim"] = settings["qk_rope_head_dim"]
-    return settings
+    return settings | copy.deepcopy(_SPECIAL.get(default.model_type, {}))
 
 
 def save_model(model_type: str, folder: Any, depth: int = 4, **changes: Any) -> Any:
@@ -121,6 +131,7 @@ def job_of(model: CausalLM, form: str = "plain", **changes: Any) -> Job:
         layers=model.layers,
         tied=model.tied,
         optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=RATE),
+        clip_norm=CLIP_NORM,
         global_batch=BATCH,
         micro_batch=MICRO_BATCH,
         **fields | changes,
@@ -155,6 +166,7 @@ def own_results(model: Any, form: str = "plain", shifts: bool = True) -> Tensor:
         found.append(
             (total, torch.nn.utils.get_total_norm([p.grad.double() for p in weights if p.grad is not None]).item())
         )
+        torch.nn.utils.clip_grad_norm_(weights, CLIP_NORM)
         optimizer.step()
     return torch.tensor(found)
 

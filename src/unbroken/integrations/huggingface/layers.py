@@ -1,11 +1,12 @@
 """The three kinds of layer of a transformers model. Each holds some of the model's modules, and a shell of the rest.
 
-Between two layers pass `(hidden states, tokens, attention_mask, position_ids, router logits, other outputs...)`, with
-None for what is not needed, and without the Nones at the end. For most models and plain tokens, that is one tensor.
+`_Passed` goes from each layer to the next. For most models and a plain tensor of tokens, it is only the hidden states.
 """
 
-from collections.abc import Mapping
-from typing import Any, NamedTuple
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from itertools import chain, islice, repeat
+from typing import Any
 
 import torch
 from torch import Tensor, nn
@@ -14,24 +15,48 @@ from unbroken.errors import Refused
 from unbroken.integrations.huggingface.outline import Outline
 from unbroken.integrations.huggingface.shell import Arguments, Shell, cannot_split, place
 from unbroken.integrations.huggingface.transformers_private import collecting_router_logits
+from unbroken.numerics.state import read_json, write_json
 from unbroken.preflight.model_library import LibraryModel
 
 _INPUTS = ("input_ids", "attention_mask", "position_ids")
 
 
-class _Passed(NamedTuple):
-    hidden: Tensor
-    tokens: Tensor | None = None
-    attention_mask: Tensor | None = None
-    position_ids: Tensor | None = None
+@dataclass
+class _Passed:
+    outputs: Sequence[Tensor | None]
+    """Of the block before, as far as they are needed. The first are the hidden states."""
+    inputs: dict[str, Tensor]
+    """The model's own. Empty if they are only tokens, which later layers do not need."""
     router_logits: Tensor | None = None
     """Those of all blocks so far, stacked."""
+    early: Sequence[Tensor | None] = ()
+    """See `Outline.early`. None once no block needs it."""
+    shared: Mapping[str, Any] = field(default_factory=dict)
+    """See `Outline.shared`."""
 
-    def with_others(self, *others: Tensor | None) -> Any:
-        items = [*self, *others]
+    def pack(self, outline: Outline) -> Any:
+        """As a tuple with None for what is absent, but none at the end, or as one tensor."""
+        hidden, *others = self.outputs
+        others += [None] * (outline.passed_outputs - len(self.outputs))
+        items = [hidden, *map(self.inputs.get, _INPUTS), self.router_logits, *self.early, *others]
+        if self.shared:
+            tuples = {key: value if isinstance(value, tuple) else (value,) for key, value in self.shared.items()}
+            sizes = [(key, len(value) if isinstance(value, tuple) else None) for key, value in self.shared.items()]
+            items += [write_json(sizes), *chain.from_iterable(tuples.values())]
         while items[-1] is None:
             items.pop()
-        return tuple(items) if len(items) > 1 else self.hidden
+        return tuple(items) if len(items) > 1 else hidden
+
+    @classmethod
+    def unpack(cls, packed: Sequence[Any], outline: Outline) -> "_Passed":
+        items: Iterator[Any] = chain(packed, repeat(None))
+        hidden = next(items)
+        inputs = {name: tensor for name in _INPUTS if (tensor := next(items)) is not None}
+        router_logits, early = next(items), tuple(islice(items, len(outline.early)))
+        outputs = (hidden, *islice(items, outline.passed_outputs - 1))
+        sizes = [] if (header := next(items)) is None else read_json(header)
+        shared = {key: next(items) if size is None else tuple(islice(items, size)) for key, size in sizes}
+        return cls(outputs, inputs, router_logits, early, shared)
 
 
 class _Layer(nn.Module):
@@ -55,14 +80,10 @@ class _Layer(nn.Module):
         self._shell.train(self.training)
         return self._shell
 
-    def _receive(self, items: tuple[Any, ...]) -> tuple[_Passed, dict[str, Tensor], tuple[Tensor | None, ...]]:
-        """Splits a layer's arguments. Also returns the model's inputs, and the outputs of the block before."""
-        passed, others = _Passed(*items[: len(_Passed._fields)]), items[len(_Passed._fields) :]
-        tokens = passed.tokens
-        if tokens is None:
-            tokens = torch.full(passed.hidden.shape[:2], self._outline.filler, device=passed.hidden.device)
-        inputs = zip(_INPUTS, (tokens, passed.attention_mask, passed.position_ids), strict=True)
-        return passed, {name: tensor for name, tensor in inputs if tensor is not None}, (passed.hidden, *others)
+    def _model_inputs(self, passed: _Passed) -> dict[str, Tensor]:
+        hidden = passed.outputs[0]
+        assert hidden is not None
+        return passed.inputs or {"input_ids": torch.full(hidden.shape[:2], self._outline.filler, device=hidden.device)}
 
 
 class Embed(_Layer):
@@ -73,56 +94,62 @@ class Embed(_Layer):
         self.library_model = model
 
     def forward(self, batch: Tensor | Mapping[str, Tensor]) -> Any:
-        inputs = model_inputs(batch)
-        hidden = self._ready_shell().arguments(0, inputs).hidden
-        tokens = inputs["input_ids"] if self._outline.passes_tokens or len(inputs) > 1 else None
-        return _Passed(hidden, tokens, inputs.get("attention_mask"), inputs.get("position_ids")).with_others()
+        inputs, outline = model_inputs(batch), self._outline
+        last = max((max(uses) for uses in outline.early), default=0)
+        arguments = self._ready_shell().arguments_up_to(last, inputs)
+        early = [arguments[max(uses)][uses[max(uses)]] for uses in outline.early]
+        needed = inputs if outline.passes_tokens or len(inputs) > 1 else {}
+        return _Passed([arguments[0].hidden], needed, early=early).pack(outline)
 
 
 class Block(_Layer):
     def __init__(self, shell: Shell, outline: Outline, paths: Mapping[str, str], index: int, block: nn.Module) -> None:
         super().__init__(shell, outline, paths)
-        self.block = block
-        self._index = (index,)  # The preflight compares layers' numbers, and would probe each block in full.
+        self.block, self._index = block, index
 
     def forward(self, *items: Any) -> Any:
-        passed, inputs, previous = self._receive(items)
-        arguments = self._ready_shell().arguments(self._index[0], inputs, previous)
-        if self._outline.passes_router_logits:
+        index, outline = self._index, self._outline
+        passed = _Passed.unpack(items, outline)
+        arguments = self._ready_shell().arguments(index, self._model_inputs(passed), passed.outputs)
+        early = list(zip(passed.early, outline.early, strict=True))
+        arguments.update({uses[index]: tensor for tensor, uses in early if index in uses})
+        passed.early = [tensor if index < max(uses) else None for tensor, uses in early]
+        if outline.shared in arguments:
+            arguments[outline.shared].update(passed.shared)
+            passed.shared = arguments[outline.shared]
+        if outline.passes_router_logits:
             with collecting_router_logits() as collected:
-                hidden, *others = self._call_block(arguments)
-            earlier = [] if passed.router_logits is None else [passed.router_logits]
+                passed.outputs = self._call_block(arguments)
             if collected:
-                passed = passed._replace(router_logits=torch.cat([*earlier, torch.stack(collected)]))
+                earlier = [] if passed.router_logits is None else [passed.router_logits]
+                passed.router_logits = torch.cat([*earlier, torch.stack(collected)])
         else:
-            hidden, *others = self._call_block(arguments)
-        return passed._replace(hidden=hidden).with_others(*others)
+            passed.outputs = self._call_block(arguments)
+        return passed.pack(outline)
 
     def _call_block(self, arguments: Arguments) -> tuple[Any, ...]:
         """The outputs that the next layer needs."""
-        containers = [
-            one for one in (*arguments.positional, *arguments.named.values()) if isinstance(one, Mapping | list)
-        ]
+        given = (value for key, value in arguments.items() if key != self._outline.shared)
+        containers = [value for value in given if isinstance(value, Mapping | list)]
         sizes = list(map(len, containers))
-        output = self.block(*arguments.positional, **arguments.named)
+        output = arguments.pass_to(self.block)
         if sizes != list(map(len, containers)):
-            raise cannot_split(self._shell.model, f"its block {self._index[0]} leaves values for later blocks")
+            raise cannot_split(self._shell.model, f"its block {self._index} leaves values for later blocks")
         if isinstance(output, Tensor) == bool(self._outline.width):
             raise cannot_split(self._shell.model, "its blocks return different kinds of output")
-        if isinstance(output, Tensor):
-            return (output,)
-        return tuple(output[: self._outline.width if self._outline.passes_whole_output else 1])
+        return (output,) if isinstance(output, Tensor) else tuple(output[: self._outline.passed_outputs])
 
 
 class Head(_Layer):
     """All that the model computes after its last block. Returns the logits, and any term that it adds to its loss."""
 
     def forward(self, *items: Any) -> Any:
-        passed, inputs, previous = self._receive(items)
+        passed = _Passed.unpack(items, self._outline)
+        inputs, shell = self._model_inputs(passed), self._ready_shell()
         if not self._outline.adds_loss:
-            return self._ready_shell().outputs(inputs, previous).logits
+            return shell.outputs(inputs, passed.outputs).logits
         # The shell's `loss_function` is `no_loss`, so any labels will do.
-        outputs = self._ready_shell().outputs(inputs | {"labels": inputs["input_ids"]}, previous, passed.router_logits)
+        outputs = shell.outputs(inputs | {"labels": inputs["input_ids"]}, passed.outputs, passed.router_logits)
         return outputs.logits, outputs.loss
 
 

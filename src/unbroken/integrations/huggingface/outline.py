@@ -21,6 +21,7 @@ from unbroken.errors import Refused
 from unbroken.integrations.huggingface.loss import shifted, token_loss
 from unbroken.integrations.huggingface.shell import (
     Arguments,
+    Key,
     Shell,
     ancestors,
     cannot_split,
@@ -51,8 +52,12 @@ class Outline:
     """An ordinary token, which stands for the real ones where those do not matter."""
     passes_tokens: bool = False
     """Whether a layer after the first needs the tokens."""
-    passes_whole_output: bool = False
-    """Whether a layer needs more than the hidden states from the block before."""
+    passed_outputs: int = 1
+    """How many of a block's outputs the next layer needs: only the hidden states, or all."""
+    early: Sequence[Mapping[int, Key]] = ()
+    """The other tensors that the first layer computes for blocks. For each: the blocks that take it, and as what."""
+    shared: Key | None = None
+    """The argument, if any, that is a dictionary in which blocks leave tensors for later ones."""
     passes_router_logits: bool = False
     adds_loss: bool = False
     """Whether the model adds a term to its cross-entropy, such as a balance loss."""
@@ -71,7 +76,7 @@ def outline(skeleton: Any) -> Outline:
         except Refused:
             raise
         except Exception as error:
-            reasons.append(f"{type(error).__name__}: {error}")
+            reasons.append(f"{type(error).__name__}: {error}"[:200])
     raise cannot_split(skeleton, f"its `forward` does not run on tokens with stubs for its blocks ({reasons[0]})")
 
 
@@ -139,8 +144,10 @@ class _Trial(TorchFunctionMode):
             head.register_forward_hook(lambda _, __, logits: logits + torch.arange(logits.shape[-1]).sin().to(logits))
         logits = self._run_whole()
         found = Outline(self._blocks, self._parts_by_layer(), self._width, self._filler)
-        for passes_whole_output, passes_tokens in product((False, True), repeat=2):
-            found = replace(found, passes_whole_output=passes_whole_output, passes_tokens=passes_tokens)
+        empty_mappings = [key for key, value in self._arguments[0].items() if isinstance(value, Mapping) and not value]
+        found = replace(found, early=self._early_tensors(found), shared=next(iter(empty_mappings), None))
+        for passed_outputs, passes_tokens in product(sorted({1, self._width or 1}), (False, True)):
+            found = replace(found, passed_outputs=passed_outputs, passes_tokens=passes_tokens)
             if (layer := self._first_different_layer(found, logits)) is None:
                 return self._with_loss(found, logits)
         needy = "head" if layer == len(self._arguments) else f"block {layer}"
@@ -166,7 +173,7 @@ class _Trial(TorchFunctionMode):
         return logits
 
     def _answer(self, *positional: Any, **named: Any) -> Any:
-        hidden = (arguments := Arguments(positional, named)).hidden
+        hidden = (arguments := Arguments.of(positional, named)).hidden
         if self._arguments and hidden.shape != self._arguments[0].hidden.shape:
             raise ValueError("the hidden states change their shape")
         self._arguments.append(arguments)
@@ -194,13 +201,33 @@ class _Trial(TorchFunctionMode):
                 if weight.is_floating_point():
                     weight.as_strided((), ()).fill_(1 if path in paths else math.nan)
 
+    def _early_tensors(self, found: Outline) -> list[dict[int, Key]]:
+        """Finds the arguments that depend on the first layer's weights, and on no block's output."""
+        inputs, last = {"input_ids": self._tokens} | self._settings, len(self._arguments) - 1
+        self._give_values(found.parts[0])
+        with_weights = self._shell.arguments_up_to(last, inputs)
+        uses: dict[int, dict[int, Key]] = {}
+        early = [
+            (block, key, value)
+            for block, arguments in enumerate(with_weights)
+            for key, value in arguments.items()
+            if isinstance(value, Tensor) and key != arguments.hidden_key
+            if _is_same(value, self._arguments[block].get(key))
+        ]
+        self._give_values(())
+        without_weights = self._shell.arguments_up_to(last, inputs)
+        for block, key, value in early:
+            if not _is_same(value, without_weights[block].get(key)):
+                uses.setdefault(id(value), {})[block] = key
+        return list(uses.values())
+
     def _first_different_layer(self, found: Outline, logits: Tensor) -> int | None:
         """The first block, or the head as the next, that would not get what it got in the whole model's trial."""
         received = [(self._arguments[0].hidden,), *self._outputs]
         for block, outputs in enumerate(received):
             if block == 0 or found.parts[block + 1] != found.parts[block]:
                 self._give_values(found.parts[block + 1])
-            previous = outputs if found.passes_whole_output else outputs[:1]
+            previous = outputs[: found.passed_outputs]
             tokens = self._tokens if found.passes_tokens else torch.full(outputs[0].shape[:2], found.filler)
             inputs, is_same = {"input_ids": tokens} | self._settings, False
             with suppress(Exception):  # As when it computes with an output that is not passed.
@@ -208,7 +235,8 @@ class _Trial(TorchFunctionMode):
                     is_same = _is_same(self._shell.outputs(inputs, previous).logits, logits)
                 else:
                     arguments = self._shell.arguments(block, inputs, previous)
-                    is_same = _is_same(vars(arguments), vars(self._arguments[block]))
+                    passed = {uses[block]: self._arguments[block][uses[block]] for uses in found.early if block in uses}
+                    is_same = _is_same(arguments | passed, self._arguments[block])
             if not is_same:
                 return block
         return None

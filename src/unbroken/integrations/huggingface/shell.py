@@ -9,8 +9,8 @@ So a result that needs anything else from another layer is NaN. outline.py looks
 import copy
 import math
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from contextlib import contextmanager
-from dataclasses import dataclass
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
@@ -29,25 +29,32 @@ def cannot_split(model: Any, reason: str) -> Refused:
     )
 
 
-@dataclass(frozen=True)
-class Arguments:
-    """What a model passes to one of its blocks. The hidden states come first."""
+Key = int | str
+"""The position or the name of an argument."""
 
-    positional: tuple[Any, ...]
-    named: dict[str, Any]
+
+class Arguments(dict[Key, Any]):
+    """What a model passes to one of its blocks."""
+
+    @classmethod
+    def of(cls, positional: Sequence[Any], named: Mapping[str, Any]) -> "Arguments":
+        return cls([*enumerate(positional), *named.items()])
+
+    @property
+    def hidden_key(self) -> Key:
+        return 0 if 0 in self else "hidden_states"
 
     @property
     def hidden(self) -> Any:
-        return self.positional[0] if self.positional else self.named["hidden_states"]
+        return self[self.hidden_key]
 
-    def with_hidden(self, hidden: Tensor) -> "Arguments":
-        if self.positional:
-            return Arguments((hidden, *self.positional[1:]), self.named)
-        return Arguments((), self.named | {"hidden_states": hidden})
+    def pass_to(self, block: nn.Module) -> Any:
+        positional = [value for key, value in self.items() if isinstance(key, int)]
+        return block(*positional, **{key: value for key, value in self.items() if isinstance(key, str)})
 
 
 class _Reached(BaseException):
-    """Ends the model's `forward` at a block, with the `Arguments` of that block."""
+    """Ends the model's `forward` at a block."""
 
 
 @dataclass
@@ -57,7 +64,8 @@ class _Call:
     previous: Sequence[Tensor | None]
     """The outputs of the block before `stop`."""
     router_logits: Tensor | None
-    next_block: int = 0
+    arguments: list[Arguments] = field(default_factory=list)
+    """Those of the blocks that were called so far."""
 
 
 class Shell:
@@ -83,14 +91,20 @@ class Shell:
         for module in self._ancestors:
             module.training = mode
 
-    def arguments(self, block: int, inputs: Mapping[str, Any], previous: Sequence[Tensor | None] = ()) -> Arguments:
-        """The arguments of a block, given the model's `inputs` and the `previous` block's outputs."""
-        try:
-            self._run(_Call(block, previous, None), inputs)
-        except _Reached as reached:
-            found: Arguments = reached.args[0]
-            return found.with_hidden(previous[0]) if block == 0 and previous and previous[0] is not None else found
-        raise AssertionError("`_run` refuses a model that skips a block.")
+    def arguments(self, block: int, inputs: Mapping[str, Any], previous: Sequence[Tensor | None]) -> Arguments:
+        """The arguments of a block, given the model's `inputs` and the outputs of the layer before."""
+        found = self.arguments_up_to(block, inputs, previous)[block]
+        if block == 0:
+            found[found.hidden_key] = previous[0]
+        return found
+
+    def arguments_up_to(
+        self, block: int, inputs: Mapping[str, Any], previous: Sequence[Tensor | None] = ()
+    ) -> list[Arguments]:
+        """Those of the blocks before too. They are right as far as they do not depend on a block's output."""
+        with suppress(_Reached):
+            self._run(call := _Call(block, previous, None), inputs)
+        return call.arguments
 
     def outputs(
         self, inputs: Mapping[str, Any], previous: Sequence[Tensor | None], router_logits: Tensor | None = None
@@ -105,19 +119,19 @@ class Shell:
                 outputs = self.model(**inputs, use_cache=False)
         finally:
             self._call = None
-        if call.next_block != self._block_count:
-            raise cannot_split(self.model, f"it does not call its block {call.next_block}")
+        if len(call.arguments) != self._block_count:
+            raise cannot_split(self.model, f"it does not call its block {len(call.arguments)}")
         return outputs
 
     def _answer(self, block: int, /, *positional: Any, **named: Any) -> Any:
-        call, arguments = self._call, Arguments(positional, named)
+        call, arguments = self._call, Arguments.of(positional, named)
         assert call is not None
-        if block != call.next_block:
+        if block != len(call.arguments):
             raise cannot_split(self.model, "it does not call each of its blocks once, in order")
-        call.next_block += 1
+        call.arguments.append(arguments)
         if block == call.stop:
-            raise _Reached(arguments)
-        outputs = call.previous if block == call.stop - 1 else (arguments.hidden,)
+            raise _Reached
+        outputs = call.previous if call.previous and block == call.stop - 1 else (arguments.hidden,)
         if block == call.stop - 1 and call.router_logits is not None:
             collected_router_logits().extend(call.router_logits.unbind())
         return (*outputs, *[None] * (self._width - len(outputs))) if self._width else outputs[0]
@@ -135,7 +149,7 @@ class Shell:
             # The real operations would compute at full size, for nothing.
             if type(module) is nn.Embedding:
                 module.forward = partial(self._look_up, module)  # type: ignore[method-assign]
-            elif type(module) is nn.Linear:
+            elif isinstance(module, nn.Linear):
                 module.forward = partial(_project, module)  # type: ignore[method-assign]
 
     def _look_up(self, embedding: nn.Embedding, ids: Tensor) -> Tensor:
@@ -145,7 +159,7 @@ class Shell:
         return value.expand(*ids.shape, embedding.embedding_dim).contiguous()
 
 
-def _project(linear: nn.Linear, x: Tensor) -> Tensor:
+def _project(linear: nn.Linear, x: Tensor, *_: Any, **__: Any) -> Tensor:
     return (x.mean(-1, keepdim=True) * linear.weight[0, 0]).expand(*x.shape[:-1], linear.out_features).contiguous()
 
 
