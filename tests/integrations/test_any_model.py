@@ -17,6 +17,7 @@ from tests.support.inprocess import probe
 from unbroken.errors import Refused
 from unbroken.huggingface import CausalLM, export, token_loss
 from unbroken.integrations.huggingface import source
+from unbroken.integrations.huggingface.record import ModelRecord, parse_config
 
 JOB = Path(tiny_models.__file__)
 TOKENS = torch.stack([example["input_ids"] for example in examples("plain")])
@@ -112,6 +113,11 @@ def test_a_layer_holds_only_its_own_weights_and_obeys_its_builder() -> None:
     head = model.layers[-1]()
     head.logits = nn.Linear(32, 3)
     assert head(torch.ones(1, 5, 32)).shape == (1, 5, 3)
+
+
+def test_a_recorded_configuration_keeps_an_infinite_value() -> None:
+    record = ModelRecord.decode(CausalLM(tiny_config("mamba2")).record())
+    assert parse_config(record.files["config.json"]).time_step_limit[1] == float("inf")
 
 
 def _shifting(logits: Any, labels: Any) -> Any:

@@ -16,8 +16,8 @@ VOCABULARY, LENGTH, STEPS, BATCH, MICRO_BATCH, RATE = 64, 12, 3, 4, 2, 0.05
 CLIP_NORM = 1.0
 """Some tiny models have such steep gradients that unclipped steps would amplify any rounding error."""
 _SIZES = {
-    VOCABULARY: """vocab_size vocab_size_per_layer_input unpadded_vocab_size encoder_hash_byte_group_vocab max_position_embeddings
-        n_positions max_seq_len mamba_d_ssm""",
+    VOCABULARY: """vocab_size vocab_size_per_layer_input unpadded_vocab_size encoder_hash_byte_group_vocab
+        max_position_embeddings n_positions max_seq_len mamba_d_ssm""",
     32: """hidden_size d_model n_embd emb_dim embed_dim word_embed_proj_dim embedding_size input_embedding_size
         output_embedding_size lru_width attention_hidden_size embedding_dim""",
     24: """intermediate_size ffn_dim decoder_ffn_dim encoder_ffn_dim n_inner d_inner dff d_ff dim_ff ffn_hidden_size
@@ -26,7 +26,8 @@ _SIZES = {
     16: """moe_intermediate_size expert_ffn_hidden_size kv_lora_rank q_lora_rank o_lora_rank mamba_d_head index_head_dim
         head_dim d_head dim_head kv_channels v_head_dim global_head_dim swa_head_dim qk_head_dim""",
     8: """qk_rope_head_dim qk_nope_head_dim rotary_dim linear_key_head_dim linear_value_head_dim mamba_d_state
-        state_size ssm_state_size mamba_head_dim hidden_size_per_layer_input chunk_size mamba_chunk_size index_topk linear_head_dim""",
+        state_size ssm_state_size mamba_head_dim hidden_size_per_layer_input chunk_size mamba_chunk_size
+        index_topk linear_head_dim""",
     5: "sliding_window sliding_window_size attention_chunk_size window_size attention_window_size",
     4: "num_experts num_local_experts n_routed_experts moe_num_experts mamba_n_heads mamba_num_heads zero_expert_num",
     2: """num_attention_heads n_head n_heads num_heads decoder_attention_heads encoder_attention_heads
@@ -58,7 +59,12 @@ _SPECIAL: dict[str, dict[str, Any]] = {
         "intermediate_size": [24] * 4,
         "activation_sparsity_pattern": [0.0] * 4,
     },
-    "kolibri1_1": {"index_num_heads": 1, "index_pool_size": 16, "index_compression": 2, "mlp_only_intermediate_size": 24},
+    "kolibri1_1": {
+        "index_num_heads": 1,
+        "index_pool_size": 16,
+        "index_compression": 2,
+        "mlp_only_intermediate_size": 24,
+    },
     "qwen4_exp_text": _QWEN4,
     "cohere_compass_text": {"rope_parameters": {"full_attention": {"rope_type": "default", "rope_theta": 1e4}}},
     "gemma4_text": {"num_kv_shared_layers": 2, "layer_types": ["sliding_attention", "full_attention"] * 2},

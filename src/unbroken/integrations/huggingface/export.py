@@ -6,14 +6,14 @@ from pathlib import Path
 from typing import Any
 
 import torch
-from transformers import CONFIG_MAPPING, GenerationConfig
+from transformers import GenerationConfig
 from transformers.core_model_loading import revert_weight_conversion
 
 from unbroken.checkpoint.records.model_record import read_model_record
 from unbroken.checkpoint.records.run import RunRecord
 from unbroken.errors import Damaged, Refused
 from unbroken.integrations.huggingface.model import new_skeleton
-from unbroken.integrations.huggingface.record import ModelRecord
+from unbroken.integrations.huggingface.record import ModelRecord, parse_config
 from unbroken.integrations.huggingface.source import CONFIG, Source, companion_files, find_folder, read_config
 from unbroken.numerics.state import State
 from unbroken.observe import export as safetensors_export
@@ -54,8 +54,7 @@ class _Form(safetensors_export.Form):
         for name in record.files:
             if Path(name).is_absolute() or ".." in Path(name).parts:
                 raise Damaged(f"The run's record of its model names the file {name}, which is outside the export.")
-        settings = json.loads(record.files[CONFIG])
-        self._config = CONFIG_MAPPING[settings["model_type"]].from_dict(settings)
+        self._config = parse_config(record.files[CONFIG])
         trained_as = getattr(torch, next(iter(types.values())).partition("[")[0])
         self._skeleton = new_skeleton(self._config, dtype or trained_as)
 

@@ -114,7 +114,7 @@ class Block(_Layer):
         early = list(zip(passed.early, outline.early, strict=True))
         arguments.update({uses[index]: tensor for tensor, uses in early if index in uses})
         passed.early = [tensor if index < max(uses) else None for tensor, uses in early]
-        if outline.shared in arguments:
+        if outline.shared is not None and outline.shared in arguments:
             arguments[outline.shared].update(passed.shared)
             passed.shared = arguments[outline.shared]
         if outline.passes_router_logits:

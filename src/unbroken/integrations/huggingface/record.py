@@ -1,11 +1,14 @@
 """What a run records of its model, so that an export needs neither the job nor the folder that it began with."""
 
 import copy
+import tempfile
+from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from unbroken.errors import Damaged
+from unbroken.integrations.huggingface.source import CONFIG, read_config
 
 
 class ModelRecord(msgspec.Struct, frozen=True):
@@ -37,3 +40,10 @@ def config_file(skeleton: Any) -> bytes:
     config = copy.deepcopy(skeleton.config)
     config.architectures = [type(skeleton).__name__]
     return str(config.to_json_string()).encode()
+
+
+def parse_config(contents: bytes) -> Any:
+    """The inverse of `config_file`. transformers decodes some values, such as infinity, only when it reads a file."""
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder, CONFIG).write_bytes(contents)
+        return read_config(folder, Path(folder), {})
