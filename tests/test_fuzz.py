@@ -19,7 +19,7 @@ from msgspec import inspect
 from tests.support.harness import GPT, PATIENCE, sets, unbroken
 from tests.support.loopback import KEYS, network_of
 from tests.test_security import SMALL
-from unbroken.agent.startup_checks import refuses_connections
+from unbroken.agent.knocking import Knock, knock
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.manifest import Manifest, decode_manifest, folder, manifest_path
 from unbroken.checkpoint.records import logs
@@ -249,7 +249,7 @@ def test_a_corrupted_file_is_read_or_reported_as_damaged(directory: Path) -> Non
 @fuzz
 @given(WORDS)
 def test_any_address_in_a_status_can_be_tried(address: str) -> None:
-    assert refuses_connections(address) in (True, False)
+    assert knock(address) in Knock
 
 
 def test_a_manifest_with_a_good_checksum_still_names_only_its_own_files(directory: Path) -> None:

@@ -8,10 +8,7 @@ import signal
 import socket
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
-from functools import partial
 from pathlib import Path
-from types import SimpleNamespace
-from typing import Any
 
 import msgspec
 import psutil
@@ -27,16 +24,15 @@ from tests.support.browser import fetch
 from tests.support.harness import GPT, JOBS, PATIENCE, ROOT, Bits, Command, sets, unbroken
 from tests.support.loopback import KEYS, TOKEN, network_of
 from tests.support.servers import EtcdCluster, S3Server, eventually
-from unbroken.agent.startup_checks import bind
+from unbroken.agent.last_entry import Memory
+from unbroken.checkpoint import ledger
 from unbroken.checkpoint.records.run import read_run, read_status, stored_run
-from unbroken.checkpoint.store import open_store
+from unbroken.checkpoint.store import StoreError, open_store
 from unbroken.comm import messages as m
 from unbroken.comm.etcd import Etcd
 from unbroken.comm.sockets import Connection, Keys, Network, Socket, drain, encode
 from unbroken.comm.transport import Transport
-from unbroken.coordinator.binding import Binding
 from unbroken.coordinator.election import Claim, Election
-from unbroken.coordinator.registration import Registered
 
 SMALL = {"blocks": 2, "width": 16, "heads": 2, "sequence": 8, "batch": 8, "micro_batch": 2}
 ENDLESS = sets(steps=100_000, **SMALL)
@@ -275,7 +271,7 @@ def test_a_wrong_token_cannot_join_and_etcd_cannot_steer(tmp_path: Path) -> None
         processes, since, address = long_lived(run), len(run.events), run.wait_for("started")["etcd"]
         record, etcd = read_run(open_store(str(tmp_path / "run"))), Etcd(address, timeout=PATIENCE)
         assert record is not None
-        election = Election(etcd, record.id, Keys(TOKEN, record.id))
+        election = Election(etcd, record.id, keys_of(tmp_path / "run"))
         eventually(lambda: election.look().claim.workers, "the claim to count the workers")
         genuine = election.look().claim
         usurper = msgspec.json.encode(Claim(1 << 62, "127.0.0.1:1"))
@@ -299,7 +295,7 @@ def test_a_wrong_token_is_refused_while_the_run_is_between_two_coordinators(tmp_
             frozen.wait_for("step")
             eventually(lambda: read_status(store), "a status")
             cluster.restart_empty()
-            eventually(lambda: etcd.under("/unbroken/directories/runs/"), "the coordinator to put the entry back")
+            eventually(lambda: etcd.under("/unbroken/directories/ledgers/"), "the coordinator to put the entry back")
             frozen.signal_all(signal.SIGSTOP)
             eventually(lambda: all("directories" in entry.key for entry in etcd.under("")), "the claim to expire")
             refused = unbroken(*line, status=2, env={"UNBROKEN_TOKEN": "new"})
@@ -307,8 +303,9 @@ def test_a_wrong_token_is_refused_while_the_run_is_between_two_coordinators(tmp_
         forget = refused.errors.split()[-1].rstrip(".")
         with Command(*line, "--forget-run", forget, env={"UNBROKEN_TOKEN": "new"}) as changed:
             changed.wait_for("step")
-            assert not Registered(stored_run(store) or "").is_forgotten(forget, None)  # As with a late mount.
-            assert Binding(etcd, stored_run(store) or "", Keys("third", "")).name_of_change() != forget
+            with pytest.raises(StoreError, match="holds no run"):  # As with a late mount.
+                Memory(etcd, "new", str(tmp_path / "run"), forget).check(Files())
+            assert Memory(etcd, "third", "/run").name_of_other_token(stored_run(store) or "") not in (None, forget)
             changed.process.send_signal(signal.SIGTERM)
             changed.wait(128 + signal.SIGTERM)
         with Command(*line, env={"UNBROKEN_TOKEN": "after a stop, any"}) as resumed:
@@ -324,10 +321,27 @@ def test_a_host_of_one_copy_of_a_run_cannot_connect_to_the_other(tmp_path: Path)
         for directory in (tmp_path / "run", tmp_path / "copy"):
             (host := stack.enter_context(Command("run", *job, "--dir", directory, env=env))).wait_for("step")
             run, etcd = stored_run(open_store(str(directory))) or "", Etcd(host.all("started")[0]["etcd"], PATIENCE)
-            election = Election(etcd, run, Keys(TOKEN, run))
+            election = Election(etcd, run, keys_of(directory))
             addresses.append(eventually(lambda election=election: election.look().claim, "a claim").address)
-            keys.append(Keys(TOKEN, run, Binding(etcd, run, Keys(TOKEN, run)).look()[0] or ""))
+            keys.append(keys_of(directory))
         assert [[shakes_hands(own, address) for address in addresses] for own in keys] == [[True, False], [False, True]]
+
+
+def keys_of(directory: Path) -> Keys:
+    store = open_store(str(directory))
+    return Keys(TOKEN, stored_run(store), ledger.read(store).launch.id)
+
+
+def test_the_claim_of_one_launch_does_not_count_in_another(tmp_path: Path) -> None:
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        etcd = Etcd(cluster.endpoints, PATIENCE)
+        elections = [Election(etcd, "run", Keys(TOKEN, "run", launch)) for launch in "ab"]
+        assert all(election.take(Claim(1, "address"), 0, 0) for election in elections)
+        first, second = etcd.under("")
+        assert etcd.swap(first.key, first.revision, second.value) and etcd.swap(
+            second.key, second.revision, first.value
+        )
+        assert [election.look().claim for election in elections] == [None, None]
 
 
 def shakes_hands(keys: Keys, address: str) -> bool:
@@ -336,50 +350,6 @@ def shakes_hands(keys: Keys, address: str) -> bool:
         with closing(dealer.get_monitor_socket(ends)) as monitor:
             dealer.connect(f"tcp://{address}")
             return bool(parse_monitor_message(received(monitor))["event"] == zmq.EVENT_HANDSHAKE_SUCCEEDED)
-
-
-def test_hosts_that_spell_their_line_differently_share_their_keys_even_if_etcd_is_emptied(tmp_path: Path) -> None:
-    with EtcdCluster(tmp_path, size=1) as cluster:
-        binding, store = Binding(Etcd(cluster.endpoints, PATIENCE), "run", KEYS), Files()
-        host = partial(SimpleNamespace, etcd="etcd", forget_run=None, from_save=None)
-        hosts: list[Any] = [host(directory=path) for path in ("/a", "/b")]
-        (salt,) = {bind(store, binding, settings) for settings in hosts}
-        for settings in hosts:
-            cluster.restart_empty()
-            assert bind(store, binding, settings) == salt
-
-
-def test_copies_have_different_keys_even_on_clusters_that_have_the_same_names(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """The copy has all that the original's store has, and its hosts even share the user's home."""
-    settings: Any = SimpleNamespace(etcd="etcd:2379", directory="/run", forget_run=None, from_save=None)
-    with EtcdCluster(tmp_path, size=1) as cluster:
-        binding = Binding(Etcd(cluster.endpoints, PATIENCE), "run", KEYS)
-        original = bind(store := Files(), binding, settings)
-        cluster.restart_empty()
-        monkeypatch.setattr("socket.gethostname", lambda: "a host of the other cluster")
-        assert bind(store, binding, settings) != original
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/copies-of-a-run-share-their-keys.md")
-def test_so_they_do_if_an_attacker_copies_the_original_s_entry_in_etcd(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    settings: Any = SimpleNamespace(etcd="etcd:2379", directory="/run", forget_run=None, from_save=None)
-    with EtcdCluster(tmp_path, size=1) as cluster:
-        binding = Binding(etcd := Etcd(cluster.endpoints, PATIENCE), "run", KEYS)
-        original, (entry,) = bind(Files(), binding, settings), etcd.under("")
-        cluster.restart_empty()
-        monkeypatch.setattr("socket.gethostname", lambda: "a host of the other cluster")
-        etcd.swap(entry.key, 0, entry.value)
-        assert bind(Files(), binding, settings) != original
-
-
-def test_hosts_that_start_together_with_two_tokens_do_not_make_two_runs(tmp_path: Path) -> None:
-    with EtcdCluster(tmp_path, size=1) as cluster:
-        elections = [Election(Etcd(cluster.endpoints, PATIENCE), "run", Keys(t, "run")) for t in ("a", "b", "a")]
-        assert [election.reserve(60) for election in elections] == [True, False, True]
 
 
 WATCHED_JOB = """

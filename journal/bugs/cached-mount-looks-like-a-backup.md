@@ -11,6 +11,8 @@ Severity: lost work. Status: fixed.
 **Fix.** While the run has a coordinator, the history's end is no reason to advise the flag. Once a host has seen the status change, that end is not compared at all, so the flag begins no timeline.
 A host that lacks only the status waits for it as for a late mount, at any path. One that had started before the coordinator [is still refused](cached-mount-of-an-early-host.md).
 
-**Test.** In `tests/agent/test_backups.py`: `test_a_cached_mount_of_the_live_directory_is_waited_for_and_is_no_backup` and `test_so_it_is_if_its_host_started_first`.
+[Launches](../launches.md) have since replaced that code.
+
+**Test.** `tests/agent/test_launch_search.py::test_it_joins_through_a_cache_that_shows_nothing_new`.
 
 **Cost.** Such a host joins only when its cache expires, and exits 2 if that takes over 12 deadlines. Nothing tells it from a copy until then. A fresh copy at another path is refused only after that wait.

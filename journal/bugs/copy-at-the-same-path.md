@@ -12,6 +12,8 @@ Severity: lost work. Status: fixed.
 It is let in if it has a later checkpoint than etcd knows, or if etcd's entry is missing or only one host has started since it was made. The copy may then be the coordinator's.
 [A later fix](fresh-copy-of-a-live-run.md) covers most of those cases.
 
-**Test.** `tests/agent/test_backups.py::test_a_copy_at_the_live_run_s_own_path_is_waited_for_like_a_late_mount`.
+[Launches](../launches.md) have since replaced that code.
+
+**Test.** `tests/agent/test_launch_search.py::test_it_is_let_in_once_the_mount_has_covered_it`.
 
 **Cost.** A backup that is resumed under a dead or frozen coordinator waits for that claim to expire. Of two directories with the same last checkpoint, the one that has the coordinator counts as the run.

@@ -10,6 +10,8 @@ Severity: lost work. Status: fixed.
 
 **Fix.** That part of the fix was undone: it exits at the first doubt.
 
-**Test.** `tests/agent/test_backups.py::test_a_copy_that_has_started_is_refused_at_the_first_doubt`.
+[Launches](../launches.md) have since replaced that code.
+
+**Test.** `tests/agent/test_launch_search.py::test_a_copy_that_lacks_nothing_is_kept_out`.
 
 **Cost.** [A sound host with a slow cache can be refused](cached-mount-of-an-early-host.md).

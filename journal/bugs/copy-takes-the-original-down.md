@@ -11,6 +11,8 @@ Severity: lost work. Status: fixed.
 **Fix.** A claim now says whether its coordinator has written history. A starting host with another path for `--dir` exits 2 if it lacks that log, or the checkpoint that etcd has for the coordinator's path (`agent/copies.py`).
 A host that started before there was a coordinator checks the first one. The refusal of another token now mentions copies. [A fresh copy of a live run](fresh-copy-of-a-live-run.md) lacks neither.
 
-**Test.** `tests/agent/test_backups.py::test_a_copy_that_goes_back_with_the_same_etcd_is_refused`, `tests/agent/test_backups.py::test_a_copy_is_known_by_a_file_that_it_lacks_even_if_its_host_started_first`
+[Launches](../launches.md) have since replaced that code.
+
+**Test.** `tests/agent/test_backups.py::test_a_copy_that_goes_back_with_the_same_etcd_is_refused`, `tests/agent/test_launch_search.py::test_a_copy_that_lacks_nothing_is_kept_out`
 
 **Cost.** The claim has `has_log`. A host with another path waits up to 5 s for a coordinator that has written nothing yet, and exits 2 if its mount hides a new file for that long.

@@ -10,6 +10,8 @@ Severity: lost work. Status: fixed.
 
 **Fix.** [The check for a copy at the same path](copy-at-the-same-path.md) comes before the flag is obeyed, and has the limits described there. The first refusal still names the flag.
 
-**Test.** `tests/agent/test_backups.py::test_a_copy_at_the_live_run_s_own_path_is_waited_for_like_a_late_mount`.
+[Launches](../launches.md) have since replaced that code.
+
+**Test.** `tests/agent/test_launch_search.py::test_it_is_let_in_once_the_mount_has_covered_it`.
 
 **Cost.** Stop a run before you resume its backup.

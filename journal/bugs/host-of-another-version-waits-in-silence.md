@@ -8,6 +8,8 @@ Severity: crash or hang. Status: fixed.
 
 **Fix.** The number `PROTOCOL` is among the flags that all hosts must share, so a host of this version is refused beside an older run [as for any other flag](newcomer-with-other-flags-ends-the-run.md). A coordinator answers any version's heartbeat, and the hosts replace an older one that wins an election. [A host from before the salted keys](older-host-is-not-told.md) cannot hear that answer.
 
-**Test.** `tests/agent/test_newcomers.py::test_a_host_that_cannot_take_part_is_told_so_even_if_it_has_another_version` and `tests/agent/test_newcomers.py::test_a_run_that_shows_life_after_a_while_refuses_other_flags`. Real hosts of fae5830 and af57592 were tried by hand, in both orders.
+[Launches](../launches.md) have since replaced that code.
+
+**Test.** `tests/agent/test_launch_search.py::test_a_host_of_another_version_is_refused` and `tests/agent/test_launch_search.py::test_any_sign_of_life_refuses_other_flags_however_many_workers_they_bring`. Real hosts of fae5830 and af57592 were tried by hand, in both orders.
 
 **Cost.** To upgrade, stop all hosts first. If they were killed instead, the first `join` waits 10 s.

@@ -2,7 +2,7 @@
 
 Severity: broken promise. Status: cannot be fixed.
 
-Fixed for every host that has had a part in the run and still has its disk. The status is that of the rest.
+Fixed for every host that is configured for the mount, or has had a part in the run and still has its disk. The status is that of the rest.
 
 **How it showed.** It begins at step 0, or at the checkpoint of an old copy under the mount point, and reports checkpoints that the real store never gets.
 The real store's checkpoints are untouched.
@@ -11,11 +11,12 @@ The real store's checkpoints are untouched.
 
 **Cause.** Only etcd remembered which run belongs in `--dir`.
 
-**Fix.** Each `join` notes the run's id and its last checkpoint on its own disk, for its token, `--dir` and `--etcd`. If etcd has no entry, the note takes its place.
+**Fix.** A host waits for any mount at or above `--dir` that `/etc/fstab` or an enabled systemd unit names (`agent/mounts.py`).
+Each `join` also notes the last entry of the ledger on its own disk. If etcd has no entry, the note takes its place.
 That at first also refused a user who had deleted both the directory and etcd's data, to begin again. So a host that ends in an orderly way notes the mounts that `--dir` lay on.
 If etcd has no entry and the run is gone from those same mounts, no mount is late, and the note is ignored.
 
-**What remains.** A first host with no note: a new one, or one with an empty disk. It sees just what the first host of a new cluster sees, or of one that was given a backup, and both must train.
+**What remains.** A first host that has no note, and whose mount is made by something else, such as a start-up script. It sees just what the first host of a new cluster sees, or of one that was given a backup, and both must train.
 [Its run gives way](late-mount-begins-a-second-run.md) as soon as a host with the real one starts. It does not if it has ended by
 then, or if a second `join` has shared its directory, and a host that resumed an old copy gives way only if it has not yet saved as far as the real run.
 Make the service wait for the mount, as with systemd's `RequiresMountsFor`.
@@ -23,6 +24,6 @@ An independent reader has checked this argument.
 
 **Test.** `tests/agent/test_whose_store.py::test_the_first_host_after_a_loss_of_power_waits_for_its_mount`, `tests/agent/test_whose_store.py::test_a_host_knows_an_old_copy_even_if_etcd_was_emptied`,
 `tests/agent/test_whose_store.py::test_a_run_that_has_ended_may_be_deleted_along_with_etcd_s_data`.
-`tests/agent/test_whose_store.py::test_a_new_host_waits_for_its_mount_even_if_etcd_was_emptied` is expected to fail.
+`tests/agent/test_last_entry.py::test_a_new_host_waits_for_its_mount_even_if_etcd_was_emptied`. `tests/agent/test_last_entry.py::test_so_it_does_if_a_script_makes_the_mount` is expected to fail.
 
-**Cost.** To use a backup, or to begin again after the hosts were killed, needs `--forget-run` even after etcd was emptied. A host writes a small file after a checkpoint, at most twice a second.
+**Cost.** To use a backup, or to begin again after the hosts were killed, needs `--forget-run` even after etcd was emptied. A host writes a small file after a checkpoint, at most once a second.

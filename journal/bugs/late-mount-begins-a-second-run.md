@@ -20,13 +20,15 @@ now goes by the absolute path.
 A second audit found that a first host with an old copy went on after the real hosts had returned. The second host to start now registers its own checkpoint,
 and a coordinator whose directory has not reached that one exits 2. Later hosts do not, or one with a private copy could stop a whole cluster.
 
+[Launches](../launches.md) have since replaced that code.
+
 **Test.** `tests/agent/test_whose_store.py::test_so_does_a_lone_host_with_an_old_copy`,
 `tests/agent/test_whose_store.py::test_if_etcd_was_emptied_too_the_run_of_a_host_without_its_mount_gives_way`,
-`tests/agent/test_whose_store.py::test_only_a_run_that_no_second_host_has_seen_gives_way_and_only_a_live_one_keeps_the_entry`,
-`tests/agent/test_whose_store.py::test_one_relative_path_in_two_folders_names_two_directories`,
+`tests/agent/test_last_entry.py::test_a_live_run_takes_its_path_back_from_a_lone_host_or_an_old_snapshot_but_not_from_a_live_cluster`,
+`tests/agent/test_last_entry.py::test_an_entry_cannot_be_forged_and_belongs_to_one_token_and_one_path`,
 `tests/agent/test_whose_store.py::test_a_host_with_an_old_copy_trains_on_it_only_if_told_to`,
 `tests/agent/test_whose_store.py::test_the_first_host_after_a_loss_of_power_waits_for_its_mount`,
-`tests/agent/test_whose_store.py::test_a_registration_names_one_run_until_that_is_forgotten_and_cannot_be_forged`
+`tests/agent/test_last_entry.py::test_an_entry_cannot_be_forged_and_belongs_to_one_token_and_one_path`
 
 **Cost.** To begin again in a deleted directory, or from a backup, `join` needs `--forget-run ID`. A coordinator writes to etcd after a checkpoint, at
 most twice a second.

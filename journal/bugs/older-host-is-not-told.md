@@ -1,8 +1,6 @@
 # A host from before the salted keys is not told why it cannot join
 
-Severity: crash or hang. Status: open.
-
-Fixed unless the coordinator has `--ports`. The status is that of the rest.
+Severity: crash or hang. Status: fixed.
 
 **How it showed.** A host of fae5830 joined a run that fae5830 had begun and that today's hosts had resumed. It printed `started`, and then nothing. The run trained on.
 When it was made to win an election, the others replaced it after 5 s, and lost no step.
@@ -11,13 +9,7 @@ When it was made to win an election, the others replaced it after 5 s, and lost 
 
 **Cause.** The keys of the connections now have [a salt](copies-of-a-run-share-their-keys.md), so its handshake fails. Before that change, it got the coordinator's refusal and exited 2.
 
-**Fix.** The older code cannot be changed, but it compares the `library` in `arithmetic.json` with its own. A `join` that resumes a run of revision 1 adds "with a later version of Unbroken" to that. The older host then exits 2, and shows those words.
-For the other hosts, the coordinator of such a run opens a second port with the old keys, which only refuses. The claim leads them there (`coordinator/older_hosts.py`).
+**Fix.** Hosts of two versions no longer meet, so the second port and the other code for old hosts are gone. A [launch](../launches.md) records its protocol, and a starting host that finds another is refused, with both numbers.
+A host of this version also refuses to start beside a live run from before the ledger. The older code cannot be changed: stop all hosts before you upgrade any.
 
-**What remains.** With `--ports`, an older host that has no workers, was already running, or joins a `run`. The range need have no room for a second port, and a worker that finds none is restarted for ever.
-
-**Test.** None.
-
-**Cost.** One more open port in a run of revision 1. fae5830 cannot resume such a run, even before its first new checkpoint. Stop all hosts before you upgrade any.
-
-**Since then.** There is [only one arithmetic](../one-arithmetic.md). The second port and the mark in `arithmetic.json` went with revision 1, since they only served hosts that are two versions behind. Upgrade all hosts together.
+**Test.** `tests/agent/test_launch_search.py::test_a_host_of_another_version_is_refused`, `tests/agent/test_launch_search.py::test_a_live_run_that_has_no_ledger_is_left_alone`.

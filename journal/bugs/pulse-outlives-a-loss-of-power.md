@@ -10,6 +10,8 @@ Severity: broken promise. Status: fixed.
 
 **Fix.** A pulse counts only if its lease's remaining time falls more slowly than the clock, within one of etcd's terms.
 
-**Test.** `tests/agent/test_backups.py::test_nor_does_a_dead_one_whose_pulse_etcd_has_prolonged`
+[Launches](../launches.md) have since replaced that code.
+
+**Test.** `tests/agent/test_launch_search.py::test_a_restart_waits_only_as_long_as_the_last_launch_may_be_alive`
 
 **Cost.** Two more requests to etcd in such a check. With such an etcd, a start just after a kill can take 6 s longer.

@@ -10,6 +10,8 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** It was undone. The bug that it cured costs only unsaved steps.
 
-**Test.** `tests/simulation/relayed/test_newcomers.py::test_a_smaller_host_that_slept_through_a_restart_with_other_flags_never_leads`.
+[Launches](../launches.md) have since replaced that code.
+
+**Test.** `tests/agent/test_whose_store.py::test_a_host_that_slept_while_steps_was_raised_exits_2_and_reports_no_finish`.
 
 **Cost.** That bug is open again.

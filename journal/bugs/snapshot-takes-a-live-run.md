@@ -12,6 +12,8 @@ The live hosts dropped their steps, and their directory was then called a copy. 
 **Fix.** While the run has a coordinator, a host waits if it lacks the checkpoint or the steps that etcd knows of, whatever its flags (`agent/copies.py`).
 A host that was left behind stays so until its own status changes, or that coordinator's claim ends. It then waits up to 5 s for an election.
 
-**Test.** In `tests/agent/test_backups.py`: `test_a_gap_in_the_pulse_lets_no_snapshot_in_at_the_live_run_s_own_path` and `test_nor_does_an_election_but_the_end_of_the_run_does`.
+[Launches](../launches.md) have since replaced that code.
+
+**Test.** `tests/agent/test_launch_search.py::test_a_copy_that_lacks_nothing_is_kept_out` and `tests/agent/test_launch_search.py::test_a_copy_whose_original_has_no_coordinator_takes_nothing_from_it`.
 
 **Cost.** A backup that is resumed under a dead or frozen coordinator waits for that claim to expire, and 5 s more.

@@ -10,6 +10,8 @@ Severity: lost work. Status: fixed.
 
 **Fix.** That name now counts only if `--dir` holds the same run. And forgetting it [begins a timeline](frozen-host-undoes-a-backup.md), which is part of every later name.
 
-**Test.** `tests/agent/test_backups.py::test_the_name_of_a_forgotten_checkpoint_lets_in_nothing_but_a_backup_of_that_run`
+[Launches](../launches.md) have since replaced that code.
+
+**Test.** `tests/agent/test_last_entry.py::test_the_flag_lets_in_one_backup_once_and_nothing_beside_a_live_run`
 
 **Cost.** None.

@@ -22,11 +22,11 @@ from tests.checkpoint.test_timelines import save
 from tests.simulation.store import Files
 from tests.support.harness import JOBS, PATIENCE, Command, sets, unbroken
 from tests.support.servers import EtcdCluster, eventually
-from unbroken.agent import startup_checks
+from unbroken.agent import finding_notes
+from unbroken.agent.finding_notes import ClusterNotes
 from unbroken.agent.fork_client import Child
 from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
 from unbroken.agent.spot_checks.marking import Marker
-from unbroken.agent.startup_checks import places_for_findings
 from unbroken.agent.supervisor import Supervisor
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.notes import HostNotes
@@ -40,7 +40,6 @@ from unbroken.comm.sample_files import new_file
 from unbroken.comm.settings import CHECK_LAG, CHECK_SECONDS, Cadence, Credentials, Settings
 from unbroken.comm.sockets import Keys, encode
 from unbroken.comm.spot_checks import SpotCheck, SpotCheckResult, UpdateKept, receive_with_file, send_with_file
-from unbroken.coordinator.binding import Binding, ClusterNotes
 from unbroken.device.arithmetic import Arithmetic
 from unbroken.errors import JobFailed, Refused
 from unbroken.events import Failed, Stepped
@@ -134,7 +133,8 @@ def exiting(host: Host, record: Callable[[Finding, int], Failed], tick: Callable
     candidacy = Mock(settings=Mock(deadline=0.01, stop_timeout=0.0))
     marker = Marker(record, host.warnings.append, Mock())
     workers, client = Mock(children=[]), Mock(candidates=[], connections=Mock(in_use=False))
-    supervisor = Supervisor(candidacy, workers, host.checkers, client, Mock(), signals, None, Mock(), marker, Mock())
+    parts = workers, host.checkers, client, Mock(), signals, None, Mock(), marker, Mock(), Mock()
+    supervisor = Supervisor(candidacy, *parts)
     supervisor._tick, supervisor._step = tick, 500
     supervisor._handle_event(Failed(0.0, "Then resume with --from-save 400.", 1, (401, 501)))
     return supervisor
@@ -253,11 +253,11 @@ def test_a_note_goes_once_the_store_has_its_finding_and_none_can_be_forged(tmp_p
     owed, files, may_mark = OWED, Files(), threading.Event()
     with EtcdCluster(tmp_path, size=1) as cluster:
         etcd = Etcd(cluster.endpoints, PATIENCE)
-        places = places_for_findings(etcd, Credentials("run", "token"), "/run")
+        places = finding_notes.places(etcd, Credentials("run", "token"), "/run")
         marker = Marker(lambda *_: may_mark.wait() and owed.mark(files), print, lambda *_: unmarked.note(places, owed))
         marker.take(owed.finding, owed.reached)
         eventually(lambda: all(notes.read() for notes in places), "the notes")
-        assert not any(notes.read() for notes in places_for_findings(etcd, Credentials("run", "other"), "/copy"))
+        assert not any(notes.read() for notes in finding_notes.places(etcd, Credentials("run", "other"), "/copy"))
         may_mark.set()
         eventually(lambda: marker.marked and not any(notes.read() for notes in places), "the notes to go")
 
@@ -296,7 +296,7 @@ def test_a_home_that_hangs_delays_a_host_only_once(monkeypatch: pytest.MonkeyPat
 
 def test_a_finding_is_noted_although_the_home_has_just_hung(home_answers: threading.Event, tmp_path: Path) -> None:
     assert HostNotes("topic").read() == {}
-    delete = unmarked.note(places_for_findings(None, Credentials("run", "token"), "/run", is_patient=True), OWED)
+    delete = unmarked.note(finding_notes.places(None, Credentials("run", "token"), "/run", is_patient=True), OWED)
     home_answers.set()
     eventually(lambda: list(tmp_path.glob("findings/*/[!.]*")), "the note")
     delete()
@@ -390,7 +390,9 @@ def test_a_finding_in_etcd_outlives_a_change_of_the_token(tmp_path: Path, from_s
         etcd = Etcd(cluster.endpoints, PATIENCE)
         ClusterNotes(etcd, "run", Keys("old", "run")).write("name", msgspec.json.encode(OWED))
         with nullcontext() if from_save == 200 else pytest.raises(Refused, match="steps from 201 on are in doubt"):
-            startup_checks.bind(files, Binding(etcd, "run", Keys("new", "run")), settings)
+            finding_notes.deliver_those_of_another_token(
+                Mock(store=files, etcd=etcd, token="new", settings=settings), "run"
+            )
         assert bool(in_doubt.marked(files)) == (from_save == 200)
 
 
@@ -400,10 +402,10 @@ def test_a_noted_finding_is_delivered_past_a_request_that_hangs(monkeypatch: pyt
     hanging = Mock(wraps=files)
     hanging.create.side_effect = lambda *write: thawed.wait() if first.acquire(blocking=False) else files.create(*write)
     monkeypatch.setattr("unbroken.checkpoint.store.timeouts.request_seconds", lambda _: 1.0)
-    monkeypatch.setattr(startup_checks, "stored_run", lambda _: "run")
-    monkeypatch.setattr(startup_checks, "open_registered", lambda *_: hanging)
+    monkeypatch.setattr(finding_notes, "stored_run", lambda _: "run")
+    monkeypatch.setattr(finding_notes, "open_registered", lambda *_: hanging)
     unmarked.on_this_host("run", "directory").write("note", msgspec.json.encode(OWED))
-    startup_checks.deliver_findings(files, None, "token", "directory")
+    finding_notes.deliver(files, None, "token", "directory")
     thawed.set()
     assert in_doubt.marked(files)
 

@@ -115,12 +115,15 @@ def test_a_host_with_its_own_copy_of_the_directory_spoils_no_checkpoint(tmp_path
         (copy := tmp_path / "copy").mkdir()
         shutil.copy(trial.directory / "run.json", copy)
         etcd = run.wait_for("started")["etcd"]
-        assert "is a copy" in trial.join(etcd, 1, "--dir", copy).wait(2).errors
-        (copy / "history").mkdir()
-        for log in trial.directory.glob("history/*.jsonl"):  # With these, the copy passes the check at the start.
-            (copy / "history" / log.name).touch()
-        host, status = trial.join(etcd, 1, "--dir", copy), trial.directory / "status.json"
-        eventually(lambda: shutil.copy(status, copy) and host.all("started"), "a start with a status that changes")
+        assert "a copy" in trial.join(etcd, 1, "--dir", copy, "--deadline", 0.2).wait(2).errors
+        # A copy gets in only if it takes the store's place after the host's proof.
+        (mount := tmp_path / "mount").symlink_to(trial.directory)
+        settled(trial.join(etcd, 1, "--dir", mount), 2)
+        run.signal_all(signal.SIGSTOP)
+        fresh = shutil.copytree(trial.directory, tmp_path / "fresh", ignore=shutil.ignore_patterns(".*"))
+        (tmp_path / "link").symlink_to(fresh)
+        (tmp_path / "link").rename(mount)
+        run.signal_all(signal.SIGCONT)
         assert "not a copy on each" in run.wait(1).errors
         assert any("A checkpoint attempt was abandoned" in warning["message"] for warning in run.all("warning"))
         checkpoint = newest_checkpoint(open_store(str(trial.directory)))

@@ -80,7 +80,7 @@ def test_a_broadcast_is_sent_once_and_each_recipient_s_messages_stay_in_order() 
 
 def _heartbeats(hosts: int, relays: Relays, now: float) -> dict[str, tuple[m.HostHeartbeat, float]]:
     names = map(str, range(hosts))
-    return {n: (m.HostHeartbeat(n, "", 1, 1, _SEQ, relay=f"{n}:1" * (n in relays.appointed)), now) for n in names}
+    return {n: (m.HostHeartbeat(n, 1, _SEQ, relay=f"{n}:1" * (n in relays.appointed)), now) for n in names}
 
 
 def test_a_thousand_hosts_share_their_relays_evenly_and_a_failover_keeps_them() -> None:

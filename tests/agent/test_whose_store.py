@@ -3,30 +3,25 @@
 import os
 import shutil
 import signal
-import socket
 import subprocess
 import time
-from contextlib import ExitStack, chdir, nullcontext
+from contextlib import ExitStack, chdir
+from functools import partial
 from pathlib import Path
-from types import SimpleNamespace
-from typing import Any
 
 import pytest
 from msgspec.structs import replace
 
-from tests.checkpoint.test_timelines import save
 from tests.support.checkpoint_runs import JOB, last, run, start, step_on
 from tests.support.fault_trial import Trial, settled
 from tests.support.harness import PATIENCE, ROOT, Command, sets, unbroken
 from tests.support.servers import EtcdCluster, eventually
-from unbroken.agent.startup_checks import claim_directory, register, require_registered_run
+from unbroken.agent.last_entry import Memory
+from unbroken.agent.startup_checks import claim_directory
 from unbroken.checkpoint import catalog
-from unbroken.checkpoint.records.run import Status, read_run, read_status, write_status
-from unbroken.checkpoint.store import StoreError, open_store
+from unbroken.checkpoint.records.run import Status, read_run, read_status, stored_run, write_status
+from unbroken.checkpoint.store import open_store
 from unbroken.comm.etcd import Etcd
-from unbroken.comm.sockets import Keys
-from unbroken.coordinator.election import Claim, Election
-from unbroken.coordinator.registration import Registered, Registration
 from unbroken.errors import Refused
 from unbroken.observe.verify import verify
 
@@ -102,12 +97,15 @@ def test_so_is_one_that_hides_an_old_copy_and_one_flag_then_allows_that_and_a_ne
             told.wait_for("step")
 
 
+FINISHED = """echo '{"state":"finished"}'"""
+
+
 def test_the_script_for_slurm_gives_each_job_the_same_secret_token(tmp_path: Path) -> None:
-    for name, text in (("scontrol", "echo node"), ("srun", "echo $UNBROKEN_TOKEN")):
+    for name, text in (("scontrol", "echo node"), ("srun", "echo $UNBROKEN_TOKEN"), ("unbroken", FINISHED)):
         (tmp_path / name).write_text(f"#!/bin/sh\n{text}\n")
         (tmp_path / name).chmod(0o755)
     env = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "HOME": str(tmp_path), "ETCD": "unused"}
-    (token,) = {subprocess.check_output(["bash", ROOT / "deploy/slurm.sh"], env=env) for _ in range(2)}
+    (token,) = {subprocess.check_output(["bash", ROOT / "deploy/slurm.sh", "--dir", "run"], env=env) for _ in range(2)}
     assert len(token) > 64 and (tmp_path / ".local/state/unbroken/slurm-token").stat().st_mode & 0o077 == 0
 
 
@@ -147,31 +145,15 @@ def test_so_does_a_lone_host_with_an_old_copy(tmp_path: Path) -> None:
         second.wait_for("step", lambda event: event["step"] > 4)
 
 
-def test_only_a_run_that_no_second_host_has_seen_gives_way_and_only_a_live_one_keeps_the_entry(tmp_path: Path) -> None:
-    with EtcdCluster(tmp_path, size=1) as cluster:
-        etcd = Etcd(cluster.endpoints, PATIENCE)
-        registration, new = Registration(etcd, "token", "/run"), Registered("new", provisional=True)
-        assert registration.register(new).provisional
-        assert registration.renew(Registered("new", 0, 9), lambda: "new") == new._replace(step=9)
-        assert registration.renew(Registered("old"), lambda: "new").run == "new"  # Its directory has been replaced.
-        assert registration.renew(Registered("old"), lambda: "old") == Registered("old", displaced="new")
-        assert registration.renew(Registered("new"), lambda: "new").displaced == "new"
-        # As after etcd was restored from a snapshot that has a run which has ended.
-        assert registration.renew(Registered("later"), lambda: "later") == Registered("later")
-        assert Election(etcd, "later", Keys("token", "later")).take(Claim(1, "address"), 0, 0)
-        assert registration.renew(Registered("old"), lambda: "old") == Registered("later")
-        shared = Registration(etcd, "token", "/shared")
-        assert [shared.register(new).provisional for _ in range(2)] == [True, False]
-
-
 def test_a_host_knows_an_old_copy_even_if_etcd_was_emptied(tmp_path: Path) -> None:
     run(directory := tmp_path / "run", steps=2)
     copy = shutil.copytree(directory, tmp_path / "copy")
     with EtcdCluster(tmp_path, size=1) as etcd:
         join = "--etcd", etcd.endpoints
-        registration = Registration(Etcd(etcd.endpoints, PATIENCE), "the secret of a test", str(directory))
+        memory = Memory(Etcd(etcd.endpoints), "the secret of a test", str(directory))
+        noted = partial(memory._noted, stored_run(open_store(str(directory))))
         with start(directory, *join, "--save-every", 5, command="join"):
-            eventually(lambda: (noted := registration.noted()) and noted.step > 2, "a checkpoint to be noted")
+            eventually(lambda: (entry := noted()) and entry.step > 2, "a checkpoint to be noted")
         etcd.restart_empty()
         directory.rename(tmp_path / "disk")
         copy.rename(directory)
@@ -179,54 +161,7 @@ def test_a_host_knows_an_old_copy_even_if_etcd_was_emptied(tmp_path: Path) -> No
         assert "a copy from before the checkpoint" in refused.errors
         forget = refused.errors.split()[-1].rstrip(".")
         assert sorted(run(directory, *join, "--forget-run", forget, command="join", steps=4).bits()) == [3, 4]
-        assert (noted := registration.noted()) and noted.step <= 4
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/late-mount-and-an-emptied-etcd.md")
-def test_a_new_host_waits_for_its_mount_even_if_etcd_was_emptied(tmp_path: Path) -> None:
-    (mount_point := tmp_path / "run").mkdir()
-    settings: Any = SimpleNamespace(directory=str(mount_point), forget_run=None)
-    with EtcdCluster(tmp_path, size=1) as cluster:
-        registration = Registration(Etcd(cluster.endpoints, PATIENCE), "token", str(mount_point))
-        registration.register(Registered("the run", 0, 100))
-        cluster.restart_empty()
-        with pytest.raises(StoreError):
-            require_registered_run(open_store(str(mount_point)), registration, settings)
-
-
-@pytest.mark.parametrize(
-    ("machine", "etcd_of_run", "forget", "gives_way"),
-    [
-        ("this", "another", None, False),
-        ("this", "ours", None, True),
-        ("another", "another", None, True),
-        ("another", "ours", "earlier", False),
-    ],
-)
-def test_a_sound_run_of_one_host_keeps_out_a_host_with_another_run_s_checkpoints(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, machine: str, etcd_of_run: str, forget: str | None, gives_way: bool
-) -> None:
-    """It gives way only to a run that this cluster trained, or that is on shared storage, and is not forgotten."""
-    save(store := open_store(str(tmp_path / "run"), make=True), 0, 10)
-    host = socket.gethostname() if machine == "this" else machine
-    write_status(store, Status(0, "stopped", "", 10, 99, None, 10, None, {}, {}, host, "", etcd_of_run))
-    monkeypatch.setattr("unbroken.agent.startup_checks.stored_run", lambda _: "earlier")
-    settings: Any = SimpleNamespace(directory="/run", forget_run=forget, etcd="ours")
-    with EtcdCluster(tmp_path, size=1) as cluster:
-        etcd = Etcd(cluster.endpoints, PATIENCE)
-        (registration := Registration(etcd, "token", "/run")).register(Registered("sound", 0, 900, provisional=True))
-        assert Election(etcd, "sound", Keys("token", "sound")).take(Claim(1, "address"), 0, 0)
-        with nullcontext() if gives_way else pytest.raises(StoreError):
-            register(store, registration, Registered("earlier"), settings)
-
-
-def test_one_relative_path_in_two_folders_names_two_directories(tmp_path: Path) -> None:
-    with EtcdCluster(tmp_path, size=1) as cluster:
-        for name in "ab":
-            (tmp_path / name).mkdir()
-            with chdir(tmp_path / name):
-                registration = Registration(Etcd(cluster.endpoints, PATIENCE), "token", "run")
-            assert registration.register(Registered(name)).run == name
+        assert (entry := noted()) and entry.step <= 4
 
 
 def test_a_host_with_an_old_copy_trains_on_it_only_if_told_to(tmp_path: Path) -> None:
@@ -234,9 +169,10 @@ def test_a_host_with_an_old_copy_trains_on_it_only_if_told_to(tmp_path: Path) ->
     with EtcdCluster(tmp_path, size=1) as etcd:
         directory, join = str(tmp_path / "run"), ("--etcd", etcd.endpoints)
         copy = shutil.copytree(directory, tmp_path / "copy")
-        registration = Registration(Etcd(etcd.endpoints, PATIENCE), "the secret of a test", directory)
+        memory = Memory(Etcd(etcd.endpoints, PATIENCE), "the secret of a test", directory)
+        remembered = partial(memory.of_run, stored_run(open_store(directory)))
         with start(directory, *join, "--save-every", 5, command="join") as first:
-            eventually(lambda: (found := registration.look()) and found.step > 2, "a new checkpoint to be registered")
+            eventually(lambda: (found := remembered()) and found.step > 2, "a new checkpoint to be remembered")
             first.signal_all(signal.SIGKILL)
             first.wait(-signal.SIGKILL)
         Path(directory).rename(tmp_path / "disk")
@@ -245,21 +181,6 @@ def test_a_host_with_an_old_copy_trains_on_it_only_if_told_to(tmp_path: Path) ->
         assert "a copy from before the checkpoint" in refused.errors and refused.all("step") == []
         forget = refused.errors.split()[-1].rstrip(".")
         assert sorted(run(directory, *join, "--forget-run", forget, command="join", steps=4).bits()) == [3, 4]
-
-
-def test_a_registration_names_one_run_until_that_is_forgotten_and_cannot_be_forged(tmp_path: Path) -> None:
-    with EtcdCluster(tmp_path, size=1) as cluster:
-        etcd = Etcd(cluster.endpoints, PATIENCE)
-        registration = Registration(etcd, "token", "/run")
-        assert [registration.register(Registered(run)).run for run in "aab"] == ["a", "a", "a"]
-        assert [registration.register(Registered(run), forget="a").run for run in "bc"] == ["b", "b"]
-        positions = [(0, 20), (0, 10), (1, 5), (0, 30)]
-        assert [registration.register(Registered("b", *at), forget="b").step for at in positions] == [20, 20, 5, 5]
-        assert registration.register(Registered("b"), forget="b-1-5") == Registered("b")
-        assert Registration(etcd, "other", "/run").look() is Registration(etcd, "token", "/other").look() is None
-        (entry,) = etcd.under("")
-        assert etcd.swap(entry.key, entry.revision, entry.value.replace(b'"b"', b'"c"'))
-        assert registration.look() is None and registration.register(Registered("b")).run == "b"
 
 
 def test_a_live_run_is_found_however_old_its_clock_makes_it_look(
@@ -292,16 +213,12 @@ def test_reference_makes_its_damaged_checkpoint_anew(tmp_path: Path) -> None:
 
 
 def test_a_host_that_slept_while_steps_was_raised_exits_2_and_reports_no_finish(tmp_path: Path) -> None:
-    """Its paused coordinator keeps asking the store, and so finds the longer run's checkpoint."""
-    with Trial(tmp_path / "old", "--stages", 2, job=JOB, steps=4) as trial:
+    with EtcdCluster(tmp_path, size=1) as etcd, Trial(tmp_path / "old", "--stages", 2, job=JOB, steps=4) as trial:
         old = trial.run(1)
         old.wait_for("paused")
-        (longer := tmp_path / "longer").mkdir()
-        shutil.copy(trial.directory / "run.json", longer)
-        run(longer, "--save-every", 99, steps=8)
-        for name in ("saves", "ledger"):
-            shutil.copytree(longer / name, tmp_path / name)
-            (tmp_path / name).rename(trial.directory / name)
+        old.signal_all(signal.SIGSTOP)
+        run(trial.directory, "--etcd", etcd.endpoints, "--save-every", 99, command="join", steps=8)
+        old.signal_all(signal.SIGCONT)
         assert "steps can only rise" in old.wait(2).errors
         assert old.all("finished") == old.all("failed") == []
 

@@ -296,6 +296,7 @@ def test_one_host_that_cannot_write_holds_up_no_checkpoint(tmp_path: Path, barre
 
 
 def test_checkpoints_go_on_if_the_only_writer_s_host_loses_the_store_while_another_lacks_it_too(tmp_path: Path) -> None:
+    """A new host that has the store could be a copy, so it waits until one member has it again."""
     with cluster(tmp_path, [1, 1], "--max-stages", 1, "--save-every", 3) as c:
         watcher, doors = c.hosts[1], [tmp_path / f"door{host}" for host in range(3)]
         doors[1].unlink()
@@ -303,10 +304,15 @@ def test_checkpoints_go_on_if_the_only_writer_s_host_loses_the_store_while_anoth
         # The coordinator's host writes a checkpoint alone, and loses the store before it can write the manifest.
         c.trial.arm("saving", "unlink", str(doors[0]), only=c.pid(0)).fired()
         watcher.wait_for("warning", lambda event: "Checkpoints and restores are delayed" in event["message"])
-        reached = last(watcher, "step")
         doors[2].symlink_to(tmp_path)
         etcd = watcher.wait_for("started")["etcd"]
         c.hosts.append(c.trial.join(etcd, 1, "--dir", doors[2] / "run", prefix=c.network.prefix(2)))
+        c.hosts[2].wait_for("warning", lambda event: "cannot read the store" in event["message"])
+        assert c.hosts[2].all("started") == watcher.all("restored") == []
+        doors[1].symlink_to(tmp_path)  # The coordinator's host still lacks it.
+        c.hosts[2].wait_for("started")
+        doors[1].unlink()
+        reached = last(watcher, "step")
         watcher.wait_for("saved", lambda event: event["step"] > reached)
         for door in doors[:2]:
             door.symlink_to(tmp_path)

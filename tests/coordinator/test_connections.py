@@ -73,7 +73,7 @@ def test_a_large_run_hears_of_many_evictions_in_few_batches() -> None:
     relays = Relays("", (), 64, 5)
     subscribers = Subscribers(1, 5, lambda route, batch: sent.append(batch) if route == b"0" else None, relays)
     for host in range(1000):
-        subscribers.hear(str(host).encode(), m.HostHeartbeat(str(host), "", 1, 1, m.SequenceNumber(1, 0)), 0, ())
+        subscribers.hear(str(host).encode(), m.HostHeartbeat(str(host), 1, m.SequenceNumber(1, 0)), 0, ())
     losses = [Evicted(0, str(worker), "") for worker in range(125)]
     for number, loss in enumerate(losses):
         subscribers.publish(loss)
@@ -86,14 +86,14 @@ def test_a_successor_that_ends_the_run_at_once_waits_for_the_hosts_behind_relays
     subscribers = Subscribers(1, 5, lambda *_: None, Relays("c:1", ("r:1",), 64, 5), size=2)
     for host in "ab":
         assert not subscribers.has_been_told(waited=1)
-        subscribers.hear(host.encode(), m.HostHeartbeat(host, "", 1, 1, m.SequenceNumber(1, 0)), 0, ())
+        subscribers.hear(host.encode(), m.HostHeartbeat(host, 1, m.SequenceNumber(1, 0)), 0, ())
     assert subscribers.has_been_told(waited=1)
 
 
 def test_a_host_that_closes_one_of_its_two_routes_is_not_forgotten() -> None:
     subscribers = Subscribers(1, 5, lambda *_: None, Relays("c:1", (), 64, 5))
     for route in (b"new", b"old"):
-        subscribers.hear(route, m.HostHeartbeat("host", "", 1, 1, m.SequenceNumber(1, 0)), 0, ())
+        subscribers.hear(route, m.HostHeartbeat("host", 1, m.SequenceNumber(1, 0)), 0, ())
     subscribers.forget({b"old"}, 0)
     assert subscribers.workers == 1
     subscribers.forget({b"new"}, 0)

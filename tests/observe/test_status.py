@@ -99,7 +99,7 @@ def test_a_successor_that_never_reached_the_store_is_found_in_etcd(
         write_status(store, replace(written, state="training", steps=3, coordinator="", etcd=server.endpoint))
         election = Election(etcd := Etcd(server.endpoint, PATIENCE), run_id, Keys("token", run_id))
         lease = retry_until_available(lambda: etcd.grant(600), PATIENCE, print)
-        assert election.reserve(600) and status(str(tmp_path)).state == "dead"
+        assert status(str(tmp_path)).state == "dead"
         assert election.take(Claim(1, "elsewhere:1"), 0, lease)
         eventually(lambda: status(str(tmp_path)).state == "unknown", "etcd's answer")
         etcd.revoke(lease)

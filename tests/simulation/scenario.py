@@ -125,7 +125,7 @@ DEFECTS = (
 )
 NEWCOMERS = range(45 * 10**9, 46 * 10**9)
 """Runs in which a host with other flags, or one that nobody can reach, arrives around a failover."""
-_ARRIVALS = ("misfit_in_failover", "unreachable_in_failover")
+_ARRIVAL = "unreachable_in_failover"
 FAILOVERS = range(46 * 10**9, 47 * 10**9)
 """Runs with one fault of a worker and one of the coordinator, which are judged strictly: see failovers.py."""
 WRONG_HOSTS = range(47 * 10**9, 48 * 10**9)
@@ -269,7 +269,7 @@ def _with_newcomers(seed: int, steady: Scenario, draw: random.Random) -> Scenari
     """Half of the runs have one arrival and nothing else. Mostly a newcomer could train alone, and so is not paused."""
     workers, shape = sum(steady.hosts), steady.shape
     work = shape.micro_batches * sum(layer.seconds for layer in shape.profile(1).layers)
-    several = (*_ARRIVALS, *_ARRIVALS, "misfit", "unreachable", "kill_coordinator", "freeze_coordinator", "empty_etcd")
+    several = (*[_ARRIVAL] * 4, *["unreachable"] * 2, "kill_coordinator", "freeze_coordinator", "empty_etcd")
     return replace(
         steady,
         layout_config=LayoutConfig(draw.choice((1, 1, 1, 2)), None, "auto"),
@@ -278,7 +278,7 @@ def _with_newcomers(seed: int, steady: Scenario, draw: random.Random) -> Scenari
         memory=1 << 30,
         time_scale=min(workers, shape.micro_batches) / work,
         shortest_sleep=0.5,
-        kinds=(_ARRIVALS[seed // 2 % 2],) if seed % 2 else several,
+        kinds=(_ARRIVAL,) if seed % 2 else several,
         faults=1 if seed % 2 else draw.randint(2, 5),
         permanent=False,
         fan_in=draw.choice((2, FAN_IN)),

@@ -2,16 +2,14 @@
 
 from collections.abc import Callable
 from functools import cache
-from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any
 
 from greenlet import getcurrent
 
 from tests.simulation.world import DEADLINE, Process, Violation, World
-from unbroken.agent import startup_checks
+from unbroken.agent.last_entry import LastEntry, Memory
 from unbroken.checkpoint.store import StoreError
 from unbroken.comm.etcd import Entry
-from unbroken.coordinator.registration import Registered, Registration
 
 if TYPE_CHECKING:
     from tests.simulation.store import Files
@@ -101,7 +99,7 @@ class StoreFaults:
 
 
 class _LastingEntries:
-    """The part of etcd that a `Registration` uses."""
+    """The part of etcd that a `Memory` uses."""
 
     endpoints = "simulated"
 
@@ -111,24 +109,26 @@ class _LastingEntries:
     def get(self, key: str) -> Entry | None:
         return self._entries.get(key)
 
+    def under(self, prefix: str) -> list[Entry]:
+        return [entry for key, entry in self._entries.items() if key.startswith(prefix)]
+
     def swap(self, key: str, revision: int, value: bytes) -> bool:
         self._entries[key] = Entry(key, value, revision + 1)
         return True
 
 
 @cache
-def _registration() -> Registration:
+def _memory() -> Memory:
     """As the run's first host left it. Deriving its keys is slow."""
-    registration = Registration(_LastingEntries(), "token", "/run")
-    registration.register(Registered("the run"))
-    return registration
+    memory = Memory(_LastingEntries(), "token", "/run")
+    memory.record_launch(LastEntry("the run"))
+    return memory
 
 
 def start_without_mount(mount_point: "Files") -> None:
     """Makes the real agent's check on a host that has only an empty directory. The host must not get past it."""
     try:
-        settings = SimpleNamespace(directory="/run", forget_run=None)
-        startup_checks.require_registered_run(mount_point, _registration(), settings)
+        _memory().check(mount_point, may_join=True)
     except StoreError:
         return
     raise Violation("second run", "a host whose mount is late would begin a run on its own disk")

@@ -2,7 +2,8 @@
 
 main, host                 the stages of the start, in their order, and what they all use
 job_checks, resuming       the stages that check the job against the run, and choose the step to start from
-startup_checks             the checks of the directory, the token and the network
+startup_checks, addresses  the checks of the directory and the ports, and this host's own address
+launching                  the stage that joins the live launch or makes one; its docstring lists its parts
 supervisor                 the main loop, from the first worker's start to the exit status
 worker_processes           starts, watches and restarts the workers; `core_rotation` evens out their speeds
 fork_client, fork_server   start every process by forking one that has already imported PyTorch

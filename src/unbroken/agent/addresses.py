@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from unbroken.comm.etcd import Etcd, EtcdAway
 from unbroken.comm.settings import Settings
-from unbroken.comm.sockets import Network
+from unbroken.comm.sockets import Keys, Network, Socket
 from unbroken.errors import Refused, UnbrokenError
 
 _ALL = "0.0.0.0"
@@ -42,9 +42,13 @@ def with_addresses(settings: Settings) -> Settings:
     return replace(settings, bind=settings.bind or address, advertise=address)
 
 
-def describe_unreachable(network: Network) -> str:
+def describe_unreachable(settings: Settings) -> str:
     """Why this host could not reach a coordinator of its own, or "". Raises if its name is unknown."""
-    listener, address = network.listen(zmq.PULL)
+    with closing(Network(Keys("", ""), settings)) as network:
+        return _describe_unreachable(*network.listen(zmq.PULL))
+
+
+def _describe_unreachable(listener: Socket, address: str) -> str:
     host, _, port = address.rpartition(":")
     with closing(listener), socket.socket() as probe:
         probe.settimeout(_PROBE_SECONDS)

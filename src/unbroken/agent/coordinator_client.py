@@ -21,15 +21,15 @@ import zmq
 from unbroken.agent.connections import AgentConnections
 from unbroken.agent.election_backoff import ElectionBackoff, backoff
 from unbroken.agent.fork_client import CandidateRole, Child, ForkClient
+from unbroken.agent.knocking import Knock, knock
 from unbroken.agent.roster_copy import RosterCopy
 from unbroken.agent.standing import Standing
-from unbroken.agent.startup_checks import accepts_connections, refuses_connections
 from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.system import REAL_SYSTEM, Inbox
 from unbroken.coordinator.election import Candidacy, Claim, Election, Leadership
-from unbroken.errors import MustStartAgain, Refused, WentBack
+from unbroken.errors import Refused, WentBack
 from unbroken.events import Event, LaidOut, Paused, workers_of
 
 # As multiples of the deadline.
@@ -75,8 +75,6 @@ class CoordinatorClient:
         self._connected_to = ""  # The address that last answered, until its connection closes.
         self._answered = ""  # The same, but also after that.
         self._incumbent = ""  # The address of a coordinator that may be alive without a claim.
-        self._misfit = ""  # The address of the last coordinator whose claim had other flags than this host.
-        self._refused_by = ""  # The same, once that coordinator has refused this host.
         self._has_warned = False
         self.standing = Standing()
         self._now = self._heard = self._lost_at = 0.0
@@ -95,6 +93,16 @@ class CoordinatorClient:
     def silence(self) -> float:
         """Seconds since the coordinator was last heard."""
         return self._now - self._heard
+
+    @property
+    def is_lost(self) -> bool:
+        """Whether this host is looking for a coordinator."""
+        return self._lost.is_set()
+
+    @property
+    def hosts(self) -> int:
+        """The number of hosts in the run, as far as this one knows."""
+        return self._candidacy.hosts
 
     @property
     def roster(self) -> m.Roster | None:
@@ -193,10 +201,7 @@ class CoordinatorClient:
     def _take(self, address: str, message: m.EventBatch | m.Refusal) -> tuple[Event, ...]:
         """Returns a batch's unseen events. A batch that does not follow on from the last one is ignored."""
         if isinstance(message, m.Refusal):
-            if address != self._misfit or not self.standing.workers:
-                raise Refused(message.message)
-            self._refused_by = address  # The claim will show which of the two has the run's flags.
-            return ()
+            raise Refused(message.message)
         if not self._is_on_this_timeline(message.after.generation):
             return ()
         if not self.connections.answered(address, message, self._now):
@@ -294,7 +299,7 @@ class CoordinatorClient:
         leadership, route = self._election.look(), self.connections.route
         if not ((claim := leadership.claim) and route and claim.generation > route.generation):
             return
-        if claim.flags != self._candidacy.flags or self._has_other_keys(claim) or self._lost.is_set():
+        if self._lost.is_set():
             return
         if self._accepts(claim.address):
             post(partial(self._leave_for, claim))
@@ -325,11 +330,11 @@ class CoordinatorClient:
 
     def _refuses(self, address: str) -> bool:
         """A method, so that the simulation can answer it without a network."""
-        return refuses_connections(address)
+        return knock(address) is Knock.REFUSED
 
     def _accepts(self, address: str) -> bool:
         """Likewise."""
-        return accepts_connections(address)
+        return knock(address) is Knock.ACCEPTED
 
     def _stays_in_doubt(self, leadership: Leadership) -> bool:
         """Marks a silent coordinator's claim as doubted. True once the coordinator has failed to clear that in time."""
@@ -350,13 +355,8 @@ class CoordinatorClient:
         return self._now - self._doubted_since > self._doubt_timeout
 
     def _may_challenge(self, claim: Claim) -> bool:
-        if claim.flags != self._candidacy.flags or self._has_other_keys(claim):
-            return self.standing.outranks_misfit(claim)
         brings_nothing = not (self.standing.workers or self._candidacy.settings.workers)
         return (claim.weak and not (brings_nothing and claim.workers)) or self.standing.outranks(claim)
-
-    def _has_other_keys(self, claim: Claim) -> bool:
-        return claim.salt != self._candidacy.credentials.salt
 
     def _patience_with(self, claim: Claim) -> float:
         """Seconds of silence before a challenge."""
@@ -374,7 +374,6 @@ class CoordinatorClient:
         if claim is not None:
             self._record_term(claim)
             self._incumbent = ""
-            self._misfit = "" if claim.flags == self._candidacy.flags else claim.address
             if not self.connections.route:
                 self._record_hosts(claim.hosts)
             if not dead and claim.address != self.connections.coordinator:
@@ -383,8 +382,8 @@ class CoordinatorClient:
         if claim is None or dead or frozen:
             self._stand(leadership.revision)
         elif not self._may_challenge(claim):
-            self._give_way(claim)
-        elif claim.address == self._refused_by or self.silence > self._patience_with(claim):
+            self._warn_if_unreached(claim)
+        elif self.silence > self._patience_with(claim):
             self._challenge(claim, leadership.revision)
         return None
 
@@ -398,16 +397,9 @@ class CoordinatorClient:
         if claim.generation == self._challenged:  # An attempt fails if another host's doubt changes the entry.
             self._stand(revision)
 
-    def _give_way(self, claim: Claim) -> None:
-        """The coordinator keeps its place. This host exits if it has other flags, and otherwise waits for an answer."""
+    def _warn_if_unreached(self, claim: Claim) -> None:
         is_unreached = self.silence > _UNREACHED * self._deadline and not claim.doubted
-        if claim.address == self._misfit and claim.workers is not None:
-            if is_unreached or claim.address == self._refused_by:  # One of an older version may not answer at all.
-                raise Refused(claim.flags.refusal_of(self._candidacy.flags))
-        elif self._has_other_keys(claim):
-            if not self.standing.workers or (is_unreached and claim.workers is not None):
-                raise MustStartAgain("The run has other keys, since etcd lost its data, so this host must start again.")
-        elif is_unreached and not self.connections.route and not self._has_warned:
+        if is_unreached and not self.connections.route and not self._has_warned:
             self._has_warned = True
             self._warn(f"This host cannot reach the coordinator at {claim.address}. Check the firewall and the routes.")
 
@@ -445,7 +437,6 @@ class CoordinatorClient:
 
     def _connect(self, address: str) -> None:
         if address != self.connections.coordinator:
-            with suppress(zmq.ZMQError):  # An older version may advertise anything. It then counts as unreachable.
+            with suppress(zmq.ZMQError):  # A malformed address counts as unreachable.
                 self.connections.connect(address)
             self._connected_to, self._heard, self._lost_at = "", self._now, self._now
-            self._refused_by = ""

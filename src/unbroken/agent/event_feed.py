@@ -8,14 +8,12 @@ from collections.abc import Callable
 from contextlib import closing, suppress
 from typing import TypeVar
 
-from unbroken.checkpoint import ledger
 from unbroken.checkpoint.catalog import newest_checkpoint
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import read_backwards, read_steps
 from unbroken.checkpoint.records.run import read_status, standing_failure
 from unbroken.checkpoint.store import Store
 from unbroken.checkpoint.store.timeouts import CancellableStore, ReadThreads
-from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.settings import Settings
 from unbroken.comm.system import REAL_SYSTEM
 from unbroken.errors import UnbrokenError
@@ -125,7 +123,6 @@ class FinishWatcher:
     """Sets `event` if the store shows that the run has finished, or has failed without this host.
 
     A `run` stops its etcd when it finishes, so a host that joined late, or was frozen, has no other way to find out.
-    Likewise, it sets `went_back` if the store shows a later timeline than this host's.
     """
 
     def __init__(self, store: Store, settings: Settings, steps: int) -> None:
@@ -134,29 +131,16 @@ class FinishWatcher:
         """The failure after which this host was started."""
         self.paused = False
         self.last_step: Stepped | None = None
-        self.went_back = False
         self._store, self._settings, self._steps = store, settings, steps
 
-    def run_unless_finished(self, attempt: Callable[[], T]) -> T | None:
-        """Calls `attempt`, and ignores an unreachable etcd if the run has finished."""
-        try:
-            return attempt()
-        except EtcdAway:
-            self._check_store()
-            if self.event is None:
-                raise
-        return None
-
-    def watch(self, silence: Callable[[], float], timeline: int) -> None:
+    def watch(self, silence: Callable[[], float]) -> None:
         """Checks the store while the coordinator is silent or paused. It uses a thread, since the store may hang."""
 
         def check_while_silent() -> None:
             while self.event is None:
                 time.sleep(self._settings.deadline)
                 if silent := silence() > _SILENT_DEADLINES * self._settings.deadline:
-                    with suppress(UnbrokenError):
-                        self.went_back = ledger.read(self._store).timeline > timeline
-                        self._check_store()
+                    self.check_store()
                 if (silent or self.paused) and self.event is None:
                     with suppress(UnbrokenError):
                         self._check_for_failure()
@@ -168,10 +152,15 @@ class FinishWatcher:
         if status and status.failure != self.resumes and not (step and status.is_overtaken_by(step.step, step.time)):
             self.event = status.failure
 
-    def _check_store(self) -> None:
-        with suppress(UnbrokenError):
-            status = read_status(self._store)
-            if status and status.state == "finished" and self._settings.from_save is None:
-                checkpoint = newest_checkpoint(self._store)
-                if checkpoint and checkpoint.step == self._steps and not in_doubt.marked(self._store):
-                    self.event = Finished(time.time(), checkpoint.step, checkpoint.hash)
+    def check_store(self) -> None:
+        self.event = finished_event(self._store, self._steps) or self.event
+
+
+def finished_event(store: Store, steps: int) -> Finished | None:
+    """The run's last event, if the store shows that it has finished a job of so many `steps`."""
+    with suppress(UnbrokenError):
+        status = read_status(store)
+        checkpoint = newest_checkpoint(store) if status and status.state == "finished" else None
+        if checkpoint and checkpoint.step == steps and not in_doubt.marked(store):
+            return Finished(time.time(), checkpoint.step, checkpoint.hash)
+    return None

@@ -11,7 +11,6 @@ from unbroken.checkpoint import catalog, ledger
 from unbroken.checkpoint.ledger import Ledger, LedgerState
 from unbroken.checkpoint.ledger import changes as c
 from unbroken.checkpoint.records import in_doubt
-from unbroken.checkpoint.records.logs import read_recorded_results
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import LAST_TIMELINE
 from unbroken.comm.settings import DOUBT_STEPS
@@ -88,15 +87,6 @@ def _going_back(store: Store, state: LedgerState, start: Started, flags: FromSav
         checked_up_to=max(min(step, state.newest_step - DOUBT_STEPS), 0),
     )
     return [c.AcceptDoubt(), c.GoBack(start)] if accepts else [c.GoBack(start)]
-
-
-def resume_backup(store: Store, start: Started, forgotten: int) -> None:
-    """Takes a backup beyond the timeline that the run had reached, since a host of that one may yet wake."""
-    while (state := ledger.read(store)).timeline <= min(forgotten, LAST_TIMELINE - 1):
-        step = state.newest_step
-        recorded = max([step, *read_recorded_results(store, step, lambda _: None).steps])
-        start = replace(start, from_step=step, from_save=True, timeline=state.timeline + 1, discards_from=recorded + 1)
-        Ledger(store).update(lambda now, start=start: [c.GoBack(start)] * (now.timeline < start.timeline))  # type: ignore[misc]
 
 
 def describe_spent(store: Store, step: int, retract: bool = False) -> str:

@@ -67,7 +67,7 @@ class RelayProcess:
 
 def relay_for_others(settings: Settings, credentials: Credentials, host: socket.socket) -> None:
     """The relay process's main function. The agent sends each new `Route` on `host`, and closes that to end it."""
-    network = Network(Keys(credentials.token, credentials.run, credentials.salt), settings)
+    network = Network(Keys(credentials.token, credentials.run, credentials.launch), settings)
     router, address = network.listen(zmq.ROUTER)
     with suppress(ConnectionError):  # The agent has died.
         Relay(Listener(router), address, network, settings.deadline).serve(host)

@@ -14,7 +14,7 @@ from unbroken.checkpoint.records.logs import coordinators, highest_term
 from unbroken.checkpoint.records.run import read_status
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import first_term, term_of
-from unbroken.errors import Refused, error_for
+from unbroken.errors import Refused
 
 
 @dataclass(frozen=True)
@@ -44,13 +44,34 @@ def _from_save(host: Host) -> going_back.FromSave | None:
     return going_back.FromSave(settings.from_save, settings.timeline, settings.retract, settings.accept_doubt)
 
 
-def started_event(host: Host, steps: int, dashboard: str | None) -> events.Started:
-    """The `started` event. Refuses a starting step that is beyond the job's end."""
-    now = time.time()  # Before the store is read, or a checkpoint that is reported meanwhile would seem to be skipped.
-    from_step = catalog.newest_step(host.store) if host.settings.from_save is None else host.settings.from_save
-    if from_step > steps:
-        raise Refused(describe_beyond_the_end(from_step, steps))
-    return events.Started(now, host.settings.etcd, from_step, dashboard, steps)
+class Announcer:
+    """Makes the host's `started` event, and shows it once."""
+
+    def __init__(self, host: Host, steps: int, dashboard: str | None, from_save: int | None) -> None:
+        """`from_save` is the flag as it was given, even if it is spent."""
+        self._host, self._steps, self._dashboard, self._from_save = host, steps, dashboard, from_save
+        self._has_announced = False
+
+    def event(self) -> events.Started:
+        """Refuses a starting step that is beyond the job's end."""
+        host, settings = self._host, self._host.settings
+        now = time.time()  # Before the store is read, or a checkpoint that is reported meanwhile would seem skipped.
+        from_step = catalog.newest_step(host.store) if settings.from_save is None else settings.from_save
+        if from_step > self._steps:
+            raise Refused(describe_beyond_the_end(from_step, self._steps))
+        return events.Started(now, settings.etcd, from_step, self._dashboard, self._steps)
+
+    def announce(self, started: events.Started | None = None) -> None:
+        """Also says so if the run does not start where --from-save asks."""
+        if self._has_announced:
+            return
+        host, started, from_save = self._host, started or self.event(), self._from_save
+        is_spent = from_save not in (None, started.from_step)
+        warning = going_back.describe_spent(host.store, from_save or 0, host.settings.retract) if is_spent else ""
+        host.feed.put(replace(started, from_save=from_save == started.from_step))
+        self._has_announced = True
+        if warning:
+            host.feed.warn(warning)
 
 
 def go_back_if_due(host: Host, started: events.Started) -> events.Started | None:
@@ -60,22 +81,6 @@ def go_back_if_due(host: Host, started: events.Started) -> events.Started | None
     went_back = going_back.go_back(host.store, started, flags)
     host.settings = replace(host.settings, from_save=None)
     return went_back
-
-
-def announce(host: Host, started: events.Started, from_save: int | None) -> None:
-    """Shows `started`, and says so if it does not start where the flag `from_save` asks."""
-    is_spent = from_save not in (None, started.from_step)
-    warning = going_back.describe_spent(host.store, from_save or 0, host.settings.retract) if is_spent else ""
-    host.feed.put(replace(started, from_save=from_save == started.from_step))
-    if warning:
-        host.feed.warn(warning)
-
-
-def exit_with_shared_failure(host: Host, launched: float) -> None:
-    """A host whose command began at the Unix time `launched`, before the run failed, ends as the other hosts did."""
-    if failure := last_failure.shared_failure(host.store, launched):
-        host.feed.put(failure)
-        raise error_for(failure.status, failure.message)
 
 
 def take_up_the_run(host: Host, started: events.Started, timeline: int) -> Start:

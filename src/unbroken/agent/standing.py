@@ -1,8 +1,8 @@
 """When a host that cannot follow a live coordinator should replace it, although the claim is not weak.
 
 A coordinator marks its claim as weak if it misses most workers. But it knows only of the workers that its own have
-trained with. A newcomer that wins an election, and that others cannot reach or that refuses them, misses nobody. So
-each host remembers how large the run was, and the larger side keeps the leadership.
+trained with. A host that was cut off from the others, and has trained alone since, misses nobody if it wins an
+election. So each host remembers how large the run was, and the larger side keeps the leadership.
 
 That comes to an end: a host that wins and is not followed then remembers only its own small run.
 """
@@ -28,10 +28,6 @@ class Standing(NamedTuple):
             return self._is_larger(claim)
         # Either the run has gone on without this host, or a newcomer has won twice in a row.
         return claim.workers is not None and 0 < 2 * claim.workers <= self.workers
-
-    def outranks_misfit(self, claim: Claim) -> bool:
-        """For a coordinator with other flags. After a stop those are meant, and this host has slept through it."""
-        return claim.stopped < self.generation and self._is_larger(claim)
 
     def goes_first(self, claim: Claim) -> bool:
         """Whether to challenge early. Otherwise two paused newcomers could pass the leadership to and fro for ever."""

@@ -4,17 +4,15 @@ The store takes etcd's place. A host that is told to stop stands there, and ever
 which writes one checkpoint and trains no further. A host that has missed an election learns of it from the status.
 """
 
-import socket
 import time
 from contextlib import suppress
 from typing import NoReturn
 
 from unbroken.agent.coordinator_client import CoordinatorClient
-from unbroken.agent.startup_checks import last_status, refuses_connections
-from unbroken.checkpoint.records.run import Status
+from unbroken.agent.knocking import Knock, knock
+from unbroken.checkpoint.records.run import Status, read_status
 from unbroken.checkpoint.store import Store
 from unbroken.comm.settings import Settings
-from unbroken.comm.shared_flags import SharedFlags
 from unbroken.coordinator.election import Claim, last_stop_claim
 from unbroken.errors import UnbrokenError
 
@@ -23,10 +21,10 @@ _PATIENCE = 0.25  # The fraction of --stop-timeout for which a silent coordinato
 
 
 class StopElection:
-    def __init__(self, store: Store, client: CoordinatorClient, settings: Settings, flags: SharedFlags) -> None:
+    def __init__(self, store: Store, client: CoordinatorClient, settings: Settings, launch: str) -> None:
         self.stands = False
         """Set while this host is stopping with steps that no checkpoint has."""
-        self._store, self._client, self._settings, self._flags = store, client, settings, flags
+        self._store, self._client, self._settings, self._launch = store, client, settings, launch
         self._status: Status | None = None
         self._status_due = 0.0
         self._patience = min(settings.deadline, _PATIENCE * settings.stop_timeout)
@@ -42,7 +40,7 @@ class StopElection:
 
     def _look(self, followed: int) -> None:
         client = self._client
-        if client.silence < self._patience and not refuses_connections(client.connections.coordinator):
+        if client.silence < self._patience and knock(client.connections.coordinator) is not Knock.REFUSED:
             return
         missed = self._missed(followed)
         claim = last_stop_claim(self._store, missed.generation if missed else followed)
@@ -54,17 +52,14 @@ class StopElection:
             client.stand_for_a_stop(last.generation if (last := claim or missed) else followed)
 
     def _missed(self, followed: int) -> Claim | None:
-        """A later coordinator with this host's flags. A large run's status is long, so it is seldom read."""
+        """A later coordinator of this host's launch. A large run's status is long, so it is seldom read."""
         if self.stands or time.monotonic() > self._status_due:
-            self._status = last_status(self._store, self._settings)
+            self._status = read_status(self._store)
             self._status_due = time.monotonic() + self._settings.deadline
-        if (status := self._status) and status.generation > followed and (status.job, status.steps) == self._flags:
+        if (status := self._status) and status.generation > followed and status.launch == self._launch:
             return Claim(status.generation, status.coordinator)
         return None
 
 
 def _accepts_connections(address: str) -> bool:
-    host, _, port = address.rpartition(":")
-    with suppress(OSError, ValueError, OverflowError), socket.create_connection((host, int(port)), timeout=1.0):
-        return True
-    return False
+    return knock(address, seconds=1.0) is Knock.ACCEPTED

@@ -17,6 +17,7 @@ from unbroken import events
 from unbroken.agent.coordinator_client import CoordinatorClient
 from unbroken.agent.etcd_server import EtcdServer
 from unbroken.agent.event_feed import EventFeed, FinishWatcher
+from unbroken.agent.launch_watch import LaunchWatch
 from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
 from unbroken.agent.spot_checks.marking import Marker
 from unbroken.agent.stop_election import StopElection
@@ -26,7 +27,7 @@ from unbroken.comm.settings import CHECK_SECONDS, DOUBT_STEPS
 from unbroken.comm.system import STOP_SIGNALS
 from unbroken.comm.timings import Stopwatch
 from unbroken.coordinator.election import Candidacy
-from unbroken.errors import JobFailed, MustStartAgain, Refused, UnbrokenError, WentBack, error_for
+from unbroken.errors import JobFailed, MustStartAgain, UnbrokenError, error_for
 
 _ECHO_SECONDS = 0.5  # A second SIGINT this soon is ignored, as a wrapper may forward the one that the terminal sent.
 _TICKS = 100  # Per deadline.
@@ -88,6 +89,7 @@ class Supervisor:
     finish: FinishWatcher
     marker: Marker
     stop_election: StopElection
+    watch: LaunchWatch
 
     def __post_init__(self) -> None:
         self._deadline = self.candidacy.settings.deadline
@@ -95,14 +97,11 @@ class Supervisor:
         self._ended: events.Finished | events.Failed | None = None
         self._error: UnbrokenError | None = None
         """Why this host stops of its own accord."""
-        self._refusal: Refused | None = None
         self._heartbeat_at = 0.0
         self._incidents: dict[Incident, float] = {}
         """The recent ones, with their times."""
         self._step = 0
         self._saved = self.candidacy.started.from_step if self.candidacy.started else 0
-        self.reported_save = 0
-        """The step of the last `saved` event."""
         self._paused, self._unpaused_at = False, 0.0
         self._checks, self._marked_at = HostChecks(), math.inf
 
@@ -124,10 +123,6 @@ class Supervisor:
         if isinstance(self._ended, events.Failed):
             raise error_for(self._ended.status, self._ended.message)
         return 0 if self._ended else 128 + self.signals.received
-
-    def refuse(self, error: Refused) -> None:
-        """Makes this host exit with no hand-over, since it is in the wrong run. Any thread may call this."""
-        self._refusal = error
 
     def _shut_down(self) -> None:
         self.client.connections.may_relay = False
@@ -154,7 +149,7 @@ class Supervisor:
                 self.workers.kill_frozen()
             self.stop_election.stands = unsaved = self._step > self._saved
             silence = min(self.client.silence, self._clock.now - start if unsaved else math.inf)
-            return bool(self._ended) or not self.workers.children or silence > 2 * self._deadline
+            return bool(self._ended or self.watch.error) or not self.workers.children or silence > 2 * self._deadline
 
         timeout = self.candidacy.settings.stop_timeout
         allowed = timeout - min(_WIND_UP * timeout, _MAX_WIND_UP_SECONDS)
@@ -247,12 +242,11 @@ class Supervisor:
         for event in self.client.tend(now, ready):
             self._handle_event(event)
         self._tend_setbacks(now)
-        if self._refusal:
-            raise self._refusal
-        if self.finish.went_back:
-            raise WentBack
+        superseded = self.watch.error  # Read first: the watch looks for the run's end before it sets this.
         if self.finish.event:
             self._handle_event(self.finish.event)
+        if superseded and not (self._ended or self.signals.received):  # A host that exits still ends its checks.
+            raise superseded
         self.workers.follow(self.client.connections.route)
         if incidents or now >= self._heartbeat_at or self.client.connections.heartbeat_due:
             self._send_heartbeat(now, incidents)
@@ -293,7 +287,7 @@ class Supervisor:
         if isinstance(event, events.Saved | events.Restored):
             self._saved = max(self._saved, event.step)
         if isinstance(event, events.Saved):
-            self.reported_save = max(self.reported_save, event.step)
+            self.watch.has_news = True
         overrules = _first_in_doubt(event) < _first_in_doubt(self._ended) == math.inf
         if (self._ended and not overrules) or (self.signals.received and isinstance(event, events.Paused)):
             return  # A host that is leaving does not wait for workers to join.
@@ -311,8 +305,9 @@ class Supervisor:
         self._heartbeat_at = now + self.client.heartbeat_seconds
         recent = {one: time for one, time in self._incidents.items() if now - time < _REPEAT_DEADLINES * self._deadline}
         self._incidents = recent | dict.fromkeys(incidents, now)
-        job, steps, workers = self.candidacy.job, self.candidacy.profile.steps, len(self.workers.children)
-        heartbeat = HostHeartbeat(self.workers.name, job, steps, workers, self.client.seen, tuple(self._incidents))
+        heartbeat = HostHeartbeat(
+            self.workers.name, len(self.workers.children), self.client.seen, tuple(self._incidents)
+        )
         heartbeat = replace(heartbeat, setbacks=self.workers.setbacks.current)
         self.client.connections.send(replace(heartbeat, checks=self._checks, roster=self.client.roster), now)
 

@@ -36,16 +36,6 @@ def newest_step(store: Store) -> int:
     return ledger.read(store).newest_step
 
 
-def last_confirmed(store: Store) -> tuple[int, int]:
-    """The timeline, and the step of its newest checkpoint."""
-    return (state := ledger.read(store)).timeline, state.newest_step
-
-
-def has_reached(store: Store, timeline: int, step: int) -> bool:
-    """False for a copy of the store from before that checkpoint."""
-    return last_confirmed(store) >= (timeline, step)
-
-
 def is_kept(store: Store, step: int) -> bool:
     """False once the checkpoint has been pruned, so that its files may be gone."""
     return ledger.read(store).checkpoint(step) is not None

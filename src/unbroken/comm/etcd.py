@@ -40,7 +40,6 @@ class Entry:
 # The gateway leaves out fields that are zero, false or empty. The header is what tells an answer from junk.
 class _ResponseHeader(msgspec.Struct):
     cluster_id: str
-    raft_term: int = 0
 
 
 class _Pair(msgspec.Struct):
@@ -100,6 +99,10 @@ class Etcd:
         self._timeout = timeout
         self._first = 0
 
+    def has_member_of(self, endpoints: str) -> bool:
+        """Whether another host's --etcd names a member as this one's does."""
+        return not set(plain_endpoints(endpoints).split(",")).isdisjoint(plain_endpoints(self.endpoints).split(","))
+
     def get(self, key: str) -> Entry | None:
         entries = self._range({"key": key.encode()})
         return entries[0] if entries else None
@@ -137,11 +140,6 @@ class Etcd:
     def renew(self, lease: int) -> bool:
         """False if the lease has expired, or etcd never knew it."""
         return self._ask("lease/keepalive", {"ID": str(lease)}, _Renewal).result.seconds > 0
-
-    def time_to_live(self, lease: int) -> tuple[int, int]:
-        """The lease's whole seconds left, and etcd's term. A leader of a new term gives each lease its time anew."""
-        answer = self._ask("lease/timetolive", {"ID": str(lease)}, _Lease)
-        return answer.seconds, answer.header.raft_term
 
     def revoke(self, lease: int) -> None:
         self._ask("lease/revoke", {"ID": str(lease)}, _Revocation)

@@ -713,9 +713,6 @@ class HostHeartbeat(_Message, frozen=True):
     """From an agent to the coordinator."""
 
     host: str
-    job: str
-    """The flags that all hosts of a run must agree on."""
-    steps: int
     workers: int
     seen: SequenceNumber
     """How far it has followed the events, in the form of `EventBatch.after`."""
@@ -762,7 +759,20 @@ class Refusal(_Message, frozen=True):
     message: str
 
 
-ToCoordinator = Report | Heartbeat | Disconnect | HostHeartbeat | StoreReply
+class ProofRequest(_Message, frozen=True):
+    """A new host has created a file with this name in its store: see coordinator/proofs.py."""
+
+    name: str
+    repeats: int
+
+
+class Proof(_Message, frozen=True):
+    name: str
+    is_found: bool | None
+    """None while no member has been able to look."""
+
+
+ToCoordinator = Report | Heartbeat | Disconnect | HostHeartbeat | StoreReply | ProofRequest
 _AboutTheStore = Permit | TryStore | StoreRequest
 ToWorker = Quiesce | Assign | Work | Learn | Agreed | Barred | Probe | _AboutTheStore | Ping | Resend | Shutdown
 ToHost = EventBatch | Refusal | Resend

@@ -82,8 +82,8 @@ class Credentials(msgspec.Struct, frozen=True):
 
     run: str
     token: str
-    salt: str = ""
-    """Tells the keys of this run's connections from those of a copy of it (coordinator/binding.py)."""
+    launch: str = ""
+    """The id of the launch that this host is part of (agent/launching.py)."""
 
     def __repr__(self) -> str:
         return f"Credentials(run={self.run!r})"

@@ -21,6 +21,7 @@ from unbroken.errors import Refused
 T = TypeVar("T")
 Socket = zmq.Socket[bytes]
 
+SIGNATURE_BYTES = 64
 LARGEST_FRAME = 64 << 20
 """ZeroMQ disconnects a peer that announces a larger frame, before it allocates anything."""
 _COMPRESSED, _COMPRESS_ABOVE = b"\xc1", 4096
@@ -43,17 +44,27 @@ class Keys:
     knowing that key is the proof of knowing the token.
     """
 
-    def __init__(self, token: str, run: str, salt: str = "") -> None:
-        """`salt` changes only the keys of connections, and no signature."""
+    def __init__(self, token: str, run: str, launch: str = "") -> None:
+        """`launch` changes the keys of connections. Signatures stay, since some must outlast a launch."""
+        self.launch = launch
         # Stretched, because a recorded handshake lets an outsider test guesses at the token.
         self._root = hashlib.pbkdf2_hmac("sha256", token.encode(), b"unbroken " + run.encode(), 20_000)
-        self.server_secret = zmq.utils.z85.encode(self.sign(b"server" + salt.encode()))
+        self.server_secret = zmq.utils.z85.encode(self.sign(b"server" + launch.encode()))
         self.server_public = zmq.curve_public(self.server_secret)
-        self.client_secret = zmq.utils.z85.encode(self.sign(b"client" + salt.encode()))
+        self.client_secret = zmq.utils.z85.encode(self.sign(b"client" + launch.encode()))
         self.client_public = zmq.curve_public(self.client_secret)
 
     def sign(self, data: bytes) -> bytes:
         return hmac.digest(self._root, data, "sha256")
+
+    def seal(self, kind: bytes, body: bytes) -> bytes:
+        """`body` behind its signature, for etcd. It can only be unsealed as the same `kind`."""
+        return self.sign(kind + b" " + body).hex().encode() + body
+
+    def unseal(self, kind: bytes, sealed: bytes) -> bytes | None:
+        """The body, or None unless these keys have signed it."""
+        body = sealed[SIGNATURE_BYTES:]
+        return body if hmac.compare_digest(sealed, self.seal(kind, body)) else None
 
 
 class Network:
@@ -128,6 +139,10 @@ class Network:
 
     def line(self, address: str, incoming: Any) -> "Connection[Any]":
         return Connection(self, address, incoming)
+
+    def close(self) -> None:
+        """Also closes the sockets that are still open."""
+        self.context.destroy()
 
     def _socket(self, kind: int) -> Socket:
         socket = self.context.socket(kind)

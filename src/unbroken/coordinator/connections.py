@@ -11,26 +11,17 @@ from unbroken.comm.batching import Packer, UpstreamBatch
 from unbroken.comm.listener import Listener, RoutingId
 from unbroken.comm.sockets import Codec, encode, pack
 
-Incoming = m.Report | m.Disconnect | m.HostHeartbeat | m.StoreReply
+Incoming = m.Report | m.Disconnect | m.HostHeartbeat | m.StoreReply | m.ProofRequest
 
 _LONG_BYTES = 1000
 _DELAYED = 0.1
 """A multiple of --deadline. A relay's batch that is this old was held up by a network fault."""
 
 
-class _AnyHeartbeat(msgspec.Struct):
-    """What the heartbeats of all versions' hosts have in common, whatever they are called."""
-
-    host: str
-    job: str
-    steps: int
-
-
 class Connections:
     def __init__(self, listener: Listener, deadline: float) -> None:
         self.listener = listener
         self._codec = Codec[m.ToCoordinator | UpstreamBatch](m.ToCoordinator | UpstreamBatch)
-        self._foreign = Codec[_AnyHeartbeat](_AnyHeartbeat)
         self._relayed: dict[RoutingId, tuple[RoutingId, RoutingId]] = {}
         """For each connection that ends at a relay: the route to that relay, and the route from there on."""
         self._packers: dict[RoutingId, Packer] = defaultdict(Packer)
@@ -46,8 +37,6 @@ class Connections:
                 yield from self._unpack(route, message)
             elif incoming := self._expand(route, message):
                 yield route, incoming
-            elif message is None and (other := self._foreign.decode(data)):  # It is to be refused, and not ignored.
-                yield route, m.HostHeartbeat(other.host, "", other.steps, 0, m.SequenceNumber(0, 0))
 
     def has_read_all(self, now: float) -> None:
         self._newest = max(self._newest, now)

@@ -1,13 +1,13 @@
 """Maps workers and hosts to connections, and passes their messages to and from `Coordinator`."""
 
 from collections.abc import Callable
+from functools import partial
 
 from msgspec.structs import replace
 
 from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.listener import Listener, RoutingId
-from unbroken.comm.shared_flags import SharedFlags
 from unbroken.coordinator.connections import Connections
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.election import Candidacy
@@ -30,7 +30,7 @@ class Dispatcher:
         self, candidacy: Candidacy, coordinator: Coordinator, lease: Lease, listener: Listener, address: str
     ) -> None:
         deadline, generation = coordinator.config.deadline, coordinator.config.generation
-        self._candidacy, self._coordinator, self._lease = candidacy, coordinator, lease
+        self._coordinator, self._lease = coordinator, lease
         self._membership, self._connections = coordinator.membership, Connections(listener, deadline)
         self.relays = Relays(address, candidacy.relays, candidacy.settings.fan_in, deadline)
         self.subscribers = Subscribers(generation, deadline, self._connections.send, self.relays, candidacy.hosts)
@@ -40,6 +40,7 @@ class Dispatcher:
         self._heard_at: dict[RoutingId, float] = {}
         self._predecessor = 0
         self.take_reply: Callable[[m.StoreReply], None] = lambda _: None
+        self.take_proof_request: Callable[[m.ProofRequest, Callable[[m.Proof], None]], None] = lambda *_: None
 
     def take_messages(self, now: float, most: int) -> int:
         """Handles up to `most` waiting messages, and returns their number."""
@@ -52,6 +53,8 @@ class Dispatcher:
                     self._take_heartbeat(route, message)
                 case m.StoreReply():
                     self.take_reply(message)
+                case m.ProofRequest():
+                    self.take_proof_request(message, partial(self._connections.send, route))
                 case m.Disconnect():
                     if self._routes.get(message.worker) == route:
                         self._forget_route(message.worker)
@@ -133,9 +136,8 @@ class Dispatcher:
         self._last_sent.pop(route, None)
 
     def _take_heartbeat(self, route: RoutingId, heartbeat: m.HostHeartbeat) -> None:
-        coordinator, own = self._coordinator, SharedFlags(self._candidacy.job, self._candidacy.profile.steps)
-        misfit = own.refusal_of(SharedFlags(heartbeat.job, heartbeat.steps))
-        if message := misfit or self._membership.turned_away.get(heartbeat.host):
+        coordinator = self._coordinator
+        if message := self._membership.turned_away.get(heartbeat.host):
             self._connections.send(route, m.Refusal(message))
         else:
             present = tuple(filter(None, (coordinator.commit.paused or coordinator.commit.laid_out, coordinator.ended)))

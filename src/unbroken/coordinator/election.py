@@ -1,7 +1,5 @@
 """Leader election: one signed etcd entry names the coordinator. No step waits for etcd."""
 
-import hmac
-import os
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -11,14 +9,11 @@ from unbroken.checkpoint.catalog import LARGEST_RECORD
 from unbroken.checkpoint.store import Store
 from unbroken.comm.etcd import Etcd
 from unbroken.comm.settings import Credentials, Settings
-from unbroken.comm.shared_flags import SharedFlags
 from unbroken.comm.sockets import Keys
 from unbroken.events import Started
-from unbroken.numerics.digests import digest
 from unbroken.preflight.profile import JobProfile
 
 _ROOT = "/unbroken/"
-_SIGNATURE_BYTES = 64
 
 
 class Candidacy(msgspec.Struct, frozen=True):
@@ -27,8 +22,6 @@ class Candidacy(msgspec.Struct, frozen=True):
     settings: Settings
     credentials: Credentials
     profile: JobProfile
-    job: str
-    """The flags that all hosts must agree on, as in `HostHeartbeat`."""
     revision: int
     """The revision of the etcd entry that the candidate is to replace."""
     term: int
@@ -56,17 +49,9 @@ class Candidacy(msgspec.Struct, frozen=True):
     """The host's name in the run, as `host_of` gives it."""
     was_member: bool = False
     """Whether the host has been part of a run with workers, which will need some time to find this candidate."""
-    stopped: int = 0
-    """If the run had been stopped or had ended when the host started, the first generation of its last coordinator."""
-
-    @property
-    def flags(self) -> SharedFlags:
-        return SharedFlags(self.job, self.profile.steps)
 
     def claim(self, generation: int, address: str) -> "Claim":
-        workers = None if self.was_member else 0
-        salt = self.credentials.salt
-        return Claim(generation, address, flags=self.flags, workers=workers, stopped=self.stopped, salt=salt)
+        return Claim(generation, address, workers=None if self.was_member else 0)
 
 
 class Claim(msgspec.Struct, frozen=True):
@@ -80,21 +65,12 @@ class Claim(msgspec.Struct, frozen=True):
     """Set by a host that hears nothing from the coordinator. A live coordinator that reaches etcd clears it."""
     hosts: int = 0
     """The number of hosts, rounded down so that it seldom changes. It tells a new host whether the run is large."""
-    directory: str = ""
-    """The `directory_tag` of the run's --dir. It tells a new host that finds no run there that there should be one."""
     refusal: str = ""
     """Never set in etcd. With this, a coordinator that resigns tells its own agent why the host must leave the run."""
-    flags: SharedFlags = SharedFlags("", 0)
     workers: int | None = 0
     """How many workers it leads. None while those of its host's last coordinator are still arriving."""
     predecessor: int = 0
     """The last generation of an earlier coordinator that any of its workers has taken part in."""
-    stopped: int = 0
-    """As in `Candidacy`."""
-    salt: str = ""
-    """That of the coordinator's keys. A host with another cannot connect to it (binding.py)."""
-    has_log: bool = False
-    """Whether it has written history. A --dir that lacks its log is then a copy (agent/copies.py)."""
 
 
 @dataclass(frozen=True)
@@ -107,40 +83,27 @@ class Leadership:
 
 
 class Election:
-    """Reads and writes one run's etcd entry."""
+    """Reads and writes the etcd entry of the launch whose `keys` it is given."""
 
     def __init__(self, etcd: Etcd, run: str, keys: Keys) -> None:
-        self.etcd, self.run = etcd, run
-        self._keys = keys
-        self._prefix = f"{_ROOT}{run}/"
-        self._key = self._prefix + keys.sign(b"election").hex()[:16]
+        self.etcd, self._keys = etcd, keys
+        self._kind = b"claim of " + keys.launch.encode()
+        self._key = f"{_ROOT}{run}/{keys.sign(self._kind).hex()[:16]}"
 
     def look(self) -> Leadership:
         entry = self.etcd.get(self._key)
         if entry is None:
             return Leadership(None, 0)
-        signature, body = entry.value[:_SIGNATURE_BYTES], entry.value[_SIGNATURE_BYTES:]
-        genuine = hmac.compare_digest(signature, self._signature(body))
-        return Leadership(msgspec.json.decode(body, type=Claim) if genuine else None, entry.revision)
+        body = self._keys.unseal(self._kind, entry.value)
+        return Leadership(None if body is None else msgspec.json.decode(body, type=Claim), entry.revision)
 
     def take(self, claim: Claim, revision: int, lease: int | None) -> bool:
         """Writes `claim` if the entry is still at `revision`, and returns whether it was. It expires with `lease`."""
-        body = msgspec.json.encode(claim)
-        return self.etcd.swap(self._key, revision, self._signature(body) + body, lease)
+        return self.etcd.swap(self._key, revision, self._keys.seal(self._kind, msgspec.json.encode(claim)), lease)
 
     def check_writable(self) -> None:
         """Raises `EtcdAway` if no election could be won now, although `look` may still work."""
         self.etcd.check_writable(self._key)
-
-    def reserve(self, seconds: int) -> bool:
-        """Returns False if hosts with another token lead this run, or have reserved it in the last `seconds`.
-
-        Without a reservation, hosts that start together would elect one coordinator for each token.
-        """
-        own = self._key.encode()
-        while not (entries := self.etcd.under(self._prefix)):
-            self.etcd.swap(self._prefix + "reserved", 0, own, self.etcd.grant(seconds))
-        return any(entry.key == self._key or entry.value == own for entry in entries)
 
     def doubt(self, claim: Claim, revision: int) -> None:
         """Marks the claim as doubted. This finds a frozen or cut-off coordinator sooner than its lease would.
@@ -148,9 +111,6 @@ class Election:
         The claim keeps its lease. With a long deadline that expires first, and a new lease would delay the election.
         """
         self.take(msgspec.structs.replace(claim, doubted=True), revision, None)
-
-    def _signature(self, body: bytes) -> bytes:
-        return self._keys.sign(b"claim " + body).hex().encode()
 
 
 def claim_stop(store: Store, predecessor: int, claim: Claim) -> bool:
@@ -173,21 +133,9 @@ def _stop_path(predecessor: int) -> str:
     return f"stops/{predecessor}.json"
 
 
-def directory_tag(directory: str) -> str:
-    """A hash, so that a reader of etcd does not learn where the store is."""
-    return digest(os.fsencode(directory.rstrip("/")))
-
-
-def is_coordinated(etcd: Etcd, token: str, directory: str) -> bool:
-    """Whether any run with this token and this --dir has a coordinator. For a host that does not know the run's id."""
-    runs = {entry.key.removeprefix(_ROOT).partition("/")[0] for entry in etcd.under(_ROOT)}
-    claims = (Election(etcd, run, Keys(token, run)).look().claim for run in runs)
-    return any(claim and claim.directory == directory_tag(directory) for claim in claims)
-
-
 def has_claim(etcd: Etcd, run: str) -> bool:
-    """Whether some process holds a lease on the run's leadership. For a reader without the token."""
-    return any(not entry.key.endswith("/reserved") for entry in etcd.under(f"{_ROOT}{run}/"))
+    """Whether some process leads any launch of the run. This needs no token."""
+    return bool(etcd.under(f"{_ROOT}{run}/"))
 
 
 def is_claimed(etcd: Etcd, address: str) -> bool:

@@ -21,7 +21,6 @@ class Lease:
         self._hasty = hasty or election
         self.weak, self.hosts = False, 0
         self.workers: int | None = 0
-        self.has_log = False
         self.predecessor = 0
         """Published in the claim. See `Claim`."""
         self.yielding = False
@@ -90,7 +89,6 @@ class Lease:
             self.lapsed |= lapsed
             own = msgspec.structs.replace(self._claim, weak=self.weak, hosts=self.hosts - self.hosts % 50)
             own = msgspec.structs.replace(own, workers=self.workers, predecessor=self.predecessor)
-            own = msgspec.structs.replace(own, has_log=self.has_log)
             # A large run that starts can keep etcd busy for seconds, and any host would replace an expired claim.
             seconds = self._seconds * (2 if timeout_scale(self.hosts) > 1 else 1)
             if new_lease := seconds != self._granted or not self._election.etcd.renew(self._lease):

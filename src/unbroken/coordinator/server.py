@@ -15,20 +15,17 @@ import zmq
 from msgspec.structs import replace
 
 from unbroken import events
-from unbroken.checkpoint.catalog import has_reached
 from unbroken.checkpoint.records.logs import highest_term
-from unbroken.checkpoint.records.run import Status, open_registered, read_status, stored_run
+from unbroken.checkpoint.records.run import Status, open_registered, read_status
 from unbroken.checkpoint.store import Store
 from unbroken.checkpoint.store.borrowed import BorrowedStore
-from unbroken.checkpoint.store.timeouts import for_host, request_seconds
+from unbroken.checkpoint.store.timeouts import request_seconds
 from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.etcd import Etcd
 from unbroken.comm.listener import Listener
 from unbroken.comm.sockets import Keys, Network, Socket, encode
 from unbroken.comm.system import REAL_SYSTEM, Inbox
-from unbroken.coordinator import pulse
-from unbroken.coordinator.binding import Binding
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.dispatcher import CHECK_SECONDS, Dispatcher
@@ -45,9 +42,9 @@ from unbroken.coordinator.effects import (
     Resign,
     Send,
 )
-from unbroken.coordinator.election import Candidacy, Claim, Election, claim_stop, directory_tag
+from unbroken.coordinator.election import Candidacy, Claim, Election, claim_stop
 from unbroken.coordinator.lease import Lease
-from unbroken.coordinator.registration import Registered, Registration, Unsaved
+from unbroken.coordinator.proofs import ProofReader
 from unbroken.coordinator.status import describe
 from unbroken.coordinator.storage_thread import StorageThread
 from unbroken.errors import UnbrokenError
@@ -66,7 +63,6 @@ _BATCH = 256
 _LINGER_SECONDS = 0.3
 """How long the coordinator stays after its host begins to stop, in case all hosts do and a checkpoint is needed."""
 _LAST_LENDERS = 3  # So many hosts may be asked in turn to record the end of a run that borrows its store.
-_LAST_ENTRY_SECONDS = 2.0  # At most so long, a coordinator that exits waits for etcd to note its last checkpoint.
 _KNOCK_SECONDS, _KNOCK_PAUSES = 0.1, (0.0, 0.01, 0.05, 0.2)
 """A worker that accepts no connection so soon counts as dead. One that is dying may still accept the first."""
 
@@ -77,7 +73,7 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
     `agent` is a socket to this host's agent. The agent is told the term of a successor, and can stop this process.
     """
     settings, credentials = candidacy.settings, candidacy.credentials
-    keys = Keys(credentials.token, credentials.run, credentials.salt)
+    keys = Keys(credentials.token, credentials.run, credentials.launch)
     router, address = Network(keys, settings).listen(zmq.ROUTER)
     store = open_registered(settings.directory, credentials.run)
     # Falling back to 0 is safe: a worker that has seen a later term makes this coordinator resign.
@@ -87,7 +83,7 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
         agent.send(encode(Claim(generation, address="")))
         return
     election = Election(Etcd(settings.etcd, timeout=max(1.0, settings.deadline / 5)), credentials.run, keys)
-    claim = replace(candidacy.claim(generation, address), directory=directory_tag(settings.directory))
+    claim = candidacy.claim(generation, address)
     hasty = Election(Etcd(settings.etcd, timeout=settings.deadline / 50), credentials.run, keys)
     lease = Lease(election, claim, settings.deadline, hasty)
     win = partial(lease.win, candidacy.revision, candidacy.challenged)
@@ -95,19 +91,8 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
         agent.send(encode(Claim(generation, address)))
         if timings.timeout_scale(candidacy.hosts) > 1:  # A large run slows etcd and the store, and that time counts.
             candidacy = replace(candidacy, vacancy=candidacy.vacancy + time.monotonic() - candidacy.made)
-        server = _Server(candidacy, claim, router, store, lease, agent)
-        Binding(election.etcd, credentials.run, keys).keep(credentials.salt, settings.deadline / 5)
-        pulse.keep(election.etcd, credentials.run, server.wrote_status)
-        registration = None
-        if not candidacy.owns_etcd:
-            registration = Registration(election.etcd, credentials.token, settings.directory)
-            limited = for_host(store, settings.deadline)
-            stored = partial(stored_run, limited), partial(has_reached, limited)
-            registration.keep(server.registered, *stored, server.give_way, settings.deadline)
-        server.run()
+        _Server(candidacy, claim, router, store, lease, agent).run()
         lease.give_up()
-        if registration and server.registered().step and lease.replaceable:
-            _ask(None, partial(registration.advance, server.registered()), _LAST_ENTRY_SECONDS)
 
 
 def _ask(default: T, request: Callable[[], T], seconds: float) -> T:
@@ -166,17 +151,22 @@ class _Server:
     def __init__(
         self, candidacy: Candidacy, claim: Claim, router: Socket, store: Store, lease: Lease, agent: socket.socket
     ) -> None:
-        self._saved = 0
-        """The step of the last checkpoint that this coordinator has reported."""
         self._candidacy, self._lease, self._agent = candidacy, lease, agent
         self._coordinator = Coordinator(_config(candidacy, claim.generation, store))
         self._coordinator.stop.closing = bool(candidacy.stops_after)
         self._inbox, self._listener, self._poller = Inbox(), Listener(router), zmq.Poller()
         self._store = BorrowedStore(store, self._send_request, request_seconds(candidacy.settings.deadline))
-        self._storage = StorageThread(self._store, self._coordinator, self._inbox.post, candidacy.settings.keep_saves)
-        self.wrote_status = self._storage.wrote_status
+        self._storage = StorageThread(
+            self._store,
+            self._coordinator,
+            self._inbox.post,
+            candidacy.settings.keep_saves,
+            candidacy.credentials.launch,
+        )
         self._dispatcher = Dispatcher(candidacy, self._coordinator, lease, self._listener, claim.address)
-        self._subscribers, self._dispatcher.take_reply = self._dispatcher.subscribers, self._store.take
+        self._subscribers = self._dispatcher.subscribers
+        self._proofs = ProofReader(store, self._inbox.post, self._coordinator.lenders, self._send_request)
+        self._dispatcher.take_reply, self._dispatcher.take_proof_request = self._take_reply, self._proofs.take_request
         self._leave_at: float | None = None
         self._resigned = False
         self._is_borrowing = False
@@ -185,22 +175,6 @@ class _Server:
         """The election, or the end of the last freeze. For a deadline after either, a rival may have won too."""
         if candidacy.started and not candidacy.started.timeline:  # One that began a timeline is in the history already.
             self._storage.record(replace(candidacy.started, from_save=False))
-
-    def registered(self) -> Registered:
-        (step, end), saved, timeline = self._storage.logged, self._coordinator.log.saved, self._candidacy.timeline
-        unsaved = Unsaved((timeline, saved), end) if end and step > saved else None
-        return Registered(self._candidacy.credentials.run, timeline, self._saved, unsaved=unsaved)
-
-    def give_way(self, entry: Registered) -> None:
-        """Makes this host exit, since its --dir is not the cluster's. Any thread may call this."""
-        ours, theirs = "began a new run", f"the earlier run {entry.run}"
-        if entry.run == self._candidacy.credentials.run:
-            ours, theirs = "resumed an old copy of the run", f"the checkpoint of step {entry.step}"
-        refusal = (
-            f"This host {ours} in {self._candidacy.settings.directory}, but other hosts find "
-            f"{theirs} there: check that it is mounted. What this host has saved is not part of that run."
-        )
-        self._inbox.post(partial(self._resign, m.term_of(self._coordinator.config.generation), refusal=refusal))
 
     def run(self) -> None:
         coordinator, poller, listener = self._coordinator, self._poller, self._listener
@@ -238,7 +212,6 @@ class _Server:
                 lease_due = now + _LEASE_UPDATE * deadline
                 self._lease.weak, self._lease.yielding = coordinator.weak, coordinator.yielding
                 self._lease.hosts, self._lease.hurried = self._subscribers.size, coordinator.hurried
-                self._lease.has_log = self._storage.has_log
             if taken < _BATCH and (timeout_scale := timings.timeout_scale(coordinator.membership.world_size)) > 1:
                 time.sleep(_NAP_SECONDS * timeout_scale)
         if not self._resigned:
@@ -301,7 +274,6 @@ class _Server:
                     if effect.event is self._coordinator.ended:  # A host that hears of it ends its workers.
                         self._return_the_store()
                     self._subscribers.publish(effect.event)
-                    self._saved = effect.event.step if isinstance(effect.event, events.Saved) else self._saved
                     if self._coordinator.ended:  # Before the workers are dismissed, or their hosts would restart them.
                         self._dispatcher.tell_hosts(now, at_once=True)
                 case Record():
@@ -335,6 +307,10 @@ class _Server:
         except (OSError, ValueError, OverflowError):
             self._inbox.post(partial(self._coordinator.found_dead, request.worker))
 
+    def _take_reply(self, reply: m.StoreReply) -> None:
+        self._store.take(reply)
+        self._proofs.take_reply(reply)
+
     def _send_request(self, worker: str, request: m.StoreRequest) -> None:
         """Any thread may call this."""
         self._inbox.post(lambda: self._dispatcher.command(worker, request, time.monotonic()))
@@ -353,4 +329,6 @@ class _Server:
 
     def _status(self, stopped: bool = False) -> Status:
         table, etcd = self._dispatcher.relays.table, self._candidacy.settings.etcd
-        return replace(describe(self._coordinator, time.time(), table, etcd, stopped), job=self._candidacy.job)
+        return replace(
+            describe(self._coordinator, time.time(), table, etcd, stopped), launch=self._candidacy.credentials.launch
+        )

@@ -3,7 +3,7 @@
 import math
 
 from unbroken.checkpoint.records.run import RunState, Status
-from unbroken.comm.messages import RouteTable, Work
+from unbroken.comm.messages import RouteTable, Work, host_of
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.events import Failed, Finished
 
@@ -31,6 +31,7 @@ def describe(coordinator: Coordinator, time: float, routes: RouteTable, etcd: st
         etcd=etcd,
         joining=tuple(sorted(membership.live.keys() - placed - membership.suspected - membership.leaving)),
         relays=routes.relays,
+        addresses=tuple({host_of(worker): report.peer.address for worker, report in membership.live.items()}.values()),
         speeds=coordinator.balancer.host_speeds(),
         generation=coordinator.config.generation,
         stepped_at=log.last.time if log.last else 0.0,

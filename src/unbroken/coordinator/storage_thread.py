@@ -11,7 +11,7 @@ from unbroken.checkpoint.ledger import FencedStore, Ledger
 from unbroken.checkpoint.ledger.changes import Reinstate
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import in_doubt
-from unbroken.checkpoint.records.logs import LogEnd, history_log, read_recorded_results, retractions
+from unbroken.checkpoint.records.logs import history_log, read_recorded_results, retractions
 from unbroken.checkpoint.records.open_checks import choose_reserve, read_open_checks, read_reserve, write_open_checks
 from unbroken.checkpoint.records.pins import PinLog
 from unbroken.checkpoint.records.results import unbound
@@ -46,10 +46,6 @@ class StorageThread:
         """`post` schedules a call on the coordinator's own thread. `keep` is `--keep-saves`."""
         self.status: Status | None = None
         """Written with the next flush."""
-        self.has_log = False
-        """Whether the store has some of this coordinator's history."""
-        self.logged: tuple[int, LogEnd | None] = 0, None
-        """The last step in that history, and where it ends."""
         self._timeline = timeline_of(coordinator.config.generation)
         seconds = request_seconds(coordinator.config.deadline)
         self._unfenced = RepeatingStore(store, seconds, self._report_silence)
@@ -61,7 +57,6 @@ class StorageThread:
         self._log = history_log(self._store, coordinator.config.generation)
         self._pins = PinLog(self._store, coordinator.config.generation, self._found_pins)
         self._status_writer = StatusWriter(self._ledger)
-        self.wrote_status = self._status_writer.written
         self._changed = threading.Condition()
         self._events: list[Event] = []
         self._requests: list[_Request] = []
@@ -282,8 +277,6 @@ class StorageThread:
             self._evictions += isinstance(event, Evicted)
         self._pins.flush()
         self._log.flush()
-        self.has_log |= bool(events)
-        self.logged = self._logged, self._log.end
         self._post(partial(self._coordinator.recorded, self._logged, self._evictions))
 
     def _run_clean_ups(self) -> None:

@@ -17,7 +17,6 @@ from unbroken.checkpoint.records.logs import last_evidence_segments, read_backwa
 from unbroken.checkpoint.records.run import RunState, Status, read_status
 from unbroken.checkpoint.store import Store
 from unbroken.comm.etcd import Etcd, EtcdAway
-from unbroken.coordinator import pulse
 from unbroken.coordinator.election import has_claim, is_claimed
 from unbroken.errors import UnbrokenError
 from unbroken.events import Evaluated, Failed, Finished, Forked, LaidOut, Started, Stepped
@@ -53,14 +52,10 @@ def status(directory: str) -> StatusReport:
     latest, dead = _watch(store)
     silence = f" for {timedelta(seconds=round(max(time.time() - latest.time, _WAIT_SECONDS)))}" if latest.time else ""
     why = f"No status update{silence}: the run was killed, or cannot reach its store. The same command resumes it."
-    is_copy = dead and _is_live_elsewhere(store, latest, run.id)
-    unknown = dead and not is_copy and _has_coordinator(latest, run.id)
-    if is_copy:
-        why = "This is a copy of a run that is live in another directory. To train it too, give it another etcd."
-    elif unknown:
+    if unknown := dead and _has_coordinator(latest, run.id):
         why = (
             f"No status update{silence}, but a coordinator is still there: it cannot reach the store, or is frozen. "
-            "The run may be training without checkpoints. Look at a host's output."
+            "The run may be training without checkpoints, unless this directory is a copy. Look at a host's output."
         )
     saved = max(saved_steps(store), default=0)
     if not latest.step:  # A coordinator that has just started writes a status before it has found the checkpoints.
@@ -113,12 +108,6 @@ def _plain_etcd(latest: Status) -> Etcd | None:
     """The store is not trusted with the user's login to etcd, which only https:// would send."""
     plain = [member for member in latest.etcd.split(",") if member and "/" not in member]
     return Etcd(",".join(plain), _CONNECT_SECONDS) if plain else None
-
-
-def _is_live_elsewhere(store: Store, latest: Status, run: str) -> bool:
-    with suppress(EtcdAway, UnbrokenError):
-        return (etcd := _plain_etcd(latest)) is not None and pulse.is_elsewhere(etcd, run, store)
-    return False
 
 
 def _has_coordinator(latest: Status, run: str) -> bool:

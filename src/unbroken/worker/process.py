@@ -78,7 +78,7 @@ def work(
     descriptor of the page that the worker shares with it. `rates_file` is for `Model.rates_file`.
     """
     profile, deadline = preflight.profile, settings.deadline
-    network = Network(Keys(credentials.token, credentials.run, credentials.salt), settings)
+    network = Network(Keys(credentials.token, credentials.run, credentials.launch), settings)
     transport = Transport(network, name, deadline)
     backend = TorchBackend(transport, deadline) if settings.exchange == "torch" else ZeroMQBackend(transport)
     peer = m.Peer(name, socket.gethostname(), os.getpid(), transport.address, settings.memory, _machine_id())

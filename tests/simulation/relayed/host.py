@@ -147,9 +147,9 @@ class _CoordinatorClient(CoordinatorClient):
 class RelayedHost(Host):
     _worker = RelayedWorker
 
-    def __init__(self, run: "RelayedRun", name: str, workers: int, job: str = "") -> None:
+    def __init__(self, run: "RelayedRun", name: str, workers: int) -> None:
         super().__init__(run, name, workers)
-        self.job, self.refusal, self.rejects = job, "", False
+        self.refusal, self.rejects = "", False
         self.thread: RelayThread | None = None
         self.ended = self.forgets_terms = False
         self.warn = partial(self.world.say, name)
@@ -158,7 +158,7 @@ class RelayedHost(Host):
         self.connections = AgentConnections(
             name, self.world.random.random(), self._sockets, settings, self.warn, self._start_relay
         )
-        candidacy = Candidacy(settings, Credentials("run", "token"), run.profile, job, 0, 0, None, 0.5)
+        candidacy = Candidacy(settings, Credentials("run", "token"), run.profile, 0, 0, None, 0.5)
         self._coordinator_client = _CoordinatorClient(self, candidacy)
         self._clock, self._heartbeat_due = Stopwatch(DEADLINE), 0.0
         self._life = self._live()
@@ -229,9 +229,7 @@ class RelayedHost(Host):
                 self.world.after(0, worker, worker.follow, route)
         if now >= self._heartbeat_due or connections.heartbeat_due:
             self._heartbeat_due = now + coordinator_client.heartbeat_seconds
-            heartbeat = m.HostHeartbeat(
-                self.name, self.job, self.run.profile.steps, len(self.workers), coordinator_client.seen
-            )
+            heartbeat = m.HostHeartbeat(self.name, len(self.workers), coordinator_client.seen)
             connections.send(replace(heartbeat, roster=coordinator_client.roster), now)
         if next(self._life, True):
             self.world.note(self.name, "host exited")

@@ -1,6 +1,6 @@
-"""Runs in which a host that does not fit arrives, often just in time to win an election.
+"""Runs in which a host that nobody can reach arrives, often just in time to win an election.
 
-They have the real agents' connections, but no start-up checks: it is as if the newcomer had found no sign of life.
+They have the real agents' connections, but no start-up checks: it is as if the host was cut off just after its proof.
 """
 
 from collections.abc import Callable
@@ -18,12 +18,6 @@ _IDLE_LIMIT = 6 * DEADLINE
 """For so long in a row, newcomers may lead while the others have no coordinator. A challenge can back off for four."""
 
 
-def add_misfit(run: "RelayedRun", workers: int = 1) -> RelayedHost:
-    name = f"h{len(run.hosts)}"
-    run.hosts.append(host := RelayedHost(run, name, workers, job=f"--deadline of {name}"))
-    return host
-
-
 def add_unreachable(run: "RelayedRun", workers: int = 1, rejects: bool = False) -> RelayedHost:
     """A host that reaches only etcd and the store, for ever. With `rejects`, its firewall refuses connections."""
     run.add_host(workers)
@@ -37,14 +31,8 @@ def add_unreachable(run: "RelayedRun", workers: int = 1, rejects: bool = False) 
 class NewcomerInjector(RelayFaultInjector):
     newcomers: tuple[RelayedHost, ...] = ()
 
-    def misfit_in_failover(self) -> None:
-        self._arrive(add_misfit, wins=True)
-
     def unreachable_in_failover(self) -> None:
         self._arrive(lambda run: add_unreachable(run, rejects=self._world.chance(0.5)), wins=True)
-
-    def misfit(self) -> None:
-        self._arrive(add_misfit, wins=False)
 
     def unreachable(self) -> None:
         self._arrive(lambda run: add_unreachable(run, rejects=self._world.chance(0.5)), wins=False)

@@ -1,15 +1,14 @@
-"""A host that has other flags, or that nobody can reach, does not take a run away from the hosts that train it."""
+"""A host that nobody can reach does not take a run away from the hosts that train it."""
 
 from collections import Counter
 from collections.abc import Callable
 
 import pytest
-from msgspec.structs import replace
 
 from tests.simulation.arithmetic import Shape
 from tests.simulation.etcd import ElectionClient
 from tests.simulation.relayed.host import RelayedHost
-from tests.simulation.relayed.newcomers import add_misfit, add_unreachable
+from tests.simulation.relayed.newcomers import add_unreachable
 from tests.simulation.run import simulate
 from tests.simulation.scenario import NEWCOMERS
 from tests.simulation.script import JITTERS, Script, scenario
@@ -50,41 +49,6 @@ def _until_the_members_lead(script: Script, hosts: tuple[int, ...], within: floa
 
 
 @pytest.mark.parametrize("seed", JITTERS)
-@pytest.mark.parametrize("hosts", [(1,), (1, 1), (2, 2)], ids=str)
-def test_a_newcomer_with_other_flags_that_has_won_is_replaced_and_refused(hosts: tuple[int, ...], seed: int) -> None:
-    script = _training(hosts, seed)
-    _let_win(script, odd := add_misfit(script.run))
-    _until_the_members_lead(script, hosts, DEADLINE)
-    script.until(lambda: odd.refusal, 3 * DEADLINE)
-    assert "--deadline of" in odd.refusal
-    script.finish()
-    assert [host for host in script.run.hosts if host.refusal] == [odd] and not script.evicted()
-
-
-@pytest.mark.parametrize("seed", JITTERS)
-def test_a_host_that_slept_while_the_others_were_restarted_with_other_flags_is_the_one_refused(seed: int) -> None:
-    script = _training((1, 1, 1, 1), seed)
-    *others, sleeper = script.run.hosts
-    for process in (asleep := [sleeper, *sleeper.workers]):
-        process.freeze()
-    for host in others:
-        host.kill()
-    script.run.hosts += (restarted := [RelayedHost(script.run, f"h{4 + n}", 1, job="--deadline 9") for n in range(3)])
-    script.until_event(events.Stepped, step=1)
-    for process in asleep:
-        process.thaw()
-    script.until(lambda: sleeper.refusal, 4 * DEADLINE)
-    script.finish()
-    assert not any(host.refusal for host in restarted)
-
-
-def test_a_host_that_slept_through_a_stop_does_not_challenge_the_new_flags() -> None:
-    standing, claim = Standing(m.first_generation(3, 0), 512), Claim(m.first_generation(4, 0), "there", workers=1)
-    assert standing.outranks_misfit(claim)
-    assert not standing.outranks_misfit(replace(claim, stopped=standing.generation))
-
-
-@pytest.mark.parametrize("seed", JITTERS)
 @pytest.mark.parametrize(("hosts", "own"), [((2, 2), 1), ((1, 1), 1), ((2, 2), 3), ((2, 2), 4)], ids=str)
 def test_a_newcomer_that_nobody_reaches_gives_way_each_time_it_wins(
     hosts: tuple[int, ...], own: int, seed: int
@@ -100,38 +64,6 @@ def test_a_newcomer_that_nobody_reaches_gives_way_each_time_it_wins(
     last = script.leader
     script.until_event(events.Finished)
     assert script.leader is last
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/larger-newcomer-takes-the-run.md")
-@pytest.mark.parametrize("add", [add_misfit, add_unreachable])
-def test_a_newcomer_that_is_larger_than_the_run_gives_way_too(add: Callable[..., RelayedHost]) -> None:
-    script = _training((1, 1), 0)
-    script.leader.kill()
-    for process in (asleep := [process for host in script.run.hosts for process in (host, *host.workers)]):
-        process.freeze()
-    newcomer = add(script.run, 4)
-    script.until(lambda: script.leader.home is newcomer and script.leader.machine.commit.laid_out)
-    script.wait(DEADLINE / 2)
-    for process in asleep:
-        process.thaw()
-    _until_the_members_lead(script, (1, 1), 4 * DEADLINE)
-
-
-@pytest.mark.parametrize("seed", JITTERS)
-def test_a_smaller_host_that_slept_through_a_restart_with_other_flags_never_leads(seed: int) -> None:
-    script = _training((1,), seed)
-    script.declare("kill", "freeze")
-    script.until_event(events.Stepped, step=6)
-    script.leader.kill()
-    for process in (asleep := [sleeper := script.run.hosts[0], *sleeper.workers]):
-        process.freeze()
-    add_misfit(script.run, 2)
-    script.until_event(events.Stepped, step=12)
-    leaders = len(script.run.leaders)
-    for process in asleep:
-        process.thaw()
-    script.finish()
-    assert sleeper.refusal and len(script.run.leaders) == leaders
 
 
 def _cut_off_a_member(script: Script) -> None:
@@ -187,15 +119,12 @@ def test_the_invariants_hold_in_random_runs_with_newcomers() -> None:
     results = [simulate(seed) for seed in NEWCOMERS[:24]]
     assert [str(result) for result in results if result.check] == []
     paths = sum((result.paths for result in results), Counter[str]())
-    assert paths["a newcomer won"] and paths["host refused"]
+    assert paths["a newcomer won"]
 
 
-@pytest.mark.parametrize(("rule", "first"), [("outranks_misfit", 1), ("outranks", 3)])
-def test_those_runs_notice_if_a_newcomer_is_never_challenged(
-    rule: str, first: int, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(Standing, rule, lambda *_: False)
-    assert "newcomer" in (simulate(seed).check for seed in NEWCOMERS[first:100:4])
+def test_those_runs_notice_if_a_newcomer_is_never_challenged(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Standing, "outranks", lambda *_: False)
+    assert "newcomer" in (simulate(seed).check for seed in NEWCOMERS[3:100:4])
 
 
 def test_a_newcomer_that_wins_while_the_run_lacks_etcd_evicts_no_healthy_worker() -> None:

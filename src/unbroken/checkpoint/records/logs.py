@@ -9,7 +9,7 @@ import re
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from itertools import chain, groupby, islice
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -47,21 +47,10 @@ class Evidence(msgspec.Struct, frozen=True):
     losses: dict[int, tuple[float, float]]  # By micro-batch: the summed loss and the count.
 
 
-class LogEnd(NamedTuple):
-    """How far a log had been written. A segment only grows, so a store that has less of it is an earlier copy."""
-
-    path: str
-    size: int
-
-    def is_in(self, store: Store) -> bool:
-        return len(store.get(self.path, _LARGEST_SEGMENT) or b"") >= self.size
-
-
 class Log:
     """A log with a single writer. Each flush replaces the last segment, and so is one atomic write."""
 
     def __init__(self, store: Store, name: str) -> None:
-        self.end: LogEnd | None = None
         self._store = store
         self._name = name
         self._segment = 0
@@ -87,19 +76,14 @@ class Log:
 
     def _put(self, last: bool) -> None:
         self._write_failed = True
-        repeated = self._store.put(path := f"{self._name}-{self._segment:06}.jsonl", self._written)
-        self._write_failed, self.end = False, LogEnd(path, len(self._written))
+        repeated = self._store.put(f"{self._name}-{self._segment:06}.jsonl", self._written)
+        self._write_failed = False
         if last or repeated:
             self._segment, self._written = self._segment + 1, b""
 
 
 def history_log(store: Store, generation: int) -> Log:
     return Log(store, f"history/{generation:020}")
-
-
-def has_history_log(store: Store, generation: int) -> bool:
-    """Asks by name, since a network mount may list from a stale cache."""
-    return store.get(f"history/{generation:020}-000000.jsonl", _LARGEST_SEGMENT) is not None
 
 
 def evidence_log(store: Store, worker: str) -> Log:

@@ -69,7 +69,8 @@ class Status(msgspec.Struct, frozen=True):
     speeds: dict[str, tuple[float, ...]] = {}
     """For each host, its workers' speeds in the last step. A run that lost all its processes starts from these."""
     generation: int = 0  # The first of the coordinator that wrote this.
-    job: str = ""  # As in `SharedFlags`.
+    launch: str = ""  # The id of that coordinator's launch.
+    addresses: tuple[str, ...] = ()  # Of one worker on each host. They show a restart whether any has survived.
     stepped_at: float = 0.0  # The Unix time of the last step that this coordinator knows of.
     failure: Failed | None = None  # Not set for a failed spot check, which has its own mark.
 
@@ -145,11 +146,6 @@ def read_status(store: Store) -> Status | None:
     None also if the run has gone back since the status was written.
     """
     return _status_of(store, ledger.read(store))
-
-
-def status_time(store: Store) -> float:
-    """When the status was last written, by its writer's clock, even if `read_status` passes over it. 0 if never."""
-    return status.time if (status := _read_status_file(store)) else 0.0
 
 
 def standing_failure(store: Store) -> Status | None:

@@ -3,7 +3,6 @@
 The earlier one is ahead if it has lost only etcd, and a newcomer with few workers has been elected meanwhile.
 """
 
-import threading
 import time
 from collections.abc import Callable
 
@@ -19,8 +18,6 @@ class StatusWriter:
     """One coordinator's writes of the status."""
 
     def __init__(self, ledger: Ledger, clock: Callable[[], float] = time.monotonic) -> None:
-        self.written = threading.Event()
-        """Set after each write."""
         self._ledger, self._store, self._clock = ledger, FencedStore(ledger), clock
         self._found: Status | None = None
         self._found_since, self._latest = 0.0, 0
@@ -33,7 +30,6 @@ class StatusWriter:
             self._record_ending(status)
             write_status(self._store, status)
             self._has_written = True
-            self.written.set()
 
     def _record_ending(self, status: Status) -> None:
         """Only once, since a host may resume the run at any moment."""

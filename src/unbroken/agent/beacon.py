@@ -1,0 +1,50 @@
+"""How a launch that has no coordinator, and so writes no status, shows a starting host that it is alive.
+
+Its hosts may be cut off from etcd and from that host, and still hold steps that no checkpoint has. Or the
+host that has just made the launch may be slow to elect its first coordinator.
+"""
+
+import secrets
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+
+from unbroken.checkpoint.store import Store
+from unbroken.comm.system import REAL_SYSTEM
+from unbroken.errors import UnbrokenError
+
+_PATH, _LARGEST = "no-coordinator", 1024
+_SECONDS = 1.0
+
+
+def read(store: Store, launch: str) -> bytes:
+    """Changes every second or so while some host of `launch` has no coordinator."""
+    data = store.get(_PATH, _LARGEST) or b""
+    return data if data.startswith(f"{launch} ".encode()) else b""
+
+
+class Beacon:
+    def __init__(self, store: Store, launch: str) -> None:
+        self._store, self._launch, self._seen = store, launch, b""
+
+    def signal(self) -> None:
+        """Writes only if no other host has since the last call, so that a thousand hosts mostly just read."""
+        with suppress(UnbrokenError):
+            if (found := read(self._store, self._launch)) == self._seen:
+                self._store.put(_PATH, found := f"{self._launch} {secrets.token_hex(8)}\n".encode())
+            self._seen = found
+
+    @contextmanager
+    def signalling(self) -> Iterator[None]:
+        """Signals each second while the block runs. Most blocks end sooner."""
+
+        def repeat() -> None:
+            while not ended.wait(_SECONDS):
+                self.signal()
+
+        ended = threading.Event()
+        REAL_SYSTEM.start("beacon", repeat)
+        try:
+            yield
+        finally:
+            ended.set()

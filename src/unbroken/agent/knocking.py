@@ -1,0 +1,69 @@
+"""Finds out whether a process is still there, by connecting to its port. A frozen process still accepts."""
+
+import queue
+import random
+import socket
+from collections.abc import Sequence
+from contextlib import closing, suppress
+from enum import IntEnum
+from functools import partial
+
+import zmq
+
+from unbroken.comm.sockets import Network
+from unbroken.comm.system import REAL_SYSTEM
+
+_AT_ONCE = 128
+
+
+class Knock(IntEnum):
+    """In the order of how likely the process is to be alive."""
+
+    REFUSED = 0
+    UNANSWERED = 1
+    ACCEPTED = 2
+
+
+def knock(address: str, seconds: float = 0.2) -> Knock:
+    host, _, port = address.rpartition(":")
+    try:
+        socket.create_connection((host, int(port)), timeout=seconds).close()
+    except ConnectionRefusedError:
+        return Knock.REFUSED
+    except (OSError, ValueError, OverflowError):
+        return Knock.UNANSWERED
+    return Knock.ACCEPTED
+
+
+def knock_on_all(addresses: Sequence[str], seconds: float = 0.5) -> Knock:
+    """The highest outcome. It stops at the first process that accepts, and waits for no name server."""
+    shuffled, highest = random.sample(addresses, len(addresses)), Knock.REFUSED
+    for start in range(0, len(shuffled), _AT_ONCE):
+        outcomes, batch = queue.SimpleQueue[Knock](), shuffled[start : start + _AT_ONCE]
+        for address in batch:
+            REAL_SYSTEM.start("knock", partial(_report, address, seconds, outcomes))
+        try:
+            for _ in batch:
+                if (highest := max(highest, outcomes.get(timeout=2 * seconds))) is Knock.ACCEPTED:
+                    return highest
+        except queue.Empty:
+            highest = Knock.UNANSWERED
+    return highest
+
+
+def any_shakes_hands(network: Network, addresses: Sequence[str], seconds: float = 0.5) -> bool:
+    """Whether a process with the network's keys is running at one of the addresses. A frozen one does not answer."""
+    with (
+        closing(network.dialler(zmq.DEALER)) as dealer,
+        closing(dealer.get_monitor_socket(zmq.EVENT_HANDSHAKE_SUCCEEDED)) as successes,
+    ):
+        for address in random.sample(addresses, min(len(addresses), _AT_ONCE)):
+            with suppress(zmq.ZMQError):
+                dealer.connect(f"tcp://{network.names.numeric(address)}")
+        is_running = bool(successes.poll(int(1000 * seconds)))
+        dealer.disable_monitor()
+    return is_running
+
+
+def _report(address: str, seconds: float, outcomes: queue.SimpleQueue[Knock]) -> None:
+    outcomes.put(knock(address, seconds))

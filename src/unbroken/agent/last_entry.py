@@ -1,0 +1,234 @@
+"""What etcd and each host remember of a run: the last entry of its ledger.
+
+A bare mount point looks like a new directory, and an old copy looks like the run. So no host launches from a directory
+that lacks the remembered entry, unless --forget-run names it. A host that joins a live launch needs no memory.
+
+etcd has the entry under the run's id, and again under each --dir at which the run was seen. Each host has a note of it
+on its own disk, in case etcd is emptied. A first host with neither cannot know, so its launch is *provisional* until a
+second host has joined it. Until then, a host whose directory has a better claim displaces it.
+"""
+
+import os
+import socket
+from contextlib import suppress
+
+import msgspec
+from msgspec.structs import replace
+
+from unbroken.agent.mounts import mount_of
+from unbroken.checkpoint import ledger
+from unbroken.checkpoint.ledger import Head, LedgerState
+from unbroken.checkpoint.notes import HostNotes
+from unbroken.checkpoint.records.run import read_status, stored_run
+from unbroken.checkpoint.store import Store, StoreError
+from unbroken.comm.etcd import Etcd
+from unbroken.comm.sockets import Keys
+from unbroken.coordinator.election import has_claim
+from unbroken.errors import Refused
+from unbroken.numerics.digests import digest
+
+_ROOT = "/unbroken/directories/"
+_KIND = b"last entry"
+_NOTES = HostNotes("last-entries")
+
+
+class LastEntry(msgspec.Struct, frozen=True):
+    run: str
+    launch: str = ""
+    head: Head = Head()
+    step: int = 0
+    """That of the newest checkpoint."""
+    provisional: bool = False
+    displaced: str = ""
+    """The provisional launch whose place this one took. Its host exits when it reads this."""
+
+    @classmethod
+    def of(cls, run: str, state: LedgerState) -> "LastEntry":
+        return cls(run, state.launch.id if state.launch else "", state.head, state.newest_step)
+
+    def name_for(self, run: str | None) -> str:
+        """What --forget-run must say for a directory that holds `run`. No name comes twice, so the flag can stay."""
+        return f"{self.run}-{self.head.hash[:8]}" if run == self.run else self.run
+
+
+class _Note(msgspec.Struct, frozen=True):
+    entry: LastEntry
+    mount: str
+    cluster: str
+    """Stands for the token and --etcd."""
+    has_left: bool
+    """Whether the host ended in an orderly way."""
+
+
+class _Slot:
+    """One signed key of etcd. It has no lease, and so outlives all hosts."""
+
+    def __init__(self, etcd: Etcd, key: str, keys: Keys) -> None:
+        self._etcd, self.key, self._keys = etcd, key, keys
+
+    def read(self) -> tuple[LastEntry | None, int]:
+        """The entry, unless this token did not sign it, and the key's revision, or 0 if there is none."""
+        if (stored := self._etcd.get(self.key)) is None:
+            return None, 0
+        body = self._keys.unseal(_KIND, stored.value)
+        return None if body is None else msgspec.json.decode(body, type=LastEntry), stored.revision
+
+    def swap(self, revision: int, entry: LastEntry) -> bool:
+        return self._etcd.swap(self.key, revision, self._keys.seal(_KIND, msgspec.json.encode(entry)))
+
+
+class Memory:
+    """The memory of one --dir, as seen with one etcd and one token."""
+
+    def __init__(self, etcd: Etcd, token: str, directory: str, forget: str | None = None) -> None:
+        location = directory.rstrip("/") if directory.startswith("s3://") else os.path.abspath(directory)
+        self._etcd, self._token, self._directory, self._forget = etcd, token, directory, forget
+        keys = Keys(token, digest(os.fsencode(location)))
+        self._at_path = _Slot(etcd, _ROOT + keys.sign(b"path").hex()[:32], keys)
+        self._by_run: dict[str, _Slot] = {}
+        self._cluster = keys.sign(b"cluster " + etcd.endpoints.encode()).hex()[:32]
+        self._note_name = digest(os.fsencode(f"{socket.gethostname()} {location}"))  # Hosts may share a home.
+
+    def of_run(self, run: str) -> LastEntry | None:
+        return self._slot_of(run).read()[0]
+
+    def name_of_other_token(self, run: str) -> str | None:
+        """If another token has signed the run's entry, what --forget-run must say to change the token."""
+        stored = self._etcd.get(self._slot_of(run).key)
+        return digest(stored.value)[:16] if stored and self.of_run(run) is None else None
+
+    def is_told_to_forget(self, store: Store) -> bool:
+        remembered, run = self._remembered(store)
+        return remembered is not None and self._forget == remembered.name_for(run)
+
+    def check(self, store: Store, may_join: bool = False) -> LastEntry | None:
+        """Raises `StoreError` if the store lacks what is remembered. Returns the entry that it overrules, if any.
+
+        A mount's cache may lack the last entries of a live launch, so a host that `may_join` one leaves that to its
+        proof.
+        """
+        remembered, run = self._remembered(store)
+        if remembered is None or (run == remembered.run and ledger.has_entry(store, remembered.head)):
+            return None
+        is_live, state = has_claim(self._etcd, remembered.run), ledger.read(store)
+        if may_join and is_live and state.launch and state.launch.id == remembered.launch:
+            return None
+        name = remembered.name_for(run)
+        if (self._forget == name and not is_live) or self._displaces(remembered, is_live, store, state):
+            return remembered
+        holds, if_copied = f"run {run}" if run else "no run", ""
+        if run == remembered.run:
+            saved, last = f"the checkpoint of step {remembered.step}", f"entry {remembered.head.number} of its ledger"
+            holds = f"a copy from before {saved if state.newest_step < remembered.step else last}"
+            if_copied = "If the run was moved, use its new path. To train a copy too, give it another etcd. "
+        remedy = "stop the hosts that are training it, and add" if is_live else "add"
+        raise StoreError(
+            f"This cluster keeps run {remembered.run} in {self._directory}, but on this host that holds {holds}: check "
+            f"that it is mounted. {if_copied}If you deleted or replaced it on purpose, {remedy} --forget-run {name}."
+        )
+
+    def reserve(self, store: Store, run: str) -> LastEntry:
+        """Checks the store for a host that is about to launch. Returns the flags that its entries are to have.
+
+        Of two hosts that begin a run at one path on different disks, only one gets past this.
+        """
+        self._etcd.check_writable(self._at_path.key)
+        while True:
+            at_path, revision = self._at_path.read()
+            overruled, known = self.check(store), self.of_run(run)
+            if overruled:
+                return LastEntry(run, displaced=overruled.launch if overruled.provisional else "")
+            own = known or LastEntry(run, provisional=True)
+            if at_path or self._at_path.swap(revision, own):
+                return own
+
+    def record_launch(self, own: LastEntry) -> None:
+        for slot in (self._slot_of(own.run), self._at_path):
+            while not slot.swap(slot.read()[1], own):
+                pass
+
+    def record_second_host(self, own: LastEntry) -> None:
+        for slot in (self._slot_of(own.run), self._at_path):
+            while not (found := slot.read())[0] or found[0].provisional or found[0].run != own.run:
+                if slot.swap(found[1], own):
+                    break
+
+    def keep(self, own: LastEntry, is_current: bool) -> None:
+        """For the coordinator's host: advances the entries, and puts them back if etcd has lost them.
+
+        `is_current` says that the ledger has just confirmed this launch. Raises `Refused` if it has been displaced.
+        """
+        found = [(slot, *slot.read()) for slot in (self._slot_of(own.run), self._at_path)]
+        for _, entry, _ in found:
+            if entry and entry.displaced == own.launch:
+                raise Refused(self._describe_displacement(own, entry))
+        for slot, entry, revision in found:
+            if (wanted := self._advanced(entry, own, is_current)) != entry:
+                slot.swap(revision, wanted)
+
+    def note(self, own: LastEntry, mount: str, has_left: bool = False) -> None:
+        _NOTES.write(self._note_name, msgspec.json.encode(_Note(own, mount, self._cluster, has_left)))
+
+    def _remembered(self, store: Store) -> tuple[LastEntry | None, str | None]:
+        """The entry that the store must have, and the id of the run that it holds."""
+        at_path = self._at_path.read()[0]
+        run = stored_run(store)  # After etcd, since a new run is recorded in the store first.
+        noted = self._noted(run)
+        if (expected := at_path or noted) and expected.run != run:
+            return self.of_run(expected.run) or expected, run
+        entry, noted = self.of_run(run) if run else None, noted if noted and noted.run == run else None
+        # etcd may have been away for the last checkpoints. A note of another launch may have been forgotten since.
+        if noted and (entry is None or (noted.launch == entry.launch and noted.head > entry.head)):
+            return noted, run
+        return entry, run
+
+    def _noted(self, run: str | None) -> LastEntry | None:
+        """On the very same mount nothing is late, so a note counts there only against an accident in its cluster."""
+        with suppress(msgspec.DecodeError):
+            note = msgspec.json.decode(_NOTES.get(self._note_name), type=_Note)
+            was_deleted = note.has_left and note.entry.run != run
+            if note.mount != mount_of(self._directory) or (note.cluster == self._cluster and not was_deleted):
+                return note.entry
+        return None
+
+    def _displaces(self, remembered: LastEntry, is_live: bool, store: Store, state: LedgerState) -> bool:
+        """Whether a lone host has launched on its own disk, where this host has the real run."""
+        run = stored_run(store)
+        if not remembered.provisional or self._forget == run:
+            return False
+        if run == remembered.run:
+            return state.newest_step > remembered.step
+        return is_live and state.newest_step > 0 and not self._may_be_a_leftover(store)
+
+    def _may_be_a_leftover(self, store: Store) -> bool:
+        """Whether a run may lie on this host's own disk: no other machine had a part in it, and nor had this etcd."""
+        if (status := read_status(store)) is None:
+            return True
+        machines = {status.host, *(worker.host for worker in (status.layout.workers if status.layout else ()))}
+        return not self._etcd.has_member_of(status.etcd) and machines == {socket.gethostname()}
+
+    def _advanced(self, found: LastEntry | None, own: LastEntry, is_current: bool) -> LastEntry:
+        if found is None:
+            return own
+        if found.launch == own.launch:
+            return replace(found, head=own.head, step=own.step) if own.head > found.head else found
+        is_other_run = found.run != own.run
+        if not is_current or (is_other_run and not found.provisional and has_claim(self._etcd, found.run)):
+            return found
+        # etcd was emptied while another host started, or has been restored from a snapshot.
+        displaces = found.provisional and (is_other_run or found.step < own.step)
+        return replace(own, displaced=found.launch if displaces else "")
+
+    def _describe_displacement(self, own: LastEntry, entry: LastEntry) -> str:
+        ours, theirs = "began a new run", f"the earlier run {entry.run}"
+        if entry.run == own.run:
+            ours, theirs = "resumed an old copy of the run", f"the checkpoint of step {entry.step}"
+        return (
+            f"This host {ours} in {self._directory}, but other hosts find {theirs} there: check that it is mounted. "
+            "What this host has saved is not part of that run."
+        )
+
+    def _slot_of(self, run: str) -> _Slot:
+        if run not in self._by_run:  # Keys are slow to derive, on purpose.
+            self._by_run[run] = _Slot(self._etcd, f"{_ROOT}ledgers/{run}", Keys(self._token, run))
+        return self._by_run[run]

@@ -1,0 +1,91 @@
+"""Watches the ledger for the end of this host's launch, and keeps the memory of its last entry up to date.
+
+The ledger itself stops a superseded launch from saving. This ends its hosts too. Only the coordinator's host looks all
+the time. The others look after a checkpoint, and when they have lost their coordinator, as they do once its host ends.
+A host that has lost its coordinator also keeps the beacon going.
+"""
+
+import math
+import random
+import threading
+import time
+from contextlib import suppress
+from typing import NoReturn
+
+from unbroken.agent.coordinator_client import CoordinatorClient
+from unbroken.agent.event_feed import FinishWatcher
+from unbroken.agent.host import Host
+from unbroken.agent.last_entry import LastEntry, Memory
+from unbroken.agent.launching import Membership
+from unbroken.agent.mounts import mount_of
+from unbroken.comm.etcd import EtcdAway
+from unbroken.comm.system import REAL_SYSTEM
+from unbroken.comm.timings import timeout_scale
+from unbroken.errors import MustStartAgain, Refused, UnbrokenError
+
+_LOOKS, _LONGEST_PAUSE = 5, 1.0  # Per deadline, and in seconds.
+_LEAVE_SECONDS = 1.0
+
+
+class LaunchWatch:
+    def __init__(
+        self, host: Host, memory: Memory, membership: Membership, client: CoordinatorClient, finish: FinishWatcher
+    ) -> None:
+        self.error: MustStartAgain | Refused | None = None
+        """Why this host must leave the run at once, with no hand-over."""
+        self.has_news = True
+        """Set this when the ledger is known to have a new entry."""
+        self._host, self._memory, self._client, self._finish = host, memory, client, finish
+        self._run, self._mount = membership.credentials.run, mount_of(host.settings.directory)
+        self._ledger = membership.ledger
+        self._beacon = membership.beacon
+        self._last = LastEntry.of(self._run, membership.state)
+        self._noted: LastEntry | None = None
+        self._noting, self._has_left = threading.Lock(), False
+
+    def run(self) -> NoReturn:
+        """Needs a thread of its own, since the store may hang."""
+        deadline, looked_at = self._host.settings.deadline, -math.inf
+        while True:
+            is_due = (self.has_news or self._client.is_lost) and time.monotonic() - looked_at > deadline
+            if (is_due or self._client.connections.coordinating) and not self.error:
+                self.has_news, looked_at = False, time.monotonic()
+                self.look()
+            pause = min(deadline / _LOOKS, _LONGEST_PAUSE) * random.uniform(0.5, 1)
+            if self._client.is_lost and self._client.silence > pause:
+                self._beacon.signal()
+                pause *= timeout_scale(self._client.hosts)
+            time.sleep(pause)
+
+    def look(self) -> None:
+        try:
+            is_current = self._read_the_ledger()
+            if self._client.connections.coordinating:
+                with suppress(EtcdAway):
+                    self._memory.keep(self._last, is_current)
+        except (MustStartAgain, Refused) as error:
+            self._finish.check_store()  # A host that comes after the end makes a launch too, only to report that.
+            self.error = error
+        self._note()
+
+    def leave(self) -> None:
+        """Remembers the last checkpoint, however soon after it the host ends."""
+        self._has_left = True
+        REAL_SYSTEM.start("leave", self._note if self.error else self.look).join(_LEAVE_SECONDS)
+
+    def _read_the_ledger(self) -> bool:
+        """False if the store is away or damaged, which the coordinator reports."""
+        try:
+            self._last = LastEntry.of(self._run, self._ledger.read())
+        except (MustStartAgain, Refused):
+            raise
+        except UnbrokenError:
+            self.has_news = True
+            return False
+        return True
+
+    def _note(self) -> None:
+        with self._noting:
+            if not self._host.is_local and (self._last != self._noted or self._has_left):
+                self._memory.note(last := self._last, self._mount, self._has_left and not self.error)
+                self._noted = last

@@ -1,0 +1,176 @@
+"""The stage of an agent's start in which the host joins the run's live launch, or appends a new one to the ledger.
+
+A *launch* is one cluster's right to the run. Its random id gives the keys of all connections and the name of the
+election in etcd, and it fixes the flags that hosts must share. So the hosts of two launches never meet.
+
+launch_search   whether the last launch is alive, and whether this host fits it; `knocking` tries its ports
+proof           shows a live launch that this host has its store
+beacon          shows this host that a launch with no coordinator is alive
+last_entry      keeps a bare mount point or an old copy from launching; `mounts` does so with no memory of the run
+launch_watch    ends a host once its launch has been superseded
+"""
+
+import secrets
+import socket
+import time
+from contextlib import closing, suppress
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from unbroken import events
+from unbroken.agent import finding_notes, last_failure, resuming
+from unbroken.agent.addresses import Unreachable, describe_unreachable
+from unbroken.agent.beacon import Beacon
+from unbroken.agent.event_feed import finished_event
+from unbroken.agent.host import Host
+from unbroken.agent.last_entry import LastEntry, Memory
+from unbroken.agent.launch_search import Glimpse, LaunchSearch, Outcome
+from unbroken.agent.resuming import Announcer
+from unbroken.checkpoint import ledger
+from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
+from unbroken.checkpoint.ledger.changes import Launch
+from unbroken.checkpoint.records.run import read_status, record_later_rates
+from unbroken.comm.etcd import EtcdAway
+from unbroken.comm.settings import Credentials
+from unbroken.comm.shared_flags import shared_flags
+from unbroken.preflight.fingerprint import PreflightResult
+
+Ending = events.Finished | events.Failed
+
+
+@dataclass(frozen=True)
+class Membership:
+    """This host's place in a launch."""
+
+    credentials: Credentials
+    state: LedgerState
+    """As the host entered."""
+    ledger: Ledger
+    """It raises `Superseded` once the launch has lost the run."""
+    coordinator: str = ""
+    """The address of the coordinator that took the host's proof, if one did."""
+    may_stand: bool = True
+    went_back: events.Started | None = None
+    """Set if this host has obeyed --from-save."""
+
+    @property
+    def beacon(self) -> Beacon:
+        return Beacon(FencedStore(self.ledger), self.credentials.launch)
+
+
+class Entrance:
+    def __init__(
+        self,
+        host: Host,
+        memory: Memory,
+        run: str,
+        preflight: PreflightResult,
+        announcer: Announcer,
+        glimpse: Glimpse,
+        began: float,
+    ) -> None:
+        """`began` is the Unix time at which the host's command began."""
+        self._host, self._memory, self._run, self._preflight = host, memory, run, preflight
+        self._announcer, self._glimpse, self._began = announcer, glimpse, began
+        self._flags = flags = shared_flags(host.settings, preflight.profile.steps)
+        self._own = Launch(secrets.token_hex(16), 0, host.settings.etcd, socket.gethostname(), flags.job, flags.steps)
+        self._started = host.retry(announcer.event)
+        self._reserved = LastEntry(run)
+        self._search: LaunchSearch | None = None
+        self._went_back: events.Started | None = None
+
+    def enter(self) -> Membership | Ending:
+        """Waits for as long as a live launch cannot be reached. Returns the run's last event if it ends meanwhile."""
+        with closing(self):
+            while (entered := self._host.retry(self._try)) is None:
+                pass
+        return entered
+
+    def close(self) -> None:
+        if self._search:
+            self._search.close()
+        self._search = None
+
+    def _try(self) -> Membership | Ending | None:
+        host, state = self._host, ledger.read(self._host.store)
+        if state.launch and state.launch.id == self._own.id:
+            return self._as_founder(state)
+        if host.is_local:  # The lock on --dir, and its status, have shown that nothing else trains there.
+            return self._change_the_run(Outcome.LAUNCH, state)
+        try:
+            outcome = self._search_for(state.launch).look()
+        except EtcdAway:
+            if finished := self._finished():  # The etcd of a `run` ends with it.
+                return finished
+            raise
+        if outcome is Outcome.CUT_OFF and host.settings.from_save is None:
+            self._announcer.announce()  # The wait may be long, and ends with no help from this host.
+        if outcome in (Outcome.WAIT, Outcome.CUT_OFF):
+            return None
+        if ending := self._ending_since_the_command_began():
+            return ending
+        finding_notes.deliver(host.store, host.etcd, host.token, host.settings.directory)
+        if outcome is Outcome.LAUNCH:
+            self._prepare_to_launch()
+        return self._change_the_run(outcome, state)
+
+    def _search_for(self, launch: Launch | None) -> LaunchSearch:
+        if self._search is None or self._search.launch != launch:
+            self.close()
+            self._search = LaunchSearch(self._host, self._run, launch, self._flags, self._memory, self._glimpse)
+        return self._search
+
+    def _finished(self) -> events.Finished | None:
+        is_due = self._host.settings.from_save is not None
+        return None if is_due else finished_event(self._host.store, self._flags.steps)
+
+    def _ending_since_the_command_began(self) -> Ending | None:
+        """Such a host belongs to the launch that has ended. A later one is a restart, and makes a launch."""
+        if self._host.settings.from_save is not None:
+            return None
+        status = read_status(self._host.store)
+        finished = self._finished() if status and status.time > self._began else None
+        return finished or last_failure.shared_failure(self._host.store, self._began)
+
+    def _prepare_to_launch(self) -> None:
+        host = self._host
+        if problem := describe_unreachable(host.settings):
+            raise Unreachable(problem)
+        if self._memory.of_run(self._run) is None:
+            finding_notes.deliver_those_of_another_token(host, self._run)
+        self._reserved = self._memory.reserve(host.store, self._run)
+
+    def _change_the_run(self, outcome: Outcome, state: LedgerState) -> Membership | None:
+        """Only a host that has passed every check gets here. Going back ends the launch, so it then looks again."""
+        host = self._host
+        record_later_rates(host.store, self._preflight)
+        if host.settings.from_save is not None:
+            self._went_back = resuming.go_back_if_due(host, self._started)
+            return None
+        if outcome is Outcome.JOIN:
+            return self._as_guest(state)
+        Ledger(host.store).begin(replace(self._own, time=time.time()), replacing=state.launch)
+        return None
+
+    def _as_founder(self, state: LedgerState) -> Membership:
+        Ledger(self._host.store).append()  # The answer to the launch may have been lost before it was durable.
+        if not self._host.is_local:
+            own, reserved = LastEntry.of(self._run, state), self._reserved
+            self._memory.record_launch(replace(own, provisional=reserved.provisional, displaced=reserved.displaced))
+        return self._membership(state)
+
+    def _as_guest(self, state: LedgerState) -> Membership:
+        """Others may reach a host that cannot reach itself, as through NAT. So it may join, but never coordinates."""
+        assert self._search
+        if problem := describe_unreachable(self._host.settings):
+            self._host.held_warnings.append(f"{problem} It will leave the elections to other hosts.")
+        with suppress(EtcdAway):
+            self._memory.record_second_host(LastEntry.of(self._run, state))
+        return self._membership(state, self._search.coordinator, may_stand=not problem)
+
+    def _membership(self, state: LedgerState, coordinator: str = "", may_stand: bool = True) -> Membership:
+        assert state.launch
+        credentials = Credentials(self._run, self._host.token, state.launch.id)
+        fenced = Ledger(self._host.store, state.launch.id, known=state.head)
+        return Membership(credentials, state, fenced, coordinator, may_stand, self._went_back)

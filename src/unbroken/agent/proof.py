@@ -1,0 +1,81 @@
+"""A new host's proof that it shares the store with a launch's coordinator. coordinator/proofs.py is the other side."""
+
+import math
+import secrets
+import time
+from contextlib import suppress
+from enum import Enum, auto
+
+import zmq
+
+from unbroken.checkpoint.store import Store, StoreError
+from unbroken.comm import messages as m
+from unbroken.comm.sockets import Connection, Network
+from unbroken.coordinator.proofs import proof_path
+
+_REPEAT_SECONDS = 1.0
+_POLL_MS = 20
+
+
+class Verdict(Enum):
+    SILENCE = auto()
+    SHARED = auto()
+    NOT_SHARED = auto()
+    CANNOT_READ = auto()
+    """The coordinator is there, but no member has been able to look."""
+
+
+class Prover:
+    """Only the launch's keys, which `network` must have, open a connection to its coordinator."""
+
+    def __init__(self, store: Store, network: Network) -> None:
+        self._store, self._network = store, network
+        self._connection: Connection[m.Proof] | None = None
+        self._name, self._repeats, self._asked_at = "", 0, -math.inf
+
+    def ask(self, address: str, seconds: float) -> Verdict:
+        """Waits at most `seconds` for an answer. One that comes later is returned by the next call."""
+        end, verdict = time.monotonic() + seconds, Verdict.SILENCE
+        try:
+            connection = self._connect(address)
+        except zmq.ZMQError:  # The address is from a damaged status.
+            return verdict
+        if time.monotonic() > self._asked_at + _REPEAT_SECONDS:
+            self._send(connection)
+        while True:
+            for proof in connection.receive():
+                if proof.name == self._name and proof.is_found is not None:
+                    self._remove_file()  # The next try takes a new name, since a mount may cache that one is absent.
+                    return Verdict.SHARED if proof.is_found else Verdict.NOT_SHARED
+                verdict = Verdict.CANNOT_READ if proof.name == self._name else verdict
+            if time.monotonic() > end:
+                return verdict
+            connection.socket.poll(_POLL_MS)
+
+    def close(self) -> None:
+        self._disconnect()
+        self._remove_file()
+
+    def _send(self, connection: Connection[m.Proof]) -> None:
+        if not self._name:
+            self._store.create(proof_path(name := secrets.token_hex(16)), b"")
+            self._name, self._repeats = name, 0
+        connection.send(m.ProofRequest(self._name, self._repeats))
+        self._repeats, self._asked_at = self._repeats + 1, time.monotonic()
+
+    def _connect(self, address: str) -> Connection[m.Proof]:
+        if self._connection is None or self._connection.address != address:
+            self._disconnect()
+            self._connection, self._asked_at = self._network.line(address, m.Proof), -math.inf
+        return self._connection
+
+    def _disconnect(self) -> None:
+        if self._connection:
+            self._connection.close()
+        self._connection = None
+
+    def _remove_file(self) -> None:
+        name, self._name = self._name, ""
+        with suppress(StoreError):
+            if name:
+                self._store.delete(proof_path(name))
