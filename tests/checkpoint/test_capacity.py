@@ -22,7 +22,7 @@ from tests.support.servers import S3Server, eventually
 from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger.changes import GoBack
-from unbroken.checkpoint.manifest import Manifest, folder, shard_prefix
+from unbroken.checkpoint.manifest import Manifest, folder, manifest_path, shard_prefix
 from unbroken.checkpoint.store import Store, open_store
 from unbroken.comm.messages import SequenceNumber, Shard, first_generation, first_term
 from unbroken.comm.settings import KEPT
@@ -131,7 +131,9 @@ def test_a_checkpoint_that_was_set_aside_makes_room_once_its_step_is_saved_again
     assert catalog.saved_steps(files) == [] and catalog.read_manifest(files, 2) and folders(files)
     commit(files, again := written(files, 2, AFTERWARDS), AFTERWARDS)
     clean_up(files, AFTERWARDS)
-    assert set(files.list("saves")) == {catalog.read_manifest(files, 2).path, *(shard.path for shard in again.shards)}
+    own = catalog.read_manifest(files, 2)
+    assert set(files.list("saves")) == {own.path, manifest_path(2), *(shard.path for shard in again.shards)}
+    assert files.get(manifest_path(2)) == own.encode() and own.path != manifest_path(2)
 
 
 def test_from_save_does_not_let_a_coordinator_that_wakes_commit_an_aborted_attempt() -> None:

@@ -15,6 +15,7 @@ attempt was overtaken or aborted. That never changes again, so a delete may arri
 """
 
 from collections.abc import Collection
+from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -74,9 +75,12 @@ def commit(ledger: Ledger, manifest: Manifest, seq: SequenceNumber, retention: R
         state = ledger.update(decide)
     if state.doubt or state.newest_step != manifest.step:
         return Committed(manifest, state.newest_step if state.newest_step > manifest.step else ABORTED)
-    if state.checkpoints[-1].checksum == digest(manifest.encode()):
-        return Committed(manifest, manifest.step)
-    return _commit_again(ledger, state, manifest)
+    is_own = state.checkpoints[-1].checksum == digest(manifest.encode())
+    committed = Committed(manifest, manifest.step) if is_own else _commit_again(ledger, state, manifest)
+    if committed.newest == manifest.step and committed.manifest.path != manifest_path(manifest.step):
+        with suppress(NoRoom):  # A copy at the usual path, for users' scripts. No entry will ever name that path.
+            FencedStore(ledger).put(manifest_path(manifest.step), committed.manifest.encode())
+    return committed
 
 
 def commit_first(store: Store, manifest: Manifest) -> None:
@@ -159,6 +163,7 @@ def _delete_unneeded(ledger: Ledger, state: LedgerState, files: list[str]) -> No
     """`files` were listed before `state` was read, and `state` is durable."""
     needed = set()
     for save in (*state.checkpoints, *state.set_aside):
+        needed.add(manifest_path(save.step))
         try:
             needed |= {save.manifest, *(shard.path for shard in catalog.manifest_of(ledger.store, save).shards)}
         except Damaged:

@@ -96,6 +96,7 @@ def the_store_ends_tidy(h: History) -> Findings:
         yield f"the store ends with the checkpoints {kept}"
     newest = {row["step"]: [row["path"], *row["shards"]] for row in h.rows("checkpoint") if row["step"] in kept}
     paths = {path for path in h.rows("files")[-1]["paths"] if path.startswith("saves/")}
+    paths -= {f"saves/step-{step:09}/manifest.json" for step in kept}  # A copy, if the step had another manifest first.
     yield from (f"{path} belongs to no checkpoint" for path in sorted(paths.difference(*newest.values())))
 
 
