@@ -48,10 +48,10 @@ from unbroken.coordinator.phases import Phase
 from unbroken.coordinator.recovery import Agreement, Recovery, agree
 from unbroken.coordinator.rendezvous import Rendezvous
 from unbroken.coordinator.round import Round
-from unbroken.coordinator.step_log import StepLog
+from unbroken.coordinator.step_log import StepLog, StepTimer
 from unbroken.coordinator.stopping import Stop
 from unbroken.coordinator.votes import Rescale, Retry, VoteCounter
-from unbroken.errors import UnbrokenError
+from unbroken.errors import UnbrokenError, error_for
 from unbroken.numerics.step_result import StepResult, nondeterminism_error
 
 _SMALL_GROUP = 3
@@ -86,6 +86,8 @@ class CommitProtocol:
     laid_out: events.LaidOut | None = None
     """The last such events, for hosts that connect later. A layout ends a pause."""
     step_started_at: float = 0.0
+    """When the current attempt at a step began."""
+    _step_timer: StepTimer = field(default_factory=StepTimer)
 
     def advance(self) -> None:
         """Starts the next round, if every member has answered this one."""
@@ -139,7 +141,8 @@ class CommitProtocol:
         checkpoint = may_save and self.checkpointing.start_if_due(step, is_last, seq, writers)
         if decision is None:
             self.checkpointing.agreed(self.state)
-        compute = phase is Phase.COMPUTING
+        if compute := phase is Phase.COMPUTING:
+            self._step_timer.begin(step + 1, self.membership.now)
         command = m.Work(
             seq,
             self.log.history(),
@@ -198,6 +201,8 @@ class CommitProtocol:
     def _retry(self, retry: Retry) -> None:
         if retry.finding:
             self.halt_for(retry.finding)
+        elif retry.failure:
+            self.fail_after_saving(retry.failure)
         elif retry.outvoted:
             self.evict(dict.fromkeys(sorted(retry.outvoted), Eviction(Reason.OUTVOTED)))
         else:
@@ -217,7 +222,7 @@ class CommitProtocol:
         self.recovery.completed(step, members, self.round.generation)
         self.membership.recalls.clear()
         keep = self.catch_up.updates_to_keep(self.membership.may_rejoin({*members, *self.catch_up.learners}), step)
-        seconds, self.step_started_at = self.membership.now - self.step_started_at, self.membership.now
+        seconds, self.step_started_at = self._step_timer.end(self.membership.now), self.membership.now
         evaluated = self.evaluations.combine(step - 1, votes.values(), self.out.wall) if command.evaluate else None
         held_out, pins = self.counter.held_out_hash(votes), inputs.added_pins(votes, self.log.pins)
         decision = self.log.decide(m.Decision(command.seq, result, seconds, keep, evaluated, held_out, pins))
@@ -381,12 +386,15 @@ class CommitProtocol:
         membership, members = self.membership, self.round.members
         recovery, checkpointing = self.recovery, self.checkpointing
         checkpointing.abandon_if_unagreed()
+        if problem := recovery.failure:  # The quiesce has shown that no corrupt state was its cause.
+            self.ending.fail_after_saving(error_for(problem.status, problem.message))
+        has_failed = self.ending.failure is not None
         return Situation(
             held_step=held.step if held else None,
             saved_step=self.log.saved,
             is_saving=checkpointing.checkpoint is not None,
-            has_failed=recovery.failure is not None,
-            awaits_holders=held is None and recovery.failure is None and self._recall_holders(),
+            has_failed=has_failed,
+            awaits_holders=held is None and not has_failed and self._recall_holders(),
             stop_is_asked=self.stop.is_asked,
             has_leavers=bool(membership.leaving),
             lacks_links=not membership.unlinked.isdisjoint(members),
@@ -416,9 +424,8 @@ class CommitProtocol:
     def _take(self, action: Action, held: m.StateHashes | None) -> None:
         match action:
             case Action.FAIL:
-                failure = self.recovery.failure
-                assert failure is not None
-                self.ending.end(events.Failed(self.out.wall, failure.message, failure.status))
+                assert self.ending.failure is not None
+                self.ending.fail(self.ending.failure)
             case Action.SAVE_IN_PLACE:
                 assert held is not None
                 self._save_in_place(held)
@@ -449,6 +456,7 @@ class CommitProtocol:
         holders = {name: tuple(worker for worker in held if name in held[worker]) for name in state.digests}
         writers = self.checkpointing.start_among(holders, state, self.round.next_generation())
         self.evaluations.save_first(state.step)
+        self.ending.began_saving()
         self.quiesce(writers)
 
     def _dismiss_leavers(self) -> None:
@@ -463,6 +471,7 @@ class CommitProtocol:
             return
         if self.membership.leaving and not self.checkpointing.checkpoint:
             self._dismiss_leavers()
+        self._step_timer.reset()
         self.rendezvous.paused(state_is_held=state is not None)
         have = len(self.round.members - self.membership.leaving)
         need = max(self.balancer.min_workers(), have + 1)
@@ -544,6 +553,11 @@ class CommitProtocol:
             self.checkpointing.inherit(self.log.saved, command.step)
         generation, places = command.seq.generation, self.balancer.placements(layout)
         repaired = command.repair is not None
+        if restored:
+            self._step_timer.reset()
+        elif repaired and self.laid_out is None and (last := self.log.recorded_step(command.step)):
+            # An earlier coordinator began this step, at about the time at which it reported the one before.
+            self._step_timer.begin(command.step + 1, self.membership.now - max(out.wall - last.time, 0.0))
         self.laid_out = events.LaidOut(out.wall, generation, self.config.process, places, layout.schedule, repaired)
         out.emit(self.laid_out)
         self.paused, self.step_started_at = None, self.membership.now
@@ -597,6 +611,10 @@ class CommitProtocol:
     def halt_for(self, finding: m.Finding | None) -> None:
         """Stops training for a failed spot check. The quiesce gives it to every worker, in case this process dies."""
         if self.ending.halt_for(finding, reached=max(self.state.step, self.log.progress)):
+            self.quiesce()
+
+    def fail_after_saving(self, error: UnbrokenError) -> None:
+        if self.ending.fail_after_saving(error) and not self.round.is_quiesce:
             self.quiesce()
 
     def finish(self, final_checkpoint: Manifest) -> None:

@@ -78,7 +78,7 @@ class Coordinator:
         self.admission = Admission(config.profile, self.membership, self.balancer, self.catch_up, out, self.recovery)
         self.checkpointing = Checkpointing(config, self.membership, out)
         self.open_checks = OpenCheckTracker(config.deadline, self.membership, out)
-        self.ending = Ending(out, self.membership, self.open_checks)
+        self.ending = Ending(config.stop_timeout, out, self.membership, self.checkpointing, self.open_checks)
         self.evaluations = Evaluations(config.profile, self.log)
         parts = self.round, self.log, self.membership
         self.stop = Stop(config.stop_timeout, *parts, self.balancer, self.recovery, self.checkpointing)
@@ -203,6 +203,7 @@ class Coordinator:
         self._checked_at, self._roster_is_current = now, False
         self._detect_failures(frozen)
         self.commit.hurry_stop()
+        self.ending.fail_if_overdue()
         if isinstance(self.command, m.Work) and self.command.compute and now >= self._plan_at:
             self._plan_ahead()
         if self.commit.paused:
@@ -351,11 +352,15 @@ class Coordinator:
     def incident(self, incident: m.Incident) -> None:
         current = self.commit.state.step if self.commit.laid_out else self.log.progress
         if message := self.recovery.incident(incident, current):
-            self.fail(JobFailed(message))
+            self.commit.fail_after_saving(JobFailed(message))
 
     def hear_setbacks(self, host: str, setbacks: tuple[m.Setback, ...]) -> None:
-        if message := self.recovery.loops.hear(host, setbacks):
-            self.fail(JobFailed(message))
+        if not (message := self.recovery.loops.hear(host, setbacks)):
+            return
+        if any(setback.kind == "coordinator" for setback in setbacks):
+            self.fail(JobFailed(message))  # This coordinator would probably crash too, before it had saved anything.
+        else:
+            self.commit.fail_after_saving(JobFailed(message))
 
     def _emit_eviction(self, worker: str, reason: str) -> None:
         self._handover.report(worker, reason)

@@ -1,8 +1,8 @@
 """What follows a quiesce, as a pure function of the members' inventories and a few facts about the run.
 
 By now the members have all answered, and disputes.py has accepted the state that they hold between them, if any. The
-rules are in order of urgency: end a failed run, find missing state, save state that is about to be lost, and only then
-train on.
+rules are in order of urgency: save and end a failed run, find missing state, save state that is about to be lost, and
+only then train on.
 """
 
 from dataclasses import dataclass
@@ -11,7 +11,7 @@ from enum import Enum, auto
 
 class Action(Enum):
     FAIL = auto()
-    """End the run with the job's error."""
+    """End the run with the job's error. No good step is left unsaved."""
     WAIT = auto()
     """Do nothing. The rules are applied again when time has passed, or when the store has answered."""
     SAVE_IN_PLACE = auto()
@@ -70,7 +70,7 @@ class Situation:
 def next_action(now: Situation) -> Action:
     assert now.held_step is None or not now.awaits_holders, "no holder is recalled while the state is whole"
     if now.has_failed:
-        return Action.FAIL
+        return _save_and_fail(now)
     if now.awaits_holders:
         return Action.WAIT
     # A worker that is leaving would normally hand its state to a peer. Without links, only the store can take it.
@@ -81,6 +81,13 @@ def next_action(now: Situation) -> Action:
     if now.has_unreachable_holders:
         return _hand_over_through_the_store(now)
     return _resume(now)
+
+
+def _save_and_fail(now: Situation) -> Action:
+    """The step that failed changed no parameter, so the one before it is as good as any other that was agreed."""
+    if now.is_saving:
+        return Action.WAIT
+    return Action.SAVE_IN_PLACE if now.has_unsaved_state else Action.FAIL
 
 
 def _stop_without_layout(now: Situation) -> Action:

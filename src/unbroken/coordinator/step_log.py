@@ -22,6 +22,25 @@ _MOST_EXAMPLES = 2000
 """How many examples a successor looks up in the data order at once. Each takes 22 µs, in which it answers nobody."""
 
 
+class StepTimer:
+    """Times a step for its event, from its first attempt to its decision. A pause or a restore starts that anew."""
+
+    def __init__(self) -> None:
+        self._step, self._began_at = 0, 0.0
+
+    def begin(self, step: int, now: float) -> None:
+        """Call for each attempt."""
+        if step != self._step:
+            self._step, self._began_at = step, now
+
+    def end(self, now: float) -> float:
+        self.reset()
+        return now - self._began_at
+
+    def reset(self) -> None:
+        self._step = 0
+
+
 class StepLog:
     """A step is decided, then reported as an event once the replicas' hashes agree, then recorded in the store."""
 

@@ -19,7 +19,7 @@ from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.recovery import Recovery
 from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog
-from unbroken.errors import Refused
+from unbroken.errors import JobFailed, Refused, UnbrokenError
 from unbroken.numerics.rate_hashes import CarriedRates, RateHashes, earlier_hashes
 from unbroken.numerics.step_result import StepResult, combine_step_stats
 from unbroken.preflight.profile import JobProfile
@@ -38,6 +38,8 @@ class Retry:
     """Workers that must leave the run first, since their hosts have other data than most."""
     finding: m.Finding | None = None
     """Set if the votes show that a host computes wrongly."""
+    failure: UnbrokenError | None = None
+    """Set if no further attempt could succeed. The run then saves the step before this one, and ends."""
 
 
 @dataclass(frozen=True)
@@ -74,11 +76,14 @@ class VoteCounter:
         return None
 
     def count(self, step: int, votes: Votes) -> StepResult | Retry | Rescale:
-        """Raises if the job has failed."""
+        """Raises if the run has reported another result for this step, or other learning rates for earlier ones."""
         if retry := self._check_finite(step, votes):
             return retry
         all_stats = [vote.stats for vote in votes.values()]
-        result = combine_step_stats(step, all_stats, self.profile.clip_norm, self._rates_before(step, votes))
+        try:
+            result = combine_step_stats(step, all_stats, self.profile.clip_norm, self._rates_before(step, votes))
+        except JobFailed as not_finite:
+            return Retry(failure=not_finite)
         if result is None:
             return Rescale()
         if not self.referee.accepts_sums(step):
@@ -115,7 +120,7 @@ class VoteCounter:
         hosts, live = self.input_disputes.outvoted(difference), self.membership.live
         workers = {worker for worker in live if m.host_of(worker) in hosts}
         if not hosts or not self.balancer.usable(live.keys() - workers):
-            raise Refused(f"{difference.message} The step was not applied.")
+            return Retry(failure=Refused(f"{difference.message} The step was not applied."))
         refusal = f"This host differs from most of the run's hosts, which go on without it. {difference.message}"
         self.membership.turned_away |= dict.fromkeys(hosts, refusal)
         self.recovery.forbid_repair()  # The others' sums have the gradients of the wrong data in them.

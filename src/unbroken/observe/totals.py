@@ -86,8 +86,9 @@ class Totals(msgspec.Struct):
             return False
         if self.use == "training" and not event.evaluated:
             self.usual = event.seconds
-        # A step that was repaired after a fault reports only the time since the repair, so count a usual step at least.
-        self._charge(self.use, event.time - max(event.seconds, self.usual))
+        # A step that was interrupted reports all its attempts, of which only a usual step's time was training.
+        was_interrupted = self.use in ("faults", "rearranging") and self.usual
+        self._charge(self.use, event.time - (self.usual if was_interrupted else max(event.seconds, self.usual)))
         self._charge("training", event.time)
         self.step, self.tokens, self.use = event.step, self.tokens + event.count, "training"
         return True
