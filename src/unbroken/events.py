@@ -153,7 +153,7 @@ class Claim(msgspec.Struct, frozen=True):
 
 class Warned(_Event, frozen=True, tag="warning"):
     message: str
-    claims: tuple[Claim, ...] = ()  # All sides of the ties between hosts that are open.
+    claims: tuple[Claim, ...] = ()  # Only in a history of format 2, which kept the open ties here.
 
 
 class Failed(_Event, frozen=True, tag="failed"):
@@ -201,6 +201,13 @@ def _is_same_eviction(event: Evicted, key: str, time: float) -> bool:
 def describe_unmarked(finding: str, error: str) -> str:
     """The warning while the store cannot take the mark of a failed spot check."""
     return f"A spot check failed, and the run cannot exit until the store has a record of that. {error} ({finding})"
+
+
+def describe_unconfirmed(step: int, workers: tuple[str, ...]) -> str:
+    return (
+        f"Step {step} is computed again from a checkpoint. No replica is left to confirm its update on "
+        f"{', '.join(workers[:3])}."
+    )
 
 
 def describe_doubt(first: int, last: int) -> str:

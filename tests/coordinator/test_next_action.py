@@ -31,7 +31,7 @@ def test_no_action_gives_up_state_that_could_be_saved_or_delays_a_stop() -> None
         if action in (Action.AWAIT_KILLS, Action.AWAIT_LINKS):
             assert not now.stop_is_asked, now
         if action is Action.ASSIGN:
-            assert not (now.has_failed or now.has_stood_by or now.awaits_holders), now
+            assert not (now.has_failed or now.has_stood_by or now.awaits_holders or now.awaits_ledger), now
     assert taken == set(Action)
 
 

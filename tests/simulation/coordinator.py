@@ -27,6 +27,7 @@ from unbroken.coordinator.effects import (
     FindRival,
     MarkInDoubt,
     Record,
+    RecordEvidence,
     Resign,
     Send,
 )
@@ -212,10 +213,9 @@ class Leader(Process):
         run = self.run
         if self.world.verbose:
             self.world.say(self.name, describe(effect))
-        if isinstance(effect, Send) and isinstance(effect.message, m.Agreed | m.Barred):
+        if isinstance(effect, Send) and isinstance(effect.message, m.Agreed):
             for worker in map(run.workers.__getitem__, effect.workers):
-                take = worker.protocol.agreed if isinstance(effect.message, m.Agreed) else worker.protocol.barred
-                run.network.send_aside(self, worker, take, effect.message)
+                run.network.send_aside(self, worker, worker.protocol.agreed, effect.message)
             return
         run.checks.effect(self, effect)
         run.spot_checks.effect(self, effect)
@@ -229,7 +229,7 @@ class Leader(Process):
                         return
             case Emit() | Record():
                 self.storage_thread.record(effect.event)
-            case FindCheckpoint() | CommitCheckpoint() | MarkInDoubt():
+            case FindCheckpoint() | CommitCheckpoint() | MarkInDoubt() | RecordEvidence():
                 self.storage_thread.take_on(effect)
             case FindRival():
                 self.storage_thread.find_rival(effect)

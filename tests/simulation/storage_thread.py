@@ -18,7 +18,15 @@ from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.timeouts import ReadThreads, RepeatingStore, request_seconds
 from unbroken.comm.messages import SequenceNumber, timeline_of
 from unbroken.comm.settings import KEPT
-from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, FindRival, MarkInDoubt
+from unbroken.coordinator.effects import (
+    CleanUp,
+    CommitCheckpoint,
+    FindCheckpoint,
+    FindRival,
+    MarkInDoubt,
+    RecordEvidence,
+)
+from unbroken.coordinator.evidence import missing_from
 from unbroken.errors import UnbrokenError, WentBack
 from unbroken.events import Event, Evicted, Stepped
 
@@ -52,7 +60,7 @@ class StorageThread:
         self._events: list[Event] = []
         self._requests: list[FindCheckpoint | CommitCheckpoint] = []
         self._logged = self._evictions = 0
-        self._urgent = self._needs_clean_up = False
+        self._urgent = self._needs_clean_up = self._has_read_ledger = False
         self._current, self._horizon = SequenceNumber(0, 0), 0
         self._thread = Thread(leader, self._run)
         self._cleaner = Thread(leader, self._clean)
@@ -150,6 +158,10 @@ class StorageThread:
             checkpoint = self._ask(self._find)
             self._requests.remove(request)
             leader.post(machine.found, checkpoint)
+        for evidence in (request for request in requests if isinstance(request, RecordEvidence)):
+            self._ask(partial(Ledger.update, decide=partial(missing_from, request=evidence)))
+            self._requests.remove(evidence)
+            leader.post(machine.evidence_recorded, evidence)
         events, self._events = self._events, []
         for event in events:
             self._log.append(event)
@@ -207,7 +219,9 @@ class StorageThread:
         store = ledger.store
         try:
             checkpoint = catalog.newest_checkpoint(store)
-            self._machine.store_reached()
+            if not self._has_read_ledger:
+                self._leader.post(self._machine.read_ledger, ledger.read())
+                self._has_read_ledger = True
             if checkpoint and checkpoint.step == self._machine.config.profile.steps:
                 for shard in checkpoint.shards:
                     catalog.read_shard(store, shard)

@@ -213,6 +213,8 @@ class BlameRecord(msgspec.Struct, frozen=True):
     faults: tuple[Fault, ...] = ()
     bars: tuple[Bar, ...] = ()
     epoch: float = 0.0
+    complete: bool = False
+    """Whether its coordinator had read the ledger."""
 
 
 class Quiesce(_Message, frozen=True, omit_defaults=True):
@@ -225,8 +227,6 @@ class Quiesce(_Message, frozen=True, omit_defaults=True):
     """Workers whose state is known to be wrong, and who must drop it."""
     departed: tuple[str, ...] = ()
     """Workers of the last layout that are leaving or have left cleanly. The next coordinator must not wait for them."""
-    condemned: dict[str, int] = {}
-    """By worker, the last generation in which its state was found to be wrong. Workers remember it for a successor."""
     finding: Finding | None = None
     """Ends the run. Each worker passes it to its host, and to any later coordinator."""
     writers: dict[str, tuple[str, ...]] = {}
@@ -359,13 +359,6 @@ class Agreed(_Message, frozen=True):
     seq: SequenceNumber
 
 
-class Barred(_Message, frozen=True):
-    """To workers that are left out, and so get no commands. They may be the only ones left to tell a successor why."""
-
-    generation: int
-    blame: BlameRecord
-
-
 class Probe(_Message, frozen=True):
     """To an evicted worker. It is admitted again once it can reach these peers, which are given with addresses."""
 
@@ -463,14 +456,15 @@ class Inventory(_Message, frozen=True):
     as_of: SequenceNumber = SequenceNumber(0, 0)
     """The last command for which `layout` was current."""
     open_checks: tuple[OpenChecks, ...] = ()
-    condemned: dict[str, int] = {}
-    stateless_in: int = 0
-    """The last generation in which the worker held no state."""
     in_pass: bool = False
     """Its pass is still running. Until it answers without this, it can only write a checkpoint."""
     blame: tuple[BlameRecord, ...] = ()
     unconfirmed_in: int = 0
     """The generation that gave it its state, unless it has heard that its peer replicas have the same. Otherwise 0."""
+    witness: str = ""
+    """One of those peer replicas: of another machine if there was one, or else of another host."""
+    unvetted: bool = False
+    """Whether the ledger may hold something against this worker: see coordinator/evidence.py."""
 
 
 Link = tuple[int, int]
@@ -700,8 +694,6 @@ class Roster(msgspec.Struct, frozen=True):
     """Whether the coordinator would not notice that another has been elected. Its hosts then look for it."""
     long_silent: frozenset[str] = frozenset()
     """Awaited workers that an earlier coordinator had heard, and then long missed. They are not just slow to arrive."""
-    bars: tuple[Bar, ...] = ()
-    """Those for wrong results. A barred host's workers know of them too, but the host outlives its workers."""
 
     @property
     def due_since(self) -> list[float]:
@@ -774,5 +766,5 @@ class Proof(_Message, frozen=True):
 
 ToCoordinator = Report | Heartbeat | Disconnect | HostHeartbeat | StoreReply | ProofRequest
 _AboutTheStore = Permit | TryStore | StoreRequest
-ToWorker = Quiesce | Assign | Work | Learn | Agreed | Barred | Probe | _AboutTheStore | Ping | Resend | Shutdown
+ToWorker = Quiesce | Assign | Work | Learn | Agreed | Probe | _AboutTheStore | Ping | Resend | Shutdown
 ToHost = EventBatch | Refusal | Resend

@@ -128,6 +128,8 @@ class Blame:
         self._faults: dict[tuple[object, ...], Fault] = {}
         self._bars: dict[Scope, m.Bar] = {}
         self._changed = False
+        self.is_complete = False
+        """Whether the ledger has been read. Until then, the record has only what the workers remember."""
 
     @property
     def faults(self) -> list[Fault]:
@@ -284,7 +286,7 @@ class Blame:
 
     def record(self, wall: float) -> m.BlameRecord:
         faults = tuple(_thinned(list(self._faults.values()), _CARRIED))
-        return m.BlameRecord(faults, tuple(self._bars.values()), wall - self._clock())
+        return m.BlameRecord(faults, tuple(self._bars.values()), wall - self._clock(), self.is_complete)
 
     def news(self, wall: float) -> m.BlameRecord | None:
         """The record, if it has changed since the last call."""
@@ -298,17 +300,37 @@ class Blame:
         for fault in record.faults:
             if (known := self._faults.get(_key(fault))) is None or _is_outdated(known, fault):
                 self._faults[_key(fault)] = replace(fault, time=min(fault.time + shift, now))
-        self.inherit_bars(record.bars, shift)
+        for bar in record.bars:
+            if (last := self._bars.get(bar.scope)) is None or (last.step, last.seconds) < (bar.step, bar.seconds):
+                self._bars[bar.scope] = replace(bar, since=min(bar.since + shift, now))
 
-    @property
-    def wrong_bars(self) -> tuple[m.Bar, ...]:
-        return tuple(bar for bar in self._bars.values() if bar.kind == "wrong")
+    # Surviving every process: see evidence.py.
 
-    def inherit_bars(self, bars: Iterable[m.Bar], shift: float) -> None:
-        """`shift` is the time at which the clock of their coordinator showed 0."""
-        for bar in bars:
-            if (last := self._bars.get(bar.scope)) is None or last.step < bar.step:
-                self._bars[bar.scope] = replace(bar, since=min(bar.since + shift, self._clock()))
+    def offenders(self) -> list[m.Bar]:
+        """The bars for wrong results. A worker that is doubted but could not be spared has one of no length."""
+        wrong = by_scope(fault for fault in self.faults if (fault.kind, fault.status) == ("wrong", m.CLOSED))
+        found = {
+            scope: m.Bar(scope, "wrong", faults[-1].step, faults[-1].time, 0.0)
+            for scope, faults in wrong.items()
+            if scope[0] == m.SLOT and attempts(faults) > 1
+        }
+        return list((found | {scope: bar for scope, bar in self._bars.items() if bar.kind == "wrong"}).values())
+
+    def seconds_left(self, bar: m.Bar) -> float:
+        """Negative once the bar has ended."""
+        return bar.since + bar.seconds - self._clock()
+
+    def recall_bar(self, scope: Scope, step: int, seconds_left: float, saved: int) -> None:
+        """Takes a bar from the ledger, which keeps it for longer than this record would have."""
+        is_forgotten = saved - step >= _RECENT_STEPS and -seconds_left > _RECENT_DEADLINES * self._deadline
+        last, rule = self._bars.get(scope), _RULES["wrong"]
+        if not is_forgotten and (last is None or last.kind != "wrong" or last.step < step):
+            seconds = min(max(seconds_left, rule.first_backoff * self._deadline), rule.max_backoff * self._deadline)
+            since = self._clock() + min(seconds_left - seconds, 0.0)
+            self._bars[scope] = m.Bar(scope, "wrong", step, since, seconds)
+
+    def mark_complete(self) -> None:
+        self.is_complete = self._changed = True
 
 
 def _count(faults: Iterable[Fault], kind: FaultKind, by_step: bool = False) -> int:

@@ -12,8 +12,8 @@ round is complete, and then calls the handler of its phase, which starts the nex
 A commit is not a durable write. The workers' state is the record, and a step has four levels of safety:
 
     decided     Any worker that heard the decision passes it on to the next coordinator.
-    agreed      The replicas' hashes match, and the `step` event is emitted. If they differ, the minority
-                drops its state. Without a majority, the run restores a checkpoint.
+    agreed      The replicas' hashes match, and the `step` event is emitted. If they differ, the minority drops
+                its state. Without a majority, or if only one of two machines reports, the run restores a checkpoint.
     recorded    The event is in the store's history, and a later recomputation must reproduce it.
     saved       A checkpoint has the state, which now survives the loss of every worker.
 
@@ -35,7 +35,7 @@ from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.catch_up import CatchUpTracker, up_to_date
 from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.config import CoordinatorConfig
-from unbroken.coordinator.disputes import Referee, Verdict
+from unbroken.coordinator.disputes import Referee
 from unbroken.coordinator.effects import EffectQueue, FindDead
 from unbroken.coordinator.ending import Ending
 from unbroken.coordinator.evaluations import Evaluations
@@ -172,7 +172,7 @@ class CommitProtocol:
         """Checks that the votes are consistent, and decides the step."""
         if not self.round.confirming:
             self.round.request_confirmation(self._workers_in_pairs())
-        if self.round.unanswered:
+        if self.round.unanswered or self.recovery.evidence.holds_up_training:
             return
         step, votes = self.state.step + 1, self.round.votes()
         assert votes.keys() == self.round.members, "a step is decided only with every member's vote"
@@ -219,7 +219,7 @@ class CommitProtocol:
         """Commits the step, in memory only. The decision travels in the next command, which saves a round trip."""
         step, members, command, votes = result.step, self.round.members, self.round.work, self.round.votes()
         assert self.balancer.layout and members == set(self.balancer.layout.workers), "the whole layout has voted"
-        self.recovery.completed(step, members, self.round.generation)
+        self.recovery.completed(step, members)
         self.membership.recalls.clear()
         keep = self.catch_up.updates_to_keep(self.membership.may_rejoin({*members, *self.catch_up.learners}), step)
         seconds, self.step_started_at = self._step_timer.end(self.membership.now), self.membership.now
@@ -249,7 +249,7 @@ class CommitProtocol:
         assert agreement.state and agreement.state.step == self.state.step + 1, "an update advances by one step"
         groups = self.balancer.layout.dp_groups if self.balancer.layout else ()
         if workers := [worker for group in groups if 1 < count_parties(group) <= _SMALL_GROUP for worker in group]:
-            self.out.send(workers, m.Agreed(self.round.command.seq))  # See `Recovery.unconfirmed`.
+            self.out.send(workers, m.Agreed(self.round.command.seq))  # See `Referee.unconfirmed`.
         self._publish(agreement.state)
         for learner, command in self.catch_up.agreed(self.state, self.log.unrecorded()).items():
             self.out.send([learner], command)
@@ -308,7 +308,6 @@ class CommitProtocol:
             decisions=tuple(self.log.decisions.values()),
             discard=tuple(sorted(self.recovery.corrupt)),
             departed=tuple(sorted(self.membership.departed | self.membership.leaving)),
-            condemned=self.recovery.condemned,
             finding=self.ending.finding,
             writers=writers or {},
             for_a_stop=self.stop.is_asked,
@@ -325,34 +324,45 @@ class CommitProtocol:
     def _after_quiesce(self) -> None:
         """Completes the set of members, judges the state that they hold, and then takes the next action."""
         self.membership.recalled = set()
-        if self._member_missed_a_command():
+        if self._member_missed_a_decision():
             self.quiesce()
             return
         agreement = agree(self.config.profile.layer_states(), self.round.state_hashes(), known=self.state)
         # A state from before the newest checkpoint is of no use, since the run never goes behind a reported save.
         held = agreement.state if agreement.state and agreement.state.step >= self.log.saved else None
-        if self._awaits_more_members(held):
+        # An unconfirmed state is as good as missing, so the run waits for its witness as it would for a last holder.
+        unconfirmed = self.referee.unconfirmed(held, self.state)
+        if self._awaits_more_members(None if unconfirmed else held):
             return
-        match self.referee.judge_quiesce(self._dissenters(agreement), held, self.state):
-            case Verdict.REJECTED:
-                self.quiesce()
-            case Verdict.ACCEPTED:
-                if held:
-                    self._publish(held)
-                if not self.out.ended:
-                    self._take(next_action(self._situation(held)), held)
+        if not self.referee.accepts_quiesce(self._dissenters(agreement), None if unconfirmed else held, self.state):
+            self.quiesce()
+        elif held and unconfirmed:
+            self._give_up(held, unconfirmed)
+        else:
+            if held:
+                self._publish(held)
+            if not self.out.ended:
+                self._take(next_action(self._situation(held)), held)
 
-    def _member_missed_a_command(self) -> bool:
-        """An earlier coordinator's decision, or its order to drop a state, may have reached only some workers.
+    def _give_up(self, state: m.StateHashes, unconfirmed: tuple[str, ...]) -> None:
+        """Drops a state that lacks its witness, unless the witness may yet return or the history may confirm it."""
+        if self._recall_holders():
+            return
+        if not self.recovery.restore.has_answered:  # The restore would have to wait for the store anyway.
+            self.recovery.restore.request(needed=True)
+            return
+        self.referee.drop_unconfirmed(unconfirmed, state.step)
+        self.quiesce()
+
+    def _member_missed_a_decision(self) -> bool:
+        """An earlier coordinator's decision may have reached only some workers.
 
         This coordinator has learned of it from their inventories, so its next `Quiesce` passes it on to the rest.
         """
         command = self.round.command
         assert isinstance(command, m.Quiesce)
         undelivered = self.log.decisions.keys() - {decision.voted_seq for decision in command.decisions}
-        if any(inventory.prepared in undelivered for inventory in self.round.inventories().values()):
-            return True
-        return self.recovery.find_condemned(self.round.reports())
+        return any(inventory.prepared in undelivered for inventory in self.round.inventories().values())
 
     def _awaits_more_members(self, held: m.StateHashes | None) -> bool:
         if not self.round.accepts_newcomers and self._call_in_outsiders(held):
@@ -388,6 +398,7 @@ class CommitProtocol:
         checkpointing.abandon_if_unagreed()
         if problem := recovery.failure:  # The quiesce has shown that no corrupt state was its cause.
             self.ending.fail_after_saving(error_for(problem.status, problem.message))
+        recovery.evidence.record()  # The last coordinator may have died before the ledger had its findings.
         has_failed = self.ending.failure is not None
         return Situation(
             held_step=held.step if held else None,
@@ -403,6 +414,7 @@ class CommitProtocol:
             writers_are_stuck=bool(checkpointing.blocking()) and recovery.can_do_without_writers(checkpointing.unable),
             suspects_loading=recovery.loops.suspects_loading and bool(self.balancer.usable(members)),
             awaits_sound_links=recovery.awaits_sound_links(),
+            awaits_ledger=recovery.evidence.holds_up_training,
             has_stood_by=self.round.phase is Phase.STANDING_BY,
             must_back_off=membership.now < recovery.not_before,
         )
@@ -495,6 +507,8 @@ class CommitProtocol:
         if not (plan := self.recovery.lay_out(workers, reports, state, avoided)):
             return self._pause(held)
         layout, repair = plan
+        if not self.recovery.evidence.allows(layout, self.round.inventories()):
+            return None
         assert state.step >= self.log.saved, "the run never goes behind a checkpoint that it has reported"
         assert members.issuperset(layout.workers), "only a worker that has stopped gets a place"
         transfers, results = self.catch_up.transfers(layout, state, reports, self.recovery.restore.readers)

@@ -10,6 +10,7 @@ from functools import cache
 from msgspec.structs import replace
 
 from unbroken import events
+from unbroken.checkpoint.ledger import LedgerState
 from unbroken.checkpoint.manifest import Manifest, describe_beyond_the_end
 from unbroken.checkpoint.records.results import RecordedResults
 from unbroken.comm import messages as m
@@ -21,7 +22,16 @@ from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.commit import CommitProtocol
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.disputes import Referee
-from unbroken.coordinator.effects import BorrowStore, CleanUp, Effect, EffectQueue, FindRival, Resign, Topic
+from unbroken.coordinator.effects import (
+    BorrowStore,
+    CleanUp,
+    Effect,
+    EffectQueue,
+    FindRival,
+    RecordEvidence,
+    Resign,
+    Topic,
+)
 from unbroken.coordinator.ending import Ending
 from unbroken.coordinator.evaluations import Evaluations
 from unbroken.coordinator.eviction_handover import EvictionHandover
@@ -82,7 +92,7 @@ class Coordinator:
         self.evaluations = Evaluations(config.profile, self.log)
         parts = self.round, self.log, self.membership
         self.stop = Stop(config.stop_timeout, *parts, self.balancer, self.recovery, self.checkpointing)
-        self.referee = Referee(config.profile, *parts, self.recovery, self.checkpointing, self.ending)
+        self.referee = Referee(config.profile, out, *parts, self.recovery, self.checkpointing, self.ending)
         self.commit = CommitProtocol(
             config=config,
             out=out,
@@ -136,14 +146,13 @@ class Coordinator:
     @property
     def roster(self) -> m.Roster:
         """It stays the same object while nothing changes."""
-        bars = self.recovery.blame.wrong_bars
-        if not self._roster_is_current or bars != self._roster.bars:
+        if not self._roster_is_current:
             membership, silent = self.membership, self.membership.silences()
             responsive = frozenset(membership.live.keys() - membership.leaving - silent.keys())
             roster = m.Roster(self.config.generation, responsive, silent, self.self_check.is_outnumbered())
             roster = replace(roster, complete=self.rendezvous.knows_the_run, cut_since=membership.cut_since)
             roster = replace(roster, back_since=membership.back_since(), long_silent=self.rendezvous.long_silent())
-            roster = self._handover.add_to(replace(roster, lacks_etcd=self.self_check.lacks_etcd, bars=bars))
+            roster = self._handover.add_to(replace(roster, lacks_etcd=self.self_check.lacks_etcd))
             self._roster, self._roster_is_current = self._roster if roster == self._roster else roster, True
             if any(_HURRY < (membership.now - since) / self.config.deadline < 1 for since in roster.due_since):
                 self._hurry_until = membership.now + (1 - _HURRY) * self.config.deadline
@@ -291,8 +300,6 @@ class Coordinator:
             if not was_live:
                 self.rendezvous.arrived(report)
                 self._handover.forget_key(worker)
-                if self.commit.laid_out:  # Until then the record may be partial, and the quiesce carries it.
-                    self.recovery.tell_of_bar(self.recovery.blame.doubted([worker]), self.command.seq.generation)
                 self._roster_is_current = False
             if was_suspected and worker not in membership.suspected and self.round.is_quiesce:
                 # The others have not moved on yet, so the worker keeps its place and its finished passes.
@@ -335,8 +342,6 @@ class Coordinator:
     def hear_host(self, host: str, roster: m.Roster | None) -> None:
         """Takes a host's heartbeat, with its copy of the previous coordinator's roster if it has just arrived."""
         self.self_check.hear_host(host)
-        if roster and not self.commit.laid_out and not self._is_left_behind(roster.generation):
-            self.recovery.blame.inherit_bars(roster.bars, self.membership.now - roster.age - roster.time)
         if roster and self.rendezvous.inherit(roster):
             self.self_check.inherit(roster)
             self._handover.inherit(roster, self.membership.awaited)
@@ -414,7 +419,6 @@ class Coordinator:
         self.log.learn(inventory)
         membership.have_left(inventory.departed)
         self.recovery.corrupt.discard(report.peer.id)
-        self.recovery.condemn(inventory.condemned)
         self.open_checks.add(inventory.open_checks)
         for record in inventory.blame if not self.commit.laid_out else ():
             self.recovery.blame.inherit(record, self.out.wall)
@@ -439,17 +443,19 @@ class Coordinator:
         self.log.earlier, profile = recorded, self.config.profile
         if saved == profile.steps:
             self.evaluations.final_is_owed = bool(profile.held_out) and saved not in recorded.evaluations
-        self.recovery.condemn(recorded.condemned)
-        self.recovery.recall_ties(recorded.claims, saved)
+        self.recovery.evidence.recall(recorded.claims, saved)
 
-    def store_reached(self) -> None:
-        restore = self.recovery.restore
-        restore.reached_at = min(restore.reached_at, self.membership.now)
+    def read_ledger(self, state: LedgerState) -> None:
+        """Comes before any other answer of the store."""
+        self.recovery.evidence.read(state)
+
+    def evidence_recorded(self, request: RecordEvidence) -> None:
+        self.recovery.evidence.recorded(request)
+        self.commit.advance()
 
     def found(self, checkpoint: Manifest | UnbrokenError | None) -> None:
         restore, steps = self.recovery.restore, self.config.profile.steps
         restore.has_answered = True
-        self.store_reached()
         if isinstance(checkpoint, Manifest) and checkpoint.step > steps:  # This host slept while `steps` was raised.
             refusal = describe_beyond_the_end(checkpoint.step, steps)
             self.out.request(Resign(m.term_of(self.config.generation), refusal=refusal))
@@ -476,8 +482,6 @@ class Coordinator:
     def checkpoint_committed(self, manifest: Manifest, newest: int) -> None:
         """`newest` is the step of the store's newest checkpoint, which a rival may have written."""
         self.checkpointing.committed()
-        if not self.ended:
-            self.recovery.record_ties()
         self.recovery.blame.readmit_writers(but=self.checkpointing.unable)
         if newest == manifest.step >= self.log.saved:
             self.out.emit(events.Saved(self.out.wall, newest, manifest.path))
@@ -499,8 +503,11 @@ class Coordinator:
         others = self._on_other_hosts()
         delays_checkpoint = self.checkpointing.store_failed(others)
         # No worker writes before a restore, so only a successor can find out whether other hosts reach the store.
-        delays_restore = self.recovery.restore.store_failed(self.membership.now) > self.config.deadline and others
-        if delays_checkpoint or delays_restore:
+        now, recovery = self.membership.now, self.recovery
+        held_up_for = max(recovery.restore.store_failed(now), recovery.evidence.store_failed(now))
+        if recovery.evidence.holds_up_training:
+            self.out.warn("evidence", "Training waits for the store, which records the hosts that got wrong results.")
+        if delays_checkpoint or (held_up_for > self.config.deadline and others):
             self._resign_as_unfit()
 
     def store_silent(self, error: UnbrokenError, silence: float) -> None:

@@ -5,15 +5,16 @@ after the update. Whenever a method here rejects a result, it has recorded why, 
 """
 
 from dataclasses import dataclass
-from enum import Enum, auto
 from functools import cache, partial
 
 from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.coordinator.checkpointing import Checkpointing
+from unbroken.coordinator.effects import EffectQueue
 from unbroken.coordinator.ending import Ending
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.membership import Membership
+from unbroken.coordinator.parties import Party, lone_holders, party_among
 from unbroken.coordinator.recovery import Agreement, Recovery, disputed
 from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog
@@ -23,21 +24,13 @@ from unbroken.preflight.profile import JobProfile
 
 _SUMS_DIFFER = "replicas got different sums of the gradient"
 _UNLIKE_THE_HISTORY = "a worker whose results are in dispute did not reproduce the history"
-_UNCONFIRMED = "it may be, since no replica is left to confirm its last update, and the store was away"
 _UNSETTLED = f"{events.HASHES_DIFFER}, and no other worker confirms this side of the tie"
-
-
-class Verdict(Enum):
-    ACCEPTED = auto()
-    REJECTED = auto()
-    """Some workers must drop their state, which the next quiesce tells them."""
-    PENDING = auto()
-    """The store has yet to say whether an earlier coordinator found a mismatch."""
 
 
 @dataclass(slots=True)
 class Referee:
     profile: JobProfile
+    out: EffectQueue
     round: Round
     log: StepLog
     membership: Membership
@@ -79,22 +72,43 @@ class Referee:
         assert agreement.state is not None
         return self._is_settled(agreement.state, agreed)
 
-    def judge_quiesce(self, dissenters: tuple[str, ...], held: m.StateHashes | None, agreed: m.StateHashes) -> Verdict:
-        """Whether the run may go on from the state that the members have `held` through a quiesce, if any."""
+    def unconfirmed(self, held: m.StateHashes | None, agreed: m.StateHashes) -> tuple[str, ...]:
+        """The members whose last update lacks the hash of a replica that began it too.
+
+        An update that two machines began counts only with both hashes. After a failover that also holds within one
+        machine, since the last coordinator may have seen the hashes differ, and died with all who had heard so.
+        """
+        if held is None or held == agreed or self.log.confirms(held):
+            return ()
+        hashes = {worker: own for worker, own in self.round.hashes_to_compare().items() if own.step == held.step}
+
+        @cache
+        def lone(party: Party) -> set[str]:
+            return lone_holders({worker: own.digests for worker, own in hashes.items()}, party)
+
+        found = []
+        for worker, inventory in self.round.inventories().items():
+            if inventory.unconfirmed_in and worker in hashes:
+                party = party_among([worker, inventory.witness])
+                is_inherited = m.coordinator_of(inventory.unconfirmed_in) != m.coordinator_of(self.round.generation)
+                if (is_inherited or party is m.machine_of) and worker in lone(party):
+                    found.append(worker)
+        return tuple(found)
+
+    def accepts_quiesce(self, dissenters: tuple[str, ...], held: m.StateHashes | None, agreed: m.StateHashes) -> bool:
+        """Whether no replica and no open mismatch speaks against the state that the members have `held`, if any."""
         if dissenters:
             self._discard_state(dissenters, agreed)
-            return Verdict.REJECTED
-        if held is None or held == agreed:
-            return Verdict.ACCEPTED
-        if held.step > max(agreed.step, self.log.saved) and not self._is_settled(held, agreed):
-            return Verdict.REJECTED
-        if alone := self.recovery.unconfirmed(self.round.reports(), held.step):
-            if self.recovery.awaits_history():
-                return Verdict.PENDING
-            if self.recovery.history_may_lack_a_tie():
-                self._discard_state(tuple(alone), agreed, _UNCONFIRMED)
-                return Verdict.REJECTED
-        return Verdict.ACCEPTED
+            return False
+        return held is None or held.step <= max(agreed.step, self.log.saved) or self._is_settled(held, agreed)
+
+    def drop_unconfirmed(self, workers: tuple[str, ...], step: int) -> None:
+        """Nothing suggests that these workers were wrong, so they get neither blame nor an `evicted` event."""
+        self.recovery.corrupt.update(workers)
+        self.recovery.forbid_repair()
+        self.checkpointing.abandon_if_unagreed()
+        self.round.applied = {}
+        self.out.emit(events.Warned(self.out.wall, events.describe_unconfirmed(step, workers)))
 
     def _is_settled(self, state: m.StateHashes, agreed: m.StateHashes) -> bool:
         """No replica differs about `state`. But a worker whose results are in dispute needs another to confirm it."""
@@ -130,7 +144,6 @@ class Referee:
     ) -> None:
         reported, claims = self.round.hashes_to_compare(), dict(sides or {})
         self.recovery.discard_state(workers, reported, agreed)
-        self.recovery.condemn(dict.fromkeys(sorted(self.recovery.corrupt), self.round.generation))
         for step in sorted({reported[worker].step for worker in workers}):
             claims |= disputed(step, "update", self._hashes_at(step))
         for worker in workers:

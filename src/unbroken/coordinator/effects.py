@@ -6,9 +6,10 @@ from typing import Literal
 
 from msgspec import Struct
 
+from unbroken.checkpoint.ledger.changes import Bar
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.comm.messages import Finding, OpenChecks, SequenceNumber, ToWorker
-from unbroken.events import Event, Failed, Finished, Warned
+from unbroken.events import Claim, Event, Failed, Finished, Warned
 
 Topic = Literal[
     "history",
@@ -24,6 +25,7 @@ Topic = Literal[
     "step",
     "range",
     "finding",
+    "evidence",
     "kills",
 ]
 """What a warning is about. Each topic has its own rate limit, so that one cause does not hide another."""
@@ -46,6 +48,13 @@ class Record(Struct, frozen=True):
     """Append an event to the history, which the hosts have seen already or need not see. Answered by `recorded`."""
 
     event: Event
+
+
+class RecordEvidence(Struct, frozen=True):
+    """Append the sides of mismatches, and bars for wrong results, to the ledger. Answered by `evidence_recorded`."""
+
+    claims: tuple[Claim, ...]
+    bars: tuple[Bar, ...]
 
 
 class FindCheckpoint(Struct, frozen=True):
@@ -107,7 +116,7 @@ class BorrowStore(Struct, frozen=True):
 
 
 _Lookup = FindCheckpoint | FindRival | FindDead
-_Request = _Lookup | Record | CommitCheckpoint | CleanUp | MarkInDoubt | BorrowStore | Resign
+_Request = _Lookup | Record | RecordEvidence | CommitCheckpoint | CleanUp | MarkInDoubt | BorrowStore | Resign
 Effect = Send | Emit | _Request
 
 

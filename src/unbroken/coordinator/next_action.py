@@ -59,6 +59,8 @@ class Situation:
     """Whether loading a layout may be what gets workers killed, and a wait has yet to show that."""
     awaits_sound_links: bool = False
     has_stood_by: bool = False
+    awaits_ledger: bool = False
+    """Whether a mismatch or a bar has yet to be written to the ledger, or the ledger must be read first."""
     must_back_off: bool = False
     """Whether it is too soon for another attempt at a step that has raised."""
 
@@ -116,4 +118,4 @@ def _resume(now: Situation) -> Action:
         return Action.AWAIT_LINKS
     if now.has_stood_by:
         return Action.QUIESCE_AGAIN
-    return Action.WAIT if now.must_back_off else Action.ASSIGN
+    return Action.WAIT if now.must_back_off or now.awaits_ledger else Action.ASSIGN

@@ -10,7 +10,7 @@ from functools import cache, cached_property, partial
 from itertools import islice, product
 from typing import NamedTuple, TypeVar
 
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from unbroken import events
 from unbroken.comm import messages as m
@@ -19,6 +19,7 @@ from unbroken.coordinator.blame import Blame, attempts, by_scope, within
 from unbroken.coordinator.catch_up import up_to_date
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.effects import EffectQueue, Record
+from unbroken.coordinator.evidence import Evidence, beside
 from unbroken.coordinator.failure_counter import FailureCounter
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.loops import LoopDetector
@@ -46,11 +47,7 @@ _HASTY_ATTEMPTS = 3
 """After so many of them, each waits up to a deadline for absent workers, which the only sound pipeline may need."""
 _SWAPS = 8
 """At most so many workers change places to get a witness. If there are more, the job is more likely at fault."""
-_BESIDE = 16
-"""A claim names at most so many other hosts of its machine."""
 _SYMPTOMS = {"hung": "a timeout in ", "crashed": "a crash in "}
-_HISTORY_SECONDS = 2.0
-"""A working store has an event this long after it happened, plus at most one deadline."""
 
 T = TypeVar("T")
 
@@ -115,11 +112,6 @@ def _swapped(layout: Layout, one: str, other: str) -> Layout:
     return replace(layout, dp_groups=tuple(tuple(places.get(w, w) for w in group) for group in layout.dp_groups))
 
 
-def _beside(worker: str, others: Iterable[str]) -> tuple[str, ...]:
-    hosts = dict.fromkeys(m.host_of(other) for other in others if m.machine_of(other) == m.machine_of(worker))
-    return tuple(islice((host for host in hosts if host != m.host_of(worker)), _BESIDE))
-
-
 def _holders(reports: Mapping[str, m.Report], workers: Iterable[str]) -> dict[str, set[str]]:
     """By layer state, those of the `workers` that hold it."""
     found: dict[str, set[str]] = defaultdict(set)
@@ -127,11 +119,6 @@ def _holders(reports: Mapping[str, m.Report], workers: Iterable[str]) -> dict[st
         for name in reports[worker].state_hashes.digests:
             found[name].add(worker)
     return found
-
-
-def _renewed_in(inventory: m.Inventory) -> int:
-    """The last generation in which the worker had no state, or one that a coordinator had accepted."""
-    return max(inventory.stateless_in, inventory.as_of.generation)
 
 
 class Recovery:
@@ -142,6 +129,7 @@ class Recovery:
     ) -> None:
         self.restore = Restore(log, out)
         self.blame = Blame(config.deadline, lambda: membership.now)
+        self.evidence = Evidence(self.blame, log, out)
         self.failures = FailureCounter(config.deadline, self.blame, self._is_replaceable)
         warn = partial(out.warn, "kills")
         self.loops = LoopDetector(self.failures.blames_job, config.deadline, config.generation, warn)
@@ -149,14 +137,11 @@ class Recovery:
         """The earliest time for the next attempt."""
         self.corrupt: set[str] = set()
         """Workers that have yet to drop a state that is known to be wrong."""
-        self.condemned: dict[str, int] = {}
-        """By worker, the last generation in which this or an earlier coordinator found its state to be wrong."""
         self.failure: m.Problem | None = None
         """Ends the run, but only once a quiesce has shown that no corrupt state was its cause."""
         self._may_repair = True
         self._profile, self._membership, self._balancer = config.profile, membership, balancer
         self._log, self._out, self._deadline = log, out, config.deadline
-        self._first_generation = config.generation
         self._dead_slots: set[str] = set()
         """Those whose workers will not be back. Their host may say so before their connections close."""
 
@@ -254,11 +239,12 @@ class Recovery:
         hosts = {m.host_of(worker): worker for worker in [*culprits, *self._membership.live] if worker}.values()
         for worker, claim in (culprits or {"": None}).items():
             fault = m.Fault(worker, "wrong" if claim else "corrupt", step, generation, summary=what, claim=claim)
-            self.blame.note(replace(fault, beside=_beside(worker, hosts) if claim else ()))
+            self.blame.note(replace(fault, beside=beside(worker, hosts) if claim else ()))
         for about in sorted({(claim.step, claim.of) for claim in culprits.values() if claim}):
             self.ties.settle(*about, cache(partial(results, *about)), agreed=False)
         if any(culprits.values()):
-            self.record_ties()
+            self._warn_of_tie()
+            self.evidence.record()
             if self.ties.lack_a_party():
                 return None
         message = self.failures.corruption(fault, self._log.progress)
@@ -285,22 +271,12 @@ class Recovery:
     def _way_past_a_tie(self) -> str:
         return " To trust one host alone, resume with --from-save." if self.ties.between_hosts() else ""
 
-    def record_ties(self) -> None:
-        """A stop ends all workers, so the history must have the open ties. A resume reads it from a checkpoint on."""
-        sides = self.ties.between_hosts()
-        if claims := tuple(events.Claim(f.worker, f.generation, *astuple(f.claim)) for f in sides if f.claim):
-            machines = ", ".join(sorted({m.machine_of(claim.worker) for claim in claims})[:4])
-            warning = f"The results of step {claims[0].step} on {machines} differ. It counts once two hosts agree."
-            self._out.request(Record(events.Warned(self._out.wall, warning, claims)))
-
-    def recall_ties(self, claims: Sequence[events.Claim], saved: int) -> None:
-        together: dict[int, list[str]] = defaultdict(list)
-        for claim in claims:
-            together[claim.generation].append(claim.worker)
-        for c in (claim for claim in claims if claim.step > max(saved, self._log.progress)):
-            side, what = m.DisputedResult(c.step, c.of, c.name, c.value), f"replicas got different {c.of}s"
-            beside = _beside(c.worker, together[c.generation])
-            self.blame.note(m.Fault(c.worker, "wrong", c.step + 1, c.generation, "", what, side, beside=beside))
+    def _warn_of_tie(self) -> None:
+        if sides := self.ties.between_hosts():
+            machines = ", ".join(sorted({m.machine_of(side.worker) for side in sides})[:4])
+            step = min(side.claim.step for side in sides if side.claim)
+            warning = f"The results of step {step} on {machines} differ. It counts once two hosts agree."
+            self._out.request(Record(events.Warned(self._out.wall, warning)))
 
     @property
     def ties(self) -> Ties:
@@ -316,48 +292,6 @@ class Recovery:
         built = {worker for worker, hashes in reported.items() if hashes.step == 0 and hashes.digests}
         if not agreed.digests and not built.isdisjoint(wrong):
             self.corrupt |= built  # A newly built tied weight is copied between workers, so a majority proves nothing.
-
-    def condemn(self, workers: Mapping[str, int]) -> None:
-        self.condemned = self.condemned | {w: g for w, g in workers.items() if g > self.condemned.get(w, 0)}
-
-    def find_condemned(self, reports: Mapping[str, m.Report]) -> bool:
-        """Whether any of these answers to a quiesce has a state that was found to be wrong. It must then be dropped."""
-        for worker in self.condemned.keys() & reports.keys():
-            inventory, has_state = reports[worker].answer, reports[worker].state_hashes.digests
-            if isinstance(inventory, m.Inventory) and has_state and _renewed_in(inventory) <= self.condemned[worker]:
-                self.corrupt.add(worker)
-                self.forbid_repair()
-        return not self.corrupt.isdisjoint(reports)
-
-    def unconfirmed(self, reports: Mapping[str, m.Report], step: int) -> list[str]:
-        """The workers whose party alone holds a state of `step` whose hashes an earlier coordinator was to compare.
-
-        That coordinator may have found a tie, and died along with the workers that had heard so. Only the history
-        would then show it.
-        """
-        current = {worker: report for worker, report in reports.items() if report.state_hashes.step == step}
-        holders, layout = _holders(current, current), self._balancer.layout
-        stages = {worker: stage for stage, group in enumerate(layout.dp_groups if layout else ()) for worker in group}
-
-        @cache
-        def is_lone(name: str, stage: int | None) -> bool:
-            return count_parties(holders[name], among=[w for w in stages if stages[w] == stage]) == 1
-
-        return [
-            worker
-            for worker, report in current.items()
-            if isinstance(report.answer, m.Inventory) and 0 < report.answer.unconfirmed_in < self._first_generation
-            if any(is_lone(name, stages.get(worker)) for name in report.state_hashes.digests)
-        ]
-
-    def awaits_history(self) -> bool:
-        """A long history takes a working store many seconds to read, and a restore would have to wait for that too."""
-        in_time = min(self.restore.reached_at, self._membership.now) <= self._deadline + _HISTORY_SECONDS
-        return in_time and not self.restore.has_answered
-
-    def history_may_lack_a_tie(self) -> bool:
-        """Whether the store was away around the failover, for this coordinator or for the previous one."""
-        return max(self.restore.reached_at, self._log.seconds_unrecorded()) > self._deadline + _HISTORY_SECONDS
 
     def incident(self, incident: m.Incident, current: int) -> str | None:
         """Takes a crash or a hang in the user's code. Returns the error message if it is one too many."""
@@ -384,13 +318,12 @@ class Recovery:
         self.forbid_repair()
         return True
 
-    def completed(self, step: int, placed: Set[str], generation: int) -> None:
+    def completed(self, step: int, placed: Set[str]) -> None:
         """Only now that a step has completed without them is it known that faults were the hosts', not the job's."""
         self.loops.stepped(step)
         told: set[str] = set()
         bars = self.blame.completed(step, placed)
-        wrong = {w for bar, _ in bars if bar.kind == "wrong" for w in within(bar.scope, self._membership.live)}
-        self.tell_of_bar(wrong, generation)
+        self.evidence.record()
         for bar, fault in bars:
             if fault.worker in told:
                 continue  # A wider scope has been barred for this fault.
@@ -407,11 +340,6 @@ class Recovery:
             for worker in sorted(workers):
                 self._membership.evictions.announce(worker, Eviction(Reason.ERRORS, detail))
                 self._balancer.follow_eviction()
-
-    def tell_of_bar(self, workers: Set[str], generation: int) -> None:
-        """Workers that are left out get no commands, but may be the only ones left to inform a successor."""
-        if workers:
-            self._out.send(workers, m.Barred(generation, self.blame.record(self._out.wall)))
 
     def avoided(self, workers: Set[str]) -> set[str]:
         """The `workers` that get no place because of their faults. They still send their state."""

@@ -13,8 +13,6 @@ class Restore:
     def __init__(self, log: StepLog, out: EffectQueue) -> None:
         self.needed = False
         """Whether the run is waiting for the store's answer. A damaged checkpoint ends the run only then."""
-        self.reached_at = math.inf
-        """When the store first answered any request."""
         self.has_answered = False
         """Whether the store has named a checkpoint once. The history has been read by then."""
         self.readers = 1

@@ -39,6 +39,7 @@ from unbroken.coordinator.effects import (
     FindRival,
     MarkInDoubt,
     Record,
+    RecordEvidence,
     Resign,
     Send,
 )
@@ -278,7 +279,7 @@ class _Server:
                         self._dispatcher.tell_hosts(now, at_once=True)
                 case Record():
                     self._storage.record(effect.event)
-                case FindCheckpoint() | CommitCheckpoint() | MarkInDoubt():
+                case FindCheckpoint() | CommitCheckpoint() | MarkInDoubt() | RecordEvidence():
                     self._storage.submit(effect)
                 case FindRival():
                     self._storage.find_rival(effect)

@@ -164,12 +164,6 @@ class StepLog:
         """Every reported step that is not in the store yet."""
         return RecentHistory(tuple(self._unrecorded.values()), self._recorded, self.saved)
 
-    def seconds_unrecorded(self) -> float:
-        """For how long the previous coordinator trained on after it had reported a step that the history lacks."""
-        steps = sorted(step for step in self._unrecorded if step > self.saved and step not in self.earlier.steps)
-        seconds = [self._unrecorded[step].seconds for step in steps] + [d.seconds for d in self._unagreed.values()]
-        return sum(seconds[1:]) if steps else 0.0
-
     def history(self, full: bool = False) -> RecentHistory:
         """For the members' next command: the steps reported since their last one, or if `full`, all `unrecorded`."""
         unsent, self._unsent = tuple(self._unsent), []

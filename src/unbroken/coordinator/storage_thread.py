@@ -22,7 +22,15 @@ from unbroken.checkpoint.store.timeouts import RepeatingStore, StoreWatchdog, re
 from unbroken.comm.messages import OpenChecks, SequenceNumber, timeline_of
 from unbroken.comm.settings import FEWEST_KEPT
 from unbroken.coordinator.coordinator import Coordinator
-from unbroken.coordinator.effects import CleanUp, CommitCheckpoint, FindCheckpoint, FindRival, MarkInDoubt
+from unbroken.coordinator.effects import (
+    CleanUp,
+    CommitCheckpoint,
+    FindCheckpoint,
+    FindRival,
+    MarkInDoubt,
+    RecordEvidence,
+)
+from unbroken.coordinator.evidence import missing_from
 from unbroken.errors import Damaged, Refused, UnbrokenError, WentBack, vital
 from unbroken.events import Event, Evicted, Failed, LaidOut, Pins, Stepped
 
@@ -31,7 +39,7 @@ _RETRY_SECONDS = 0.5
 _MAX_INCOMPLETE = 3
 """The run fails once this many checkpoint attempts in a row have had shards that the coordinator cannot see."""
 
-_Request = FindCheckpoint | CommitCheckpoint | MarkInDoubt
+_Request = FindCheckpoint | CommitCheckpoint | MarkInDoubt | RecordEvidence
 
 
 class StorageThread:
@@ -166,6 +174,9 @@ class StorageThread:
             self._ledger.read()  # What it found may belong to a later timeline.
             self._read_recorded(checkpoint)
             self._finish(request, partial(self._coordinator.found, checkpoint))
+        for evidence in (request for request in requests if isinstance(request, RecordEvidence)):
+            self._ledger.update(partial(missing_from, request=evidence))
+            self._finish(evidence, partial(self._coordinator.evidence_recorded, evidence))
         self._flush()
         for commit in (request for request in requests if isinstance(request, CommitCheckpoint)):
             committed = attempts.Committed(commit.manifest, attempts.ABORTED)
@@ -251,7 +262,7 @@ class StorageThread:
             return
         if (status := read_status(self._store)) and status.live and status.layout:
             self._post(partial(self._coordinator.open_checks.was_live, status.layout, status.time))
-        self._post(self._coordinator.store_reached)
+        self._post(partial(self._coordinator.read_ledger, self._ledger.read()))
         self._has_read_status = True
 
     def _follow_retractions(self) -> None:

@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 from unbroken.comm import messages as m
 from unbroken.coordinator.blame import Blame, attempts
-from unbroken.coordinator.parties import Party, party_among
+from unbroken.coordinator.parties import Party, lone_holders, party_among
 
 Results = Mapping[str, Mapping[str, str]]
 """By worker and layer state, the hash after an update or the norm of a summed gradient."""
@@ -124,12 +124,6 @@ def _values(results: Results, name: str) -> dict[str, str]:
     return {worker: own[name] for worker, own in results.items() if name in own}
 
 
-def _lone(results: Results, party: Party) -> set[str]:
-    """The workers that have a result which no other party has computed."""
-    holders = Counter(name for _, name in {(party(worker), name) for worker, own in results.items() for name in own})
-    return {worker for worker, own in results.items() if any(holders[name] == 1 for name in own)}
-
-
 def _gone(workers: Iterable[str], live: Iterable[str]) -> set[str]:
     """The `workers` whose hosts have ended, and so may be back under other names."""
     hosts = set(map(m.host_of, live))
@@ -214,14 +208,14 @@ class Ties:
         """The workers whose results do not count, although the replicas agree."""
         found: dict[str, m.DisputedResult | None] = {}
         held = results() if self._at(step, of) else {}
-        lone = {party: _lone(held, party) for party in {dispute.party for dispute in self._at(step, of)}}
+        lone = {party: lone_holders(held, party) for party in {dispute.party for dispute in self._at(step, of)}}
         for dispute in self._at(step, of):
             values = _values(held, name := dispute.about.name)
             for worker in lone[dispute.party] - values.keys():
                 if claim := dispute.sides.get(m.slot_of(worker)):
                     found.setdefault(worker, claim)
             if unproven := dispute.unproven(values):
-                found = {w: None for w in _lone(held, m.machine_of) if m.machine_of(w) in unproven} | found
+                found = {w: None for w in lone_holders(held, m.machine_of) if m.machine_of(w) in unproven} | found
             found = dict.fromkeys(lone[dispute.party] & dispute.untested(values)) | found
             if not dispute.accepts(values):
                 found |= {worker: m.DisputedResult(step, of, name, value) for worker, value in values.items()}
@@ -230,11 +224,11 @@ class Ties:
     def unchecked(self, step: int, results: Callable[[], Results], workers: Collection[str]) -> tuple[str, ...]:
         """The `workers` that need a replica for their update to `step`, and have had none to check it."""
         found = self._blame.doubted(workers)
-        found = found and found & _lone(results(), m.slot_of)
+        found = found and found & lone_holders(results(), m.slot_of)
         if on_doubted_hosts := self._blame.on_doubted_hosts(workers):
-            found |= on_doubted_hosts & _lone(results(), self._blame.party_of)
+            found |= on_doubted_hosts & lone_holders(results(), self._blame.party_of)
         for party, slots in self._early(step).items():
-            found |= {worker for worker in _lone(results(), party) if m.slot_of(worker) in slots}
+            found |= {worker for worker in lone_holders(results(), party) if m.slot_of(worker) in slots}
         return tuple(sorted(found))
 
     # Layouts.

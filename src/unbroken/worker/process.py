@@ -248,8 +248,6 @@ class _NetworkThread:
                     self._transport.probe(message.peers)
                 case m.Agreed():
                     self._protocol.agreed(message)
-                case m.Barred():
-                    self._protocol.barred(message)
                 case m.TryStore():
                     self._writer.try_store(message.seq)
                 case m.StoreRequest() if connection := self._coordinator.connection:

@@ -117,13 +117,15 @@ class WorkerProtocol:
         self._departed: tuple[str, ...] = ()
         self._as_of = m.SequenceNumber(0, 0)
         self._steps: dict[int, Stepped] = {}
-        self._recorded = self._saved = self._stateless_in = 0
+        self._recorded = self._saved = 0
         self._open_checks: tuple[m.OpenChecks, ...] = ()
-        self._condemned: dict[str, int] = {}
         self._blame: tuple[m.BlameRecord, ...] = ()
         """That of the last layout, and that of a later quiesce, whose coordinator may not have learned the first."""
         self._unconfirmed: m.SequenceNumber | None = None
         """The command that gave this worker a state which it has yet to hear that its peer replicas have too."""
+        self._witness = ""
+        self._is_vetted = False
+        """Whether it has trained under a coordinator that had read the ledger, with no mismatch or loss since."""
 
     def obey(self, command: m.Command) -> list[Task]:
         """Returns the command's tasks. It is ignored unless it is the next in sequence, or starts a newer sequence."""
@@ -135,8 +137,10 @@ class WorkerProtocol:
         self._remember(command.history)
         if isinstance(command, m.Quiesce) and command.blame.faults:
             self._blame = (*self._blame[:1], command.blame)
+            self._is_vetted &= not any(map(self._is_own_mismatch, command.blame.faults))
         elif isinstance(command, m.Assign | m.Work) and command.blame:
             self._blame = (command.blame,)
+            self._is_vetted |= command.blame.complete
         if isinstance(command, m.Assign | m.Work):
             self._as_of = command.seq
         if not self._quiescing:
@@ -152,7 +156,7 @@ class WorkerProtocol:
         """Records a task's outcome. After a command's last task, the answer to that command is ready."""
         self._state_hashes = outcome.state_hashes
         if not outcome.state_hashes.digests:
-            self._prepared, self._stateless_in = None, task.seq.generation
+            self._prepared, self._is_vetted = None, False
         if outcome.problem and (task.seq == self.seq or outcome.problem.kind == "corrupt"):
             self.report_problem(outcome.problem)
         reported = self._writing is not None and self._writing.seq == task.seq  # The writer's thread may come first.
@@ -170,10 +174,6 @@ class WorkerProtocol:
     def agreed(self, message: m.Agreed) -> None:
         if message.seq == self._unconfirmed:
             self._unconfirmed = None
-
-    def barred(self, message: m.Barred) -> None:
-        if message.generation >= self.seq.generation:
-            self._blame = (message.blame,)
 
     def report_problem(self, problem: m.Problem) -> None:
         """The first problem is kept, unless a later one means that some bits may be wrong."""
@@ -235,11 +235,11 @@ class WorkerProtocol:
             logged_updates=outcome.logged_updates,
             as_of=self._as_of,
             open_checks=() if known else self._open_checks,
-            condemned={} if known else self._condemned,
-            stateless_in=self._stateless_in,
             in_pass=outcome.in_pass,
             blame=() if known else self._blame,
             unconfirmed_in=self._unconfirmed.generation if self._unconfirmed else 0,
+            witness=self._witness if self._unconfirmed else "",
+            unvetted=not self._is_vetted,
         )
 
     def _tasks(self, command: m.Command, previous: m.SequenceNumber) -> list[Task]:
@@ -247,7 +247,6 @@ class WorkerProtocol:
         match command:
             case m.Quiesce():
                 self._departed = tuple(sorted({*self._departed, *command.departed}))
-                self._condemned = self._condemned | command.condemned
                 self.finding = m.most_serious(self.finding, command.finding)
                 if discard := self._peer.id in command.discard:
                     self._prepared = None
@@ -258,7 +257,7 @@ class WorkerProtocol:
                 return [*self._apply(command.decisions), *snapshot, Stop(seq, discard, saved)]
             case m.Assign():
                 self._prepared, self.layout, self._departed = None, command.layout, ()
-                self._open_checks = command.open_checks
+                self._open_checks, self._witness = command.open_checks, self._witness_in(command.layout)
                 if not command.digests:  # Each replica builds its own layers.
                     self._await_agreement()
                 return [Load(seq, command)]
@@ -288,8 +287,20 @@ class WorkerProtocol:
         return []
 
     def _await_agreement(self) -> None:
-        if self.layout and any(self._peer.id in group and len(group) > 1 for group in self.layout.dp_groups):
+        if self._witness:
             self._unconfirmed = self.seq
+
+    def _witness_in(self, layout: Layout) -> str:
+        """For `Inventory.witness`. Empty if this worker has no peer replica."""
+        me = self._peer.id
+        replicas = (worker for group in layout.dp_groups if me in group for worker in group if worker != me)
+        return min(
+            replicas, key=lambda w: (m.machine_of(w) == m.machine_of(me), m.host_of(w) == m.host_of(me)), default=""
+        )
+
+    def _is_own_mismatch(self, fault: m.Fault) -> bool:
+        is_open = (fault.kind, fault.status) == ("wrong", m.OPEN)
+        return is_open and m.machine_of(fault.worker) == m.machine_of(self._peer.id)
 
     def _remember(self, history: m.RecentHistory) -> None:
         self._recorded, self._saved = max(self._recorded, history.recorded), max(self._saved, history.saved)

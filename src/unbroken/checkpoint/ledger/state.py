@@ -32,6 +32,8 @@ class Timeline(msgspec.Struct, frozen=True, omit_defaults=True):
     """Whether the checkpoints that it set aside were reinstated, and it has saved nothing of its own since."""
     barred: str = ""
     why: str = ""
+    mismatches: tuple[Claim, ...] = ()
+    """Those that were open when it began. They count again if its checkpoints are reinstated."""
 
     def trusted_after(self, trusted: int) -> int:
         """`LedgerState.trusted` on this timeline, given that of the one before."""

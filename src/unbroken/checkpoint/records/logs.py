@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger.state import Retraction
-from unbroken.checkpoint.records.results import RecordedResults, binding_results, condemned_in
+from unbroken.checkpoint.records.results import RecordedResults, binding_results
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import first_generation, first_term, term_of, timeline_of
 from unbroken.errors import Damaged
@@ -169,30 +169,20 @@ def read_recorded_results(store: Store, step: int, skip: Skip) -> RecordedResult
     Any log may have them, however many follow it: each refused resume leaves a log.
     """
     history = _History(store)
-    tails = {log[0]: history.standing(log[0], _read_since(history, log, step, skip)) for log in history.logs()}
+    tails = [history.standing(log[0], _read_since(history, log, step, skip)) for log in history.logs()]
     doubt = history.state.doubt
-    found = binding_results(chain.from_iterable(tails.values()), doubt.first if doubt else None)
-    for path, tail in tails.items():
-        found.condemned |= condemned_in(tail, _generation_of_log(path))
-    return found
+    return binding_results(chain.from_iterable(tails), doubt.first if doubt else None)
 
 
 def _read_since(history: _History, paths: list[str], step: int, skip: Skip) -> Iterator[Event]:
-    """The tail of one coordinator's log, starting before `step`. The steps' example indices are dropped.
-
-    If it has a rejection of a worker's state, it also has the layout before that, however long ago it began.
-    """
+    """The tail of one coordinator's log, starting before `step`. The steps' example indices are dropped."""
     segments: list[list[Event]] = []
-    for path in (backwards := reversed(paths)):
+    for path in reversed(paths):
         events = history.read(path, skip)
         segments.append([replace(e, examples=None) if isinstance(e, Stepped) else e for e in events])
         if any(isinstance(event, Stepped) and event.step < step for event in events):
             break
-    tail = list(chain.from_iterable(reversed(segments)))
-    first = next((e for e in tail if isinstance(e, LaidOut) or (isinstance(e, Evicted) and e.outvoted)), None)
-    earlier = (event for path in backwards for event in reversed(history.read(path, skip)))
-    layouts = (event for event in earlier if isinstance(event, LaidOut))
-    return chain(islice(layouts, int(isinstance(first, Evicted))), tail)
+    return chain.from_iterable(reversed(segments))
 
 
 def _read_events(store: Store, path: str, skip: Skip | None) -> list[Event]:

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from unbroken.errors import JobFailed, Refused
-from unbroken.events import Claim, Evaluated, Event, Evicted, Failed, LaidOut, Saved, Started, Stepped, Warned
+from unbroken.events import Claim, Evaluated, Event, Failed, LaidOut, Saved, Started, Stepped, Warned
 from unbroken.numerics.digests import Digests, model_hash
 from unbroken.numerics.step_result import StepResult
 
@@ -27,10 +27,8 @@ class RecordedResults:
 
     steps: dict[int, Stepped] = field(default_factory=dict)
     evaluations: dict[int, Evaluated] = field(default_factory=dict)
-    condemned: dict[str, int] = field(default_factory=dict)
-    """The workers whose state the replicas' hashes have rejected, each with the generation of the layout then."""
     claims: list[Claim] = field(default_factory=list)
-    """The sides of the open ties between hosts."""
+    """The sides of the ties that a history of format 2 has left open. Later ones are in the ledger."""
     held_out: int = 0
     """The hash of the held-out set. 0 if none is known, or if the job has failed since, so the user may mend it."""
 
@@ -87,18 +85,6 @@ def _open_claims(history: Iterable[Event]) -> list[Claim]:
             case Failed(in_doubt=None) if event.status == Refused.status or not laid_out:
                 claims, ended = ended | claims, {}
     return list(claims)
-
-
-def condemned_in(log: Iterable[Event], generation: int) -> dict[str, int]:
-    """`RecordedResults.condemned` for the log of the coordinator that began with `generation`."""
-    found = {}
-    for event in log:
-        match event:
-            case LaidOut():
-                generation = event.generation
-            case Evicted(outvoted=True):
-                found[event.worker] = generation
-    return found
 
 
 def unbound(damage: str) -> str:
