@@ -19,6 +19,8 @@ A note was not found after a move of the directory. It now names the run and its
 but not a copy that had gone its own way before those steps. Another path never uses the note up.
 A note in etcd was not found after a change of the token. Obeying it unsigned would let a stranger condemn a run. So the host that brings a new token is refused, unless its `--from-save` abandons those steps anyway.
 
+A mismatch between replicas needs no note: [the state is dropped unless its witness confirms it](../evidence.md).
+
 **What remains.** A home that fails, or stays silent until the run ends, is as good as lost. A command that is given neither that home nor that etcd, such as `export` on another host, cannot see a note.
 That cannot be fixed. At worst, no host that knew comes back with its disk, and etcd was away, emptied or `run`'s own. Then nothing that was written survives, and the next start sees the same as after a sound run
 that lost its power during the outage. To be safe, every such resume would have to go back 100 steps, to before checkpoints that were reported as saved.

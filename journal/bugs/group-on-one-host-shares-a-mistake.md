@@ -15,15 +15,14 @@ With only two machines, one faulty worker then ties with the other machine. Its 
 
 On real processes, the run above now goes back to step 20 and ends with the reference's bits. If the optimizer errs every time, the run ends with status 1 before step 25, and names the workers.
 
-**What remains.** A run must train with whatever workers it has. On one machine, or if the others have too few workers or too little memory for all stages, some stage is on one machine. No other machine then computes its updates,
-so they [have no witness](sampling-misses-rare-faults.md), like those of a stage with one worker. Several `join`s on one machine are not mixed, since they share its hardware. A mistake that is not confined to that stage [still shows](outvoted-host-keeps-its-other-stage.md) in a mixed one.
+A stage that stays on one machine now [has its updates sampled on another](../evidence.md#a-stage-on-one-machine): one layer of each worker in every 32 steps.
 
-Two things would narrow this further without closing it, and are not built. The planner does not choose fewer stages for the sake of mixing, which `--max-stages` can. And an interrupted step is still repaired if that leaves a group on one machine for that step.
+**What remains.** In such a stage, a wrong update that no sample hits, and any wrong sum of the gradients. They [have no witness](sampling-misses-rare-faults.md). On a run of one machine, nothing checks that machine.
 
-**Left to try.** The argument holds for a run on one machine. With a second, the two things above could be built, or its workers could repeat the other stages' updates one layer at a time, at a cost in speed.
+**Left to try.** A permanent learner on another machine, which applies every update of that stage. It would close this wherever that machine has the memory, and costs 8 bytes a parameter on the network in each step.
 
 **Test.** `tests/simulation/test_disputes.py::test_a_mistake_that_all_workers_of_a_host_share_is_noticed`, `tests/simulation/test_disputes.py::test_a_group_that_is_left_on_one_host_is_mixed_again`, `tests/simulation/test_disputes.py::test_one_faulty_worker_of_two_mixed_hosts_is_found_out_by_its_neighbour`,
-`tests/plan/test_plans.py::test_mixing_machines_leaves_out_no_worker_and_exceeds_no_memory`.
+`tests/plan/test_plans.py::test_mixing_machines_leaves_out_no_worker_and_exceeds_no_memory`, `tests/worker/test_faulty_machine.py::test_the_run_bars_a_faulty_machine_and_ends_with_the_right_bits`.
 `tests/simulation/test_known_issues.py::test_a_mistake_in_a_stage_for_which_no_other_host_has_a_worker_is_noticed` is expected to fail.
 
 **Cost.** A stage that fitted on one machine now sums its gradients over the network, at about 8 bytes a parameter each way. With 2.1 million parameters on the two machines above, a step's TCP traffic rose from 1.1 MB to 17.8 MB.

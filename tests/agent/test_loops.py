@@ -19,6 +19,8 @@ from tests.support.harness import Command, sets, unbroken
 from tests.support.servers import EtcdCluster, eventually
 from unbroken.agent.setbacks import OutOfMemoryKills, Setbacks
 from unbroken.agent.worker_processes import WorkerProcesses, machine_name
+from unbroken.checkpoint.catalog import newest_checkpoint
+from unbroken.checkpoint.store import open_store
 from unbroken.cli import flags
 from unbroken.cli.main import command_line
 from unbroken.comm.messages import HOST, Setback
@@ -254,8 +256,14 @@ def odd_run(tmp_path: Path, habit: str, status: int, *flags: object) -> str:
     return str(message)
 
 
-def test_losses_whose_sum_overflows_fail_the_job(tmp_path: Path) -> None:
+def test_losses_whose_sum_overflows_fail_the_job_after_the_step_before_is_saved(tmp_path: Path) -> None:
     assert "at step 5: the sum of the micro-batches' losses is not finite" in odd_run(tmp_path, "huge loss", 1)
+    reference = unbroken(
+        "reference", tmp_path / "odd.py", "--dir", tmp_path / "reference", *sets(habit="huge loss"), status=1
+    )
+    assert "at step 5" in reference.errors
+    (ours, theirs) = (newest_checkpoint(open_store(str(tmp_path / name))) for name in ("run", "reference"))
+    assert ours.step == 4 and ours.layer_states == theirs.layer_states, "both save the last good step"
 
 
 def test_an_example_that_ends_every_worker_fails_the_job_although_the_steps_before_it_repeat(tmp_path: Path) -> None:

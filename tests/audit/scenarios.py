@@ -297,6 +297,17 @@ def crash_first(run: Run) -> None:
 
 
 @scenario
+def lost_witness(run: Run) -> None:
+    """Two of layer 1's three holders are killed within an update, so nothing confirms the third's."""
+    crash_first(run)
+    run.stop(Kind.KILL, holders := ["h5", "h9"], 6)
+    run.evict(20.1, holders)
+    run.emit("warning", message="No replica is left to confirm its update.")
+    run.restore(20.5)
+    rejoin(run, 26.1, holders)
+
+
+@scenario
 def lost_layer(run: Run) -> None:
     crash_first(run)
     run.stop(Kind.KILL, holders := ["h1", "h5", "h9"], 6)

@@ -231,6 +231,11 @@ BUILT_HISTORY: dict[str, list[tuple[str, Tamper]]] = {
     "only_a_lost_layer_restores": [
         ("crash", emit("restored", 21, step=36)),
         ("calm", emit("restored", 39, step=76)),
+        ("lost_witness", drop("warning")),
+        (
+            "crash",
+            both(emit("warning", 20.5, message="left to confirm"), emit("restored", 21, step=36)),
+        ),  # Two are left.
         ("tied_vote", emit("step", 20.25, step=39)),
         ("tied_vote", both(delay("restored", 4.5), drop("step", 20.1, 26))),
         ("tied_vote", change("fault", {"t": 19.4, "end": 19.4, "step": 37})),  # Long before the wrong update.

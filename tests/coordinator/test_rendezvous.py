@@ -7,6 +7,8 @@ import pytest
 from tests.simulation.test_findings import CoordinatorHarness, _checkpoint, _state
 from unbroken import events
 from unbroken.agent.election_backoff import backoff
+from unbroken.checkpoint.ledger.changes import Bar, GoBack
+from unbroken.checkpoint.ledger.state import LedgerState, apply
 from unbroken.comm import messages as m
 from unbroken.comm.etcd import EtcdAway
 from unbroken.coordinator.election import Claim, Leadership
@@ -86,12 +88,15 @@ def test_a_withheld_eviction_keeps_an_inherited_key_when_a_later_roster_comes(
 
 
 @pytest.mark.parametrize("went_back", [False, True])
-def test_a_host_hands_its_bar_on_unless_the_run_has_gone_back_since(went_back: bool) -> None:
+def test_the_ledger_hands_a_bar_on_unless_the_run_has_gone_back_since(went_back: bool) -> None:
+    state = apply(LedgerState(), Bar((m.HOST, "bad-a1"), 5, until=3.0))
+    if went_back:
+        state = apply(state, GoBack(events.Started(0.0, None, 0, None, 10, timeline=1)))
     machine = CoordinatorHarness(term=m.first_term(went_back) + 2).machine
-    blame, bar = machine.recovery.blame, m.Bar((m.HOST, "bad-a1"), "wrong", 5, since=90, seconds=15)
-    machine.hear_host("host", m.Roster(_EARLIER, time=100, age=2, bars=(bar,)))
+    machine.read_ledger(state)
+    blame = machine.recovery.blame
     assert blame.doubted(["bad-a1-0-7", "bad-b2-0-0"]) == (set() if went_back else {"bad-a1-0-7"})
-    assert [(bar.since, bar.seconds) for bar in machine.roster.bars] == ([] if went_back else [(-12, 15)])
+    assert [blame.seconds_left(bar) for bar in blame.offenders()] == ([] if went_back else [3.0])
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])

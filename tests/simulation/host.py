@@ -10,6 +10,7 @@ from tests.simulation.store import Client
 from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE, Process
 from unbroken.agent.roster_copy import RosterCopy
+from unbroken.checkpoint import ledger
 from unbroken.checkpoint.records.logs import highest_term
 from unbroken.checkpoint.store import StoreError
 from unbroken.comm import messages as m
@@ -96,7 +97,7 @@ class Host(Process):
         looks = self.awake - self._heard > 3 * DEADLINE and self.timeline < self.run.checks.timelines.current
         told = self.term >= m.first_term(self.timeline + 1)
         if told or (looks and self.run.network.connects(self, self.run.storage)):
-            return self._start_again()
+            return self.start_again()
         for slot in self._slots:
             self._tend(slot)
         self.listen()
@@ -211,7 +212,7 @@ class Host(Process):
         claim, silence = leadership.claim, self.awake - self._heard
         if claim is not None and m.timeline_of(claim.generation) != self.timeline:
             left_behind = m.timeline_of(claim.generation) > self.timeline
-            return self._start_again() if left_behind else self._stand_soon(leadership.revision)
+            return self.start_again() if left_behind else self._stand_soon(leadership.revision)
         dead = claim is not None and (
             self._refuses(self.run.leaders[claim.address]) or self._stays_in_doubt(leadership)
         )
@@ -229,11 +230,12 @@ class Host(Process):
             self._stand_soon(leadership.revision)
         return None
 
-    def _start_again(self) -> None:
+    def start_again(self) -> None:
         if self.alive:
             self.world.note(self.name, "a host that was left behind started again")
             self.kill()
-            self.world.after(self.world.about(1.0), None, self.run.add_host, self.size)
+            if self.name.split("-")[0] not in ledger.read(self.run.storage.files).barred_machines:
+                self.world.after(self.world.about(1.0), None, self.run.add_host, self.size)
 
     def _stand_soon(self, revision: int) -> None:
         if self.may_stand and self.awake >= self._stand_at:
@@ -249,7 +251,7 @@ class Host(Process):
         with suppress(StoreError):
             term = max(term, highest_term(Client(self.run.storage, self)))
         if term >= m.first_term(self.timeline + 1):
-            return self._start_again()
+            return self.start_again()
         leader = Leader(self.run, self, m.first_generation(term + 1, self.world.random.getrandbits(32)), vacancy)
         if not leader.lease.win(revision):
             return leader.kill()

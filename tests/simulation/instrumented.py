@@ -423,3 +423,5 @@ class _NoSpotChecks:
 
     def checking_update(self, *_: object) -> AbstractContextManager[None]:
         return nullcontext()
+
+    witnessing_update = checking_update

@@ -47,12 +47,17 @@ class SpotChecks:
         self._doomed: set[tuple[Leader, int]] = set()
         """The commits that were asked for when the store already had a mark."""
         if self.enabled:
-            self._tick()
+            self.start()
 
-    def open(self, worker: Worker, seconds: float) -> None:
+    def start(self) -> None:
+        """Has the hosts answer open checks, and mark findings."""
+        self.enabled = True
+        self._tick()
+
+    def open(self, worker: Worker, seconds: float, culprit: str = "") -> None:
         """The worker submits a sample of its current step, whose check fails after `seconds`."""
         step = min(worker.trainer.replica.state_hashes.step + 1, self._run.profile.steps)
-        finding = m.Finding(f"{worker.name} computes wrongly.", step, step + CHECK_LAG)
+        finding = m.Finding(f"{worker.name} computes wrongly.", step, step + CHECK_LAG, culprit)
         host = next(host for host in self._run.hosts if host.name == worker.host)
         self._safe[finding] = max((s for s in catalog.saved_steps(self._files) if s <= step - DOUBT_STEPS), default=0)
         self._open.append(_Check(host, worker, finding, host.awake + seconds))
@@ -108,7 +113,9 @@ class SpotChecks:
         if finding and not marked:
             with suppress(StoreError):
                 store, reached = Client(self._run.storage, host), max(self._run.checks.saved, finding.step)
-                marked = in_doubt.record(store, finding, reached, self._run.profile.steps)
+                marked = in_doubt.record(store, finding, reached, self._run.profile.steps, host.timeline)
+                if marked is None:  # The run has gone back by itself.
+                    self._world.after(0, host, host.start_again)
             self._world.paths["a finding waited for the store"] += marked is None
         dues = [check.finding.due for check in self._open if check.host is host]
         return m.HostChecks(min(dues, default=0), bool(dues), finding, marked)

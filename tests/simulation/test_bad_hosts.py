@@ -2,10 +2,8 @@
 
 from collections import Counter
 from typing import Any
-from unittest.mock import Mock
 
 import pytest
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from tests.simulation.arithmetic import Shape, Step
@@ -20,11 +18,9 @@ from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
-from unbroken.comm.sockets import encode
 from unbroken.comm.transport import Message
 from unbroken.numerics.step_result import NonFinite, StepStats
 from unbroken.plan.layout import LayoutConfig
-from unbroken.worker.process import _NetworkThread
 
 _SHAPE = Shape(4, False, 6)
 jitters = pytest.mark.parametrize("seed", JITTERS)
@@ -598,13 +594,6 @@ def test_a_barred_host_does_not_train_alone_although_only_it_is_left_to_know(
     assert script.leader.machine.commit.paused
 
 
-def test_the_real_worker_passes_a_bar_on_to_its_protocol() -> None:
-    barred = m.Barred(1, m.BlameRecord())
-    worker: Any = Mock(_coordinator=Mock(receive=lambda _: [msgpack.decode(encode(barred), type=m.ToWorker)]))
-    _NetworkThread._handle_commands(worker, 0.0)
-    worker._protocol.barred.assert_called_once_with(barred)
-
-
 def garble_tensors(host: str, side: str, script: Script, monkeypatch: pytest.MonkeyPatch, own: bool = False) -> None:
     """Changes the activations and gradients that this host sends to others, or receives from them. With `own`, all."""
     deliver = Transport._deliver
@@ -643,26 +632,26 @@ def test_a_garbling_host_that_is_needed_ends_the_run_and_is_named(
     assert "h1-" in script.events(events.Failed)[0].message
 
 
-@pytest.mark.parametrize("bad", ["h1", "h2", "h3"])
-@pytest.mark.parametrize("stages", [1, 2])
-@pytest.mark.parametrize("failover", [False, True])
-def test_a_host_that_alone_gets_a_number_that_is_not_finite_is_blamed_and_its_steps_are_in_doubt(
-    bad: str, stages: int, failover: bool, monkeypatch: pytest.MonkeyPatch
+@jitters
+@pytest.mark.parametrize("saves", [0, 3])
+def test_a_barred_host_that_no_coordinator_has_reached_since_does_not_train_alone(
+    seed: int, saves: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    def stats(step: Any, fits: bool) -> StepStats:
-        sound = real(step, fits)
-        return replace(sound, finite=False, non_finite=NonFinite(0, "a layer")) if step._worker.host == bad else sound
-
-    real, script = Step.stats, training(0, (0, 1, 1, 1), stages)
-    script.run.spot_checks.enabled = True  # So that coordinators mark findings.
-    script.run.checks._event = script.run.spot_checks.effect = lambda *_: None
-    monkeypatch.setattr(Step, "stats", stats)
-    script.until_event(events.LaidOut)
-    if failover:
-        script.leader.kill()
-    script.until(lambda: script.events(events.Failed))
-    (failure,) = script.events(events.Failed)
-    assert failure.in_doubt and f"worker {bad}-0-0 got a number that is not finite" in failure.message
+    """A checkpoint ends the mismatches in the ledger, and leaves only the bar."""
+    script = training(seed, (0, 1, 1, 1), steps=1000)
+    script.declare("miscompute", "kill_host", "kill_worker", "kill_coordinator")
+    make_the_same_mistake("h1", monkeypatch)
+    script.until(lambda: script.leader.machine.recovery.blame.doubted(["h1-0-0"]))
+    heal = script.cut(["h1"], ["h0", "h2", "h3"])
+    script.until(lambda: any("keep recurring on h1," in warning.message for warning in script.events(events.Warned)))
+    for _ in range(saves):
+        script.until_event(events.Saved)
+    script.run.workers["h1-0-0"].kill()
+    for host in (host for host in script.run.hosts if host.name != "h1"):
+        host.kill()
+    heal()
+    script.wait(8 * DEADLINE)
+    assert script.leader.home.name == "h1" and script.leader.machine.commit.paused
 
 
 def test_a_barred_host_s_restarted_worker_hears_of_the_bar(monkeypatch: pytest.MonkeyPatch) -> None:

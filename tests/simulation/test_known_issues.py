@@ -4,13 +4,11 @@ Only `expect` may fail. Any other failure means that the scenario did not come a
 """
 
 from collections.abc import Callable
-from typing import Any
 
 import pytest
-from msgspec.structs import replace
 
 from tests.checkpoint.test_timelines import clean, save
-from tests.simulation.arithmetic import Shape, Step
+from tests.simulation.arithmetic import Shape
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.store import Files
 from tests.simulation.test_disputes import allow_failure, spoil
@@ -20,7 +18,6 @@ from unbroken.checkpoint.records.logs import Evidence, evidence_log
 from unbroken.comm import messages as m
 from unbroken.comm.settings import KEPT, Cadence
 from unbroken.coordinator.effects import Send
-from unbroken.numerics.step_result import NonFinite, StepStats
 from unbroken.plan.layout import LayoutConfig
 
 pytestmark = [
@@ -248,22 +245,6 @@ def test_a_cut_off_coordinator_reports_no_healthy_worker_although_its_rival_lack
 # Bad hosts.
 
 
-def test_a_host_that_alone_gets_a_number_that_is_not_finite_is_left_out(
-    seed: int, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    def stats(step: Any, fits: bool) -> StepStats:
-        sound = real(step, fits)
-        return replace(sound, finite=False, non_finite=NonFinite(0, "a layer")) if step._worker.host == "h1" else sound
-
-    real, script = Step.stats, training(seed, (0, 1, 1, 1), steps=12)
-    script.declare("spoil_host")
-    script.run.spot_checks.enabled = True  # So that coordinators mark findings.
-    script.run.checks._event = script.run.spot_checks.effect = lambda *_: None  # They would fail before `expect` does.
-    monkeypatch.setattr(Step, "stats", stats)
-    script.until(lambda: script.leader.machine.ended)
-    expect(script.events(events.Finished), "the run ended with an error")
-
-
 def test_a_mistake_in_a_stage_for_which_no_other_host_has_a_worker_is_noticed(
     seed: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -273,26 +254,6 @@ def test_a_mistake_in_a_stage_for_which_no_other_host_has_a_worker_is_noticed(
     spoil(script, lambda worker, step: worker in group and step == 9, monkeypatch)
     try:
         script.wait(6 * DEADLINE)
-    except Violation as violation:
-        assert violation.check == "exact"
-        pytest.fail(str(violation))
-
-
-def test_a_barred_host_that_no_coordinator_has_reached_since_does_not_train_alone(
-    seed: int, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    script = training(seed, (0, 1, 1, 1), steps=1000)
-    script.declare("kill_worker")
-    spoil(script, lambda worker, _: m.host_of(worker) == "h1", monkeypatch)
-    script.until(lambda: script.leader.machine.recovery.blame.doubted(["h1-0-0"]))
-    heal = script.cut(["h1"], ["h0", "h2", "h3"])
-    script.until(lambda: any("keep recurring on h1," in warning.message for warning in script.events(events.Warned)))
-    script.run.workers["h1-0-0"].kill()
-    for host in (host for host in script.run.hosts if host.name != "h1"):
-        host.kill()
-    heal()
-    try:
-        script.wait(8 * DEADLINE)
     except Violation as violation:
         assert violation.check == "exact"
         pytest.fail(str(violation))

@@ -65,7 +65,7 @@ def test_the_witness_that_is_waited_for_is_still_evicted_in_time(bad: tuple[int,
     script.run.workers["h1-0-0"].freeze()
     script.until(script.evicted, within=DEADLINE)
     script.finish()
-    assert script.evicted() == {"h1-0-0"} and not script.events(events.Restored)
+    assert script.evicted() == {"h1-0-0"} and len(script.events(events.Restored)) == 1
 
 
 @pytest.mark.parametrize("bad", [(1,), (2,)])

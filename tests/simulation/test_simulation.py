@@ -222,9 +222,7 @@ def test_no_finding_of_corruption_is_forgotten() -> None:
 @pytest.mark.parametrize(
     ("target", "bug", "seeds"),
     [
-        ("recovery.Recovery.find_condemned", lambda *_: False, FINDINGS[:60:3]),
-        ("recovery.Recovery.unconfirmed", lambda *_: [], FINDINGS[9:600:12]),
-        ("coordinator.Coordinator.must_reproduce", lambda *_: None, FINDINGS[9:120:12]),
+        ("disputes.Referee.unconfirmed", lambda *_: (), FINDINGS[9:600:12]),
         ("open_checks.OpenCheckTracker.horizon", lambda _, step: step, FINDINGS[2:30:3]),
     ],
 )
@@ -232,8 +230,6 @@ def test_forgetting_a_finding_is_caught(
     target: str, bug: object, seeds: range, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(f"unbroken.coordinator.{target}", bug)
-    if target.endswith("find_condemned"):  # The history's record of a tie would still keep the wrong state out.
-        monkeypatch.setattr("unbroken.coordinator.recovery.Recovery.recall_ties", lambda *_: None)
     assert any(simulate(seed).check in ("exact", "replicas", "findings") for seed in seeds)
 
 

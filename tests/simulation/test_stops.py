@@ -102,7 +102,9 @@ def test_a_paused_run_that_stops_saves_only_a_whole_and_trusted_state(held: str)
     harness.arrive("a", state)
     assert machine.commit.paused and not machine.checkpointing.checkpoint
     if held == "rejected":
-        machine.recovery.condemn({"a": machine.command.seq.generation})
+        report = machine.membership.live["a"]  # Its replica may have disputed that update under the last coordinator.
+        machine.membership.live["a"] = replace(report, answer=replace(report.answer, unconfirmed_in=1, witness="b"))
+        machine.commit.state = m.StateHashes()
     elif held == "in doubt":
         machine.ending.finding = Mock()
     machine.membership.leaving.add("a")

@@ -1,6 +1,5 @@
 """One of two replicas makes a wrong update, and is then all that is left of the run, with the store away."""
 
-import math
 from collections.abc import Callable
 from typing import Any
 from unittest.mock import Mock
@@ -11,14 +10,14 @@ from tests.checkpoint.test_in_doubt import Storage
 from tests.simulation.arithmetic import Shape
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.store import Files
-from tests.simulation.world import DEADLINE, Violation
+from tests.simulation.world import DEADLINE
 from unbroken import events
+from unbroken.checkpoint import ledger
 from unbroken.checkpoint.records.logs import read_backwards, read_recorded_results
 from unbroken.comm import messages as m
+from unbroken.coordinator.effects import RecordEvidence
 from unbroken.plan.layout import LayoutConfig
 from unbroken.worker.process import _NetworkThread
-
-NO_TRACE = "The survivor and the store are as after a sound update: journal/bugs/tie-dies-with-all-who-knew.md."
 
 
 def pair(seed: int, saves: int = 1) -> Script:
@@ -73,9 +72,7 @@ def test_a_tie_counts_although_all_who_knew_of_it_died_with_the_store_away(
 
 
 @pytest.mark.parametrize("seed", JITTERS)
-@pytest.mark.parametrize(
-    "outage", [3 * DEADLINE, pytest.param(0, marks=pytest.mark.xfail(strict=True, raises=Violation, reason=NO_TRACE))]
-)
+@pytest.mark.parametrize("outage", [3 * DEADLINE, 0])
 def test_so_it_does_if_only_the_dead_coordinator_lacked_the_store(seed: int, outage: float) -> None:
     store_returns = cut_store(script := pair(seed))
     script.wait(outage)
@@ -86,17 +83,13 @@ def test_so_it_does_if_only_the_dead_coordinator_lacked_the_store(seed: int, out
 
 
 @pytest.mark.parametrize("seed", JITTERS)
-@pytest.mark.xfail(strict=True, raises=Violation, reason=NO_TRACE)
 def test_a_wrong_update_is_not_kept_although_its_witness_freezes_with_the_coordinator(seed: int) -> None:
     (script := pair(seed)).declare("freeze_worker", "freeze_coordinator", "miscompute")
     faulty, witness, leader = script.run.workers["h1-0-0"], script.run.workers["h2-0-0"], script.leader
     faulty.trainer.miscomputes = True
     faulty.trainer.on_miscompute = lambda: (witness.freeze(), leader.freeze())
-    try:
-        script.wait(3 * DEADLINE)
-    except Violation as violation:
-        assert violation.check in ("exact", "replicas")
-        raise
+    script.wait(3 * DEADLINE)
+    assert script.events(events.Restored)
 
 
 @pytest.mark.parametrize("seed", JITTERS)
@@ -125,11 +118,76 @@ def test_a_survivor_whose_update_was_confirmed_trains_on_without_the_store(seed:
 
 
 @pytest.mark.parametrize("seed", JITTERS)
-def test_with_a_working_store_a_failover_during_an_update_costs_no_restore(seed: int) -> None:
+@pytest.mark.parametrize("failover", [False, True])
+@pytest.mark.parametrize("is_wrong", [False, True])
+def test_an_update_whose_witness_dies_is_computed_again_and_nobody_is_blamed(
+    seed: int, failover: bool, is_wrong: bool
+) -> None:
+    """Nothing tells a wrong update from a sound one then."""
     script = pair(seed)
     script.until_command(m.Work)
     script.until(lambda: script.run.workers["h1-0-0"].protocol._unconfirmed)
-    lose_witnesses(script)
+    script.run.faults.mistake = lambda _, of, __: is_wrong and of == "update" and not script.events(events.Restored)
+    lose_witnesses(script) if failover else script.run.hosts[2].kill()
+    script.finish()
+    assert len(script.events(events.Restored)) == 1 and script.evicted() == {"h2-0-0"}
+    assert not script.leader.machine.recovery.blame.faults
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+@pytest.mark.parametrize("fault", ["is slow to find the next coordinator", "has its connection reset"])
+def test_a_witness_that_is_only_late_is_waited_for(seed: int, fault: str) -> None:
+    (script := pair(seed)).declare("freeze_worker", "reset_connection")
+    witness = script.run.workers["h2-0-0"]
+    script.until_command(m.Work)
+    script.until(lambda: witness.protocol._unconfirmed and script.run.workers["h1-0-0"].protocol._unconfirmed)
+    if fault == "has its connection reset":
+        script.leader.hang_up(witness)
+    else:
+        witness.freeze()
+        script.leader.kill()
+        script.wait(DEADLINE / 2)
+        witness.thaw()
+    script.finish()
+    assert not script.events(events.Restored)
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+@pytest.mark.parametrize("of", ["sum", "update"])
+def test_after_a_mismatch_no_step_is_computed_until_the_ledger_has_it(seed: int, of: str) -> None:
+    """Two replicas outvote the third, so nothing else needs the store."""
+    script = Script(scenario((0, 1, 1, 1), Shape(3, False, 6), LayoutConfig(1, 1), steps=20), seed)
+    script.until_event(events.Saved)
+    script.declare("miscompute", "store_away")
+    store_returns = cut_store(script)
+    setattr(script.run.workers["h1-0-0"].trainer, "miscomputes" if of == "update" else "missums", True)
+    script.until(script.leader.machine.recovery.blame.claims)
+    layouts = len(script.commands(m.Assign))
+    script.wait(4 * DEADLINE)
+    assert len(script.commands(m.Assign)) == layouts
+    assert any("Training waits for the store" in warning.message for warning in script.events(events.Warned))
+    store_returns()
+    script.until_command(m.Assign)
+    assert "h1-0-0" in {claim.worker for claim in ledger.read(script.run.storage.files).mismatches}
+    script.finish()
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_a_newcomer_gets_no_stage_to_itself_from_a_coordinator_that_has_yet_to_read_the_ledger(seed: int) -> None:
+    script = Script(scenario((0, 1, 1), Shape(3, False, 4), LayoutConfig(1, 1), steps=40), seed)
+    script.until_event(events.Saved)
+    script.declare("store_away", "kill_coordinator", "kill_host")
+    store_returns = script.cut(["store"], ["h0", "h1", "h2", "h3"])
+    script.leader.kill()
+    script.run.add_host(1)
+    script.until(lambda: len(script.events(events.LaidOut)[-1].workers) == 3)
+    script.until_event(events.Stepped)
+    for host in script.run.hosts[1:3]:
+        host.kill()
+    last = script.events(events.Stepped)[-1].step
+    script.wait(4 * DEADLINE)
+    assert script.events(events.Stepped)[-1].step == last
+    store_returns()
     script.finish()
     assert not script.events(events.Restored)
 
@@ -139,7 +197,7 @@ def test_with_a_working_store_a_failover_during_an_update_costs_no_restore(seed:
 def test_a_history_that_takes_long_to_read_is_waited_for(
     seed: int, tied: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """It takes a request for each coordinator that the run has had. Only a tie may cost a restore."""
+    """It takes a request for each coordinator that the run has had. Only a tie gets the survivor evicted."""
 
     def read_slowly(*arguments: Any, **keywords: Any) -> object:
         script.world.sleep(3 * DEADLINE)
@@ -151,7 +209,7 @@ def test_a_history_that_takes_long_to_read_is_waited_for(
     monkeypatch.setattr("tests.simulation.storage_thread.read_recorded_results", read_slowly)
     lose_witnesses(script)
     script.finish()
-    assert bool(script.events(events.Restored)) == tied
+    assert len(script.events(events.Restored)) == 1 and ("h1-0-0" in script.evicted()) == tied
 
 
 def test_the_real_threads_pass_on_what_the_simulation_hands_over_directly() -> None:
@@ -159,9 +217,12 @@ def test_the_real_threads_pass_on_what_the_simulation_hands_over_directly() -> N
     agreed = m.Agreed(m.SequenceNumber(1, 1))
     _NetworkThread._handle_commands(worker, 0.0)
     worker._protocol.agreed.assert_called_once_with(agreed)
-    restore = (storage := Storage(Files())).machine.recovery.restore
-    restore.reached_at = math.inf
-    storage.until(lambda: restore.reached_at < math.inf)
+    recovery = (storage := Storage(files := Files())).machine.recovery
+    storage.until(lambda: recovery.blame.is_complete)
+    storage.thread.submit(request := RecordEvidence((events.Claim("a-0-0", 1, 9, "sum", "0", "1.0"),), ()))
+    recovery.evidence._pending.append(request)
+    storage.until(lambda: not recovery.evidence.holds_up_training)
+    assert ledger.read(files).mismatches == request.claims
     storage.thread.close(0)
 
 

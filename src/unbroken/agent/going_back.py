@@ -3,10 +3,12 @@
 A scheduler runs the same line again whenever a host comes back, so the flag is obeyed once and is then *spent*.
 """
 
+import socket
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from unbroken.agent.worker_processes import machine_name
 from unbroken.checkpoint import catalog, ledger
 from unbroken.checkpoint.ledger import Ledger, LedgerState
 from unbroken.checkpoint.ledger import changes as c
@@ -31,7 +33,7 @@ class FromSave(NamedTuple):
 
 
 def check(store: Store, flags: FromSave | None) -> bool:
-    """Whether the flag has yet to be obeyed. Refuses a start that would leave steps in doubt."""
+    """Whether the flag has yet to be obeyed. Refuses a start that would leave steps in doubt, or a barred machine."""
     state = ledger.read(store, with_history=True)
     if flags and _is_due(state, flags):
         if not flags.accept_doubt:
@@ -44,6 +46,8 @@ def check(store: Store, flags: FromSave | None) -> bool:
             f"been obeyed already, so resume with --timeline {state.timeline + 1} --from-save {flags.step}."
         )
     in_doubt.refuse_to_keep_doubt(state, None)
+    if bar := in_doubt.describe_bar(state, machine_name(socket.gethostname())):
+        raise Refused(bar)
     return False
 
 
@@ -95,8 +99,11 @@ def describe_spent(store: Store, step: int, retract: bool = False) -> str:
 
 
 def refuse_to_follow_after_a_finding(store: Store, timeline: int) -> None:
-    """For a host that was left behind on `timeline`. It may be the faulty one, so it ends as the other hosts did."""
-    if found := [later.start for later in ledger.read(store).timelines[timeline:] if later.start.retracts_from]:
+    """For a host that was left behind on `timeline`. Unless the finding named another, it may be the faulty one."""
+    state = ledger.read(store)
+    if bar := in_doubt.describe_bar(state, machine_name(socket.gethostname())):
+        raise JobFailed(bar)
+    if found := [later.start for later in state.timelines[timeline:] if later.start.retracts_from and not later.barred]:
         cause = "some steps were retracted as wrong" if found[-1].retract else "a spot check failed"
         raise JobFailed(
             f"While this host was away, {cause}, and the run went back to step {found[-1].from_step}. "

@@ -32,10 +32,10 @@ from unbroken.checkpoint.records.results import unbound
 from unbroken.checkpoint.records.run import open_registered, record_later_rates, register_run
 from unbroken.checkpoint.shards import read_layer_states, serialise, write_shard
 from unbroken.checkpoint.store import Store, StoreError, open_store
-from unbroken.comm.messages import SequenceNumber, first_generation, first_term
+from unbroken.comm.messages import SequenceNumber, StateHashes, first_generation, first_term
 from unbroken.comm.settings import InitFrom
 from unbroken.data.lone_watch import LoneWatch
-from unbroken.errors import Damaged, Refused
+from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.numerics.digests import model_hash
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, empty_model
@@ -87,6 +87,21 @@ def reference(
                 recorded.check_evaluation(evaluated := events.Evaluated(time.time(), step, loss, count))
                 report(evaluated)
 
+        def save(step: int) -> Manifest:
+            evidence.flush()
+            history.flush()  # As in a run, the history is complete before a checkpoint is committed.
+            manifest = _checkpoint(ledger, model, step, preflight, SequenceNumber(generation, 0), run.id)
+            report(events.Saved(time.time(), step, manifest.path))
+            return manifest
+
+        def save_last_good_step(_: object, error: BaseException | None, __: object) -> None:
+            """The hashes show whether the step that failed has left the state as it was."""
+            has_failed = isinstance(error, JobFailed | Refused) and last_good.step > ledger.read().newest_step
+            if has_failed and model.digests() == last_good.digests:
+                save(last_good.step)
+
+        last_good = StateHashes()
+        stack.push(save_last_good_step)
         report(events.Started(time.time(), None, run.first_step, None, job.steps))
         began = flushed = time.time()
         warned = False
@@ -114,11 +129,9 @@ def reference(
                 evidence.flush()
                 history.flush()
                 flushed = now
-            began = now
+            began, last_good = now, StateHashes(result.step, after)
             evaluate_if_due(result.step)
-        history.flush()  # As in a run, the history is complete before the last checkpoint is committed.
-        manifest = _checkpoint(ledger, model, preflight, SequenceNumber(generation, 0), run.id)
-        report(events.Saved(time.time(), job.steps, manifest.path))
+        manifest = save(job.steps)
         report(events.Finished(time.time(), job.steps, manifest.hash))
 
 
@@ -165,8 +178,10 @@ def _drop_a_damaged_checkpoint(ledger: Ledger, steps: int) -> int:
     return state.timeline
 
 
-def _checkpoint(ledger: Ledger, model: Model, preflight: PreflightResult, seq: SequenceNumber, run: str) -> Manifest:
-    step, states = model.job.steps, {name: layer_state.state() for name, layer_state in model.layer_states.items()}
+def _checkpoint(
+    ledger: Ledger, model: Model, step: int, preflight: PreflightResult, seq: SequenceNumber, run: str
+) -> Manifest:
+    states = {name: layer_state.state() for name, layer_state in model.layer_states.items()}
     shards = [
         write_shard(ledger.store, f"{shard_prefix(step, seq)}reference-{number}.safetensors", data, contents)
         for number, (data, contents) in enumerate(serialise(states))

@@ -27,7 +27,7 @@ from unbroken.comm.settings import CHECK_SECONDS, DOUBT_STEPS
 from unbroken.comm.system import STOP_SIGNALS
 from unbroken.comm.timings import Stopwatch
 from unbroken.coordinator.election import Candidacy
-from unbroken.errors import JobFailed, MustStartAgain, UnbrokenError, error_for
+from unbroken.errors import JobFailed, MustStartAgain, UnbrokenError, WentBack, error_for
 
 _ECHO_SECONDS = 0.5  # A second SIGINT this soon is ignored, as a wrapper may forward the one that the terminal sent.
 _TICKS = 100  # Per deadline.
@@ -181,7 +181,7 @@ class Supervisor:
         if self.checkers.state.due and not is_moot():
             self.feed.warn("Exiting before the last spot checks have an answer, so a wrong result could go unnoticed.")
         self.marker.take(self.checkers.finding, self._step)
-        self._run_until(lambda: bool(self._ended or not self.marker.finding))
+        self._run_until(lambda: bool(self._ended or not self.marker.finding or self.marker.went_back))
 
     def _await_mark(self) -> None:
         """Only a signal lets this host exit with a finding that the store lacks, and only after --stop-timeout."""
@@ -242,7 +242,8 @@ class Supervisor:
         for event in self.client.tend(now, ready):
             self._handle_event(event)
         self._tend_setbacks(now)
-        superseded = self.watch.error  # Read first: the watch looks for the run's end before it sets this.
+        # Read first: the watch looks for the run's end before it sets its error.
+        superseded = WentBack() if self.marker.went_back else self.watch.error
         if self.finish.event:
             self._handle_event(self.finish.event)
         if superseded and not (self._ended or self.signals.received):  # A host that exits still ends its checks.

@@ -138,11 +138,13 @@ class Finding(_Message, frozen=True):
     """The sample's."""
     due: int
     """The step by which the answer was due. However late it came, the steps in doubt are counted back from this."""
+    culprit: str = ""
+    """The machine that computes wrongly, if the others' results single it out. Otherwise the job may be at fault."""
 
 
 def most_serious(*findings: Finding | None) -> Finding | None:
-    """The finding whose doubt reaches furthest back."""
-    return min(filter(None, findings), key=lambda finding: finding.due, default=None)
+    """The finding whose doubt reaches furthest back. Of two about one check, that is the one with a culprit."""
+    return min(filter(None, findings), key=lambda finding: (finding.due, not finding.culprit), default=None)
 
 
 class OpenChecks(msgspec.Struct, frozen=True, array_like=True):

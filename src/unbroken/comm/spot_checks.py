@@ -85,13 +85,18 @@ def receive_with_file(link: socket.socket) -> tuple[bytes, int | None]:
     return b"", None
 
 
-def describe_mismatch(worker: str, disagreements: list[tuple[str, str]], agreeing: str) -> str:
+def describe_mismatch(worker: str, disagreements: list[tuple[str, str]], agreeing: str, culprit: str = "") -> str:
     """`disagreements` and `agreeing` name the workers on whose hosts the sample was computed again."""
     what, hosts = disagreements[0][1], " and ".join(f"{machine_of(peer)} (worker {peer})" for peer, _ in disagreements)
     if agreeing:
         return (
             f"host {hosts} computes wrongly. Two other hosts agree with each other, but not with it, on {what}. "
             "Take that host out of the run."
+        )
+    if culprit:
+        return (
+            f"host {culprit} (worker {worker}) computes wrongly. A fresh process there repeats its bits for {what}, "
+            f"but hosts {hosts} get others. Take that host out of the run."
         )
     local = disagreements[0][0] == worker
     suspects = machine_of(worker) if local or len(disagreements) > 1 else "one of the two"

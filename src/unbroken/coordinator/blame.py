@@ -307,10 +307,12 @@ class Blame:
     # Surviving every process: see evidence.py.
 
     def offenders(self) -> list[m.Bar]:
-        """The bars for wrong results. A worker that is doubted but could not be spared has one of no length."""
-        wrong = by_scope(fault for fault in self.faults if (fault.kind, fault.status) == ("wrong", m.CLOSED))
+        """The bars for wrong results. A worker that was proved wrong twice has one of no length until it gets its own."""
+        judged = {claim.step for fault, claim in self.claims().items() if fault.status == m.CLEARED}
+        lost = (f for f in self.faults if f.claim and (f.status == m.CLOSED or f.claim.step in judged))
+        wrong = by_scope(lost)
         found = {
-            scope: m.Bar(scope, "wrong", faults[-1].step, faults[-1].time, 0.0)
+            scope: m.Bar(scope, "wrong", faults[-1].step - 1, faults[-1].time, 0.0)
             for scope, faults in wrong.items()
             if scope[0] == m.SLOT and attempts(faults) > 1
         }

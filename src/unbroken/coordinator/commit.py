@@ -265,6 +265,7 @@ class CommitProtocol:
             return
         self.state, self.round.applied = state, {}
         self.recovery.loops.agreed(state.step)
+        self.recovery.evidence.record()  # Which side of a tie was right, before any checkpoint of this step.
         self.checkpointing.agreed(state)
         for event in self.log.publish(state, self.out.wall):
             if event.evaluated:
@@ -334,7 +335,9 @@ class CommitProtocol:
         unconfirmed = self.referee.unconfirmed(held, self.state)
         if self._awaits_more_members(None if unconfirmed else held):
             return
-        if not self.referee.accepts_quiesce(self._dissenters(agreement), None if unconfirmed else held, self.state):
+        # An earlier coordinator may have blamed workers for that very update, which must not count against them twice.
+        to_judge = None if unconfirmed and self.laid_out is None else held
+        if not self.referee.accepts_quiesce(self._dissenters(agreement), to_judge, self.state):
             self.quiesce()
         elif held and unconfirmed:
             self._give_up(held, unconfirmed)
@@ -628,7 +631,9 @@ class CommitProtocol:
             self.quiesce()
 
     def fail_after_saving(self, error: UnbrokenError) -> None:
-        if self.ending.fail_after_saving(error) and not self.round.is_quiesce:
+        if not any(report.state_hashes.digests for report in self.membership.live.values()):
+            self.ending.fail(error)  # No worker holds anything to save.
+        elif self.ending.fail_after_saving(error) and not self.round.is_quiesce:
             self.quiesce()
 
     def finish(self, final_checkpoint: Manifest) -> None:

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from unbroken import events
 from unbroken.checkpoint.ledger import LedgerState
 from unbroken.checkpoint.manifest import Manifest, describe_beyond_the_end
+from unbroken.checkpoint.records.in_doubt import describe_going_back
 from unbroken.checkpoint.records.results import RecordedResults
 from unbroken.comm import messages as m
 from unbroken.comm.timings import Stopwatch, timeout_scale
@@ -448,6 +449,9 @@ class Coordinator:
     def read_ledger(self, state: LedgerState) -> None:
         """Comes before any other answer of the store."""
         self.recovery.evidence.read(state)
+        for timeline in state.timelines[-1:]:
+            if timeline.barred and timeline.start.from_step == state.newest_step:
+                self.out.emit(events.Warned(self.out.wall, describe_going_back(timeline)))
 
     def evidence_recorded(self, request: RecordEvidence) -> None:
         self.recovery.evidence.recorded(request)

@@ -34,7 +34,7 @@ def beside(worker: str, others: Iterable[str]) -> tuple[str, ...]:
 def missing_from(state: LedgerState, request: RecordEvidence) -> list[c.Change]:
     """What the storage thread appends for a request. That may be a repeat, or a rival may have got further."""
     known = set(state.mismatches)
-    claims = tuple(claim for claim in request.claims if claim not in known and claim.step > state.newest_step)
+    claims = tuple(claim for claim in request.claims if claim not in known and claim.step >= state.newest_step)
     return [*([c.Mismatch(claims)] if claims else []), *(bar for bar in request.bars if bar not in state.bars)]
 
 
@@ -116,14 +116,12 @@ class Evidence:
         self.record()
 
     def recall(self, claims: Sequence[Claim], saved: int) -> None:
-        """Reopens the mismatches that the run has yet to get past."""
+        """Reopens the mismatches that the run has yet to get past. Their losers are barred only after the next step."""
         together: dict[int, list[str]] = defaultdict(list)
         for claim in claims:
             together[claim.generation].append(claim.worker)
-        ahead = (claim for claim in claims if claim.step > max(saved, self._log.progress))
-        for claim in sorted(
-            ahead, key=lambda claim: not claim.worker
-        ):  # A confirmed result clears the sides before it.
+        ahead = (claim for claim in claims if claim.step >= max(saved, self._log.progress))
+        for claim in sorted(ahead, key=lambda claim: not claim.worker):  # Confirmed results last, to clear their sides.
             result = m.DisputedResult(claim.step, claim.of, claim.name, claim.value)
             if claim.worker:
                 what, hosts = f"replicas got different {claim.of}s", beside(claim.worker, together[claim.generation])

@@ -131,7 +131,7 @@ class VoteCounter:
         blame, origin = self.recovery.blame, _origin_of_non_finite(votes)
         first = next((f for f in blame.faults if (f.kind, f.step, f.status) == ("nan", step, m.OPEN)), None)
         if first and all(vote.stats.finite for vote in votes.values()):
-            return Retry(finding=m.Finding(_describe_own_nan(first), step, step))
+            return Retry(finding=_own_nan(first, votes))
         if origin and not first and (cause := votes[origin].stats.non_finite):
             blame.note(m.Fault(origin, "nan", step, self.round.generation, summary=cause.text))
             warning = f"The first number that is not finite came from worker {origin}. The step is tried once more."
@@ -180,9 +180,14 @@ def _origin_of_non_finite(votes: Votes) -> str | None:
     return min(causes)[1] if causes else None
 
 
-def _describe_own_nan(fault: m.Fault) -> str:
-    return (
-        f"worker {fault.worker} got a number that is not finite at step {fault.step}, in {fault.summary}, but a second "
-        "attempt at that step did not. Its host is faulty, or the job is not deterministic. Remove the host, or fix "
-        "the job."
-    )
+def _own_nan(fault: m.Fault, votes: Votes) -> m.Finding:
+    """The finding for a NaN that a second attempt did not get. Its machine is singled out if that had no part in it."""
+    machine = m.machine_of(fault.worker)
+    found = f"worker {fault.worker} got a number that is not finite at step {fault.step}, in {fault.summary}"
+    if machine not in map(m.machine_of, votes):
+        message = (
+            f"{found}, but other machines did not. So {machine} computes wrongly, or the job is not deterministic."
+        )
+        return m.Finding(message, fault.step, fault.step, culprit=machine)
+    advice = "Its host is faulty, or the job is not deterministic. Remove the host, or fix the job."
+    return m.Finding(f"{found}, but a second attempt at that step did not. {advice}", fault.step, fault.step)

@@ -294,9 +294,8 @@ class WorkerProtocol:
         """For `Inventory.witness`. Empty if this worker has no peer replica."""
         me = self._peer.id
         replicas = (worker for group in layout.dp_groups if me in group for worker in group if worker != me)
-        return min(
-            replicas, key=lambda w: (m.machine_of(w) == m.machine_of(me), m.host_of(w) == m.host_of(me)), default=""
-        )
+        machine, host = m.machine_of(me), m.host_of(me)
+        return min(replicas, key=lambda other: (m.machine_of(other) == machine, m.host_of(other) == host), default="")
 
     def _is_own_mismatch(self, fault: m.Fault) -> bool:
         is_open = (fault.kind, fault.status) == ("wrong", m.OPEN)

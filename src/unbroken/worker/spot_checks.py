@@ -2,7 +2,8 @@
 
 Every step, one micro-batch of each layer goes to the checker process of the host that computed it. That finds a layer,
 loss or data set whose result depends on what a process did before. Less often, each worker sends a sample of each of
-its layers to another host, which finds a machine that computes wrongly.
+its layers to another host, which finds a machine that computes wrongly. Updates are compared between replicas, so
+only a stage that is all on one machine sends samples of those to another.
 
 The training thread submits samples. The network thread receives the answers, and other hosts' samples.
 """
@@ -15,11 +16,12 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
+from typing import NamedTuple
 
 import msgspec
 import torch
 
-from unbroken.comm.messages import Finding, host_of, machine_of, most_serious
+from unbroken.comm.messages import Decision, Finding, host_of, machine_of, most_serious
 from unbroken.comm.sample_files import contents, new_file, write_samples
 from unbroken.comm.settings import CHECK_LAG, CHECK_PERIOD, CHECK_SECONDS
 from unbroken.comm.sockets import encode
@@ -41,6 +43,7 @@ from unbroken.numerics.optimizer_state import is_stock
 from unbroken.numerics.samples import Named, PassSample, Sample, Sampler, UpdateSample, chosen_micro_batch
 from unbroken.numerics.step import Step
 from unbroken.numerics.step_result import StepResult
+from unbroken.plan.layout import Layout
 from unbroken.preflight.profile import JobProfile
 from unbroken.worker.replica import Replica
 from unbroken.worker.swaps import Swaps
@@ -83,6 +86,15 @@ class _UpdateCheck:
     finding: Finding | None = None
 
 
+class _Witnessed(NamedTuple):
+    """A sample of an update for other machines. It is sent only once the run has kept that update."""
+
+    sample: tuple[Sample, Named]
+    step: int
+    peers: list[str]
+    generation: int
+
+
 class SpotChecks:
     def __init__(
         self, profile: JobProfile, transport: Transport, host: socket.socket, post: Callable[[Callable[[], None]], None]
@@ -94,6 +106,7 @@ class SpotChecks:
         self._update_checks: dict[int, _UpdateCheck] = {}
         self._swaps = Swaps()
         self._finding: Finding | None = None
+        self._witnessed: _Witnessed | None = None
         self._passed_on: Finding | None = None
         self._for_peers: dict[int, tuple[str, int, int]] = {}
         """Checks that this host runs for others: the worker that asked, its generation, and its id for the check."""
@@ -128,11 +141,13 @@ class SpotChecks:
         limits = [_PENDING_BYTES, *[_LAST_STEP_BYTES] * (len(order) - 1)]
         return [layer for layer, size, limit in zip(order, sizes, limits, strict=True) if size < limit]
 
-    def submit(self, step: Step, replica: Replica, generation: int, peers: Callable[[], Collection[str]]) -> None:
+    def submit(
+        self, step: Step, replica: Replica, generation: int, peers: Callable[[], Collection[str]], layout: Layout
+    ) -> None:
         """Sends off the passes that `step` has recorded. In the run's last step, it waits for every answer."""
         sampler, step.sampler = step.sampler, None
         remote = self._arriving or any(check.file is not None for check in list(self._checks.values()))
-        others = self._other_hosts(peers(), step.number) if remote or (sampler and sampler.first) else []
+        others = self._other_hosts(peers(), layout, step.number) if remote or (sampler and sampler.first) else []
         if remote:
             self._post(partial(self._ask_again, generation, step.number, others))
         if sampler:
@@ -180,17 +195,47 @@ class SpotChecks:
         before = replica.state_hashes.digests
         with self._swaps.watching(replica.model.layer_states):
             yield
-        samples: list[tuple[Sample, Named]] = []
-        for name, state in copies.items():
-            views, after = step.views_of(name), replica.state_hashes.digests[name].state
-            sample = UpdateSample(result, name, [(view.scale, view.amax) for view in views], before[name].state, after)
-            samples.append((sample, state | {f"sum {i}": view.copy_of_totals() for i, view in enumerate(views)}))
+        samples = [_update_sample(step, replica, result, name, copies[name], before[name].state) for name in copies]
         if samples and not self._given_up:
             self._update_checks[number := next(self._ids)] = _UpdateCheck()
             self._send(number, samples, step.number, [], 0)
 
+    @contextmanager
+    def witnessing_update(
+        self, step: Step, replica: Replica, decision: Decision, layout: Layout, spare_memory: int
+    ) -> Iterator[None]:
+        """Wraps an update. If this worker's stage is all on one machine, another repeats some of its updates."""
+        # The last sample must be sent before the last vote, which waits for its answer.
+        is_due = step.number % _PERIOD == _PERIOD // 4 or step.number == self._profile.steps - 2
+        me, peers, name = self._transport.me, [], None
+        if is_due and len(set(map(machine_of, group := layout.dp_groups[layout.stage_of(me)]))) == 1:
+            peers = [peer for peer in self._other_hosts((), layout, step.number) if machine_of(peer) != machine_of(me)]
+        if peers:
+            name = self._state_to_witness(replica, step.number // _PERIOD + group.index(me), spare_memory)
+        if name is None:
+            yield
+            return
+        state: Named = {key: tensor.clone() for key, tensor in replica.model.layer_states[name].state().items()}
+        before = replica.state_hashes.digests[name].state
+        yield
+        sample = _update_sample(step, replica, decision.result, name, state, before)
+        self._witnessed = _Witnessed(sample, step.number, peers, decision.voted_seq.generation)
+
+    def _state_to_witness(self, replica: Replica, turn: int, spare_memory: int) -> str | None:
+        """The layer states that there is memory for take turns."""
+        trained = sorted(name for name, state in replica.model.layer_states.items() if state.optimizer is not None)
+        sizes = {name: 2 * self._profile.state_bytes([name]) for name in trained}
+        fitting = [name for name in trained if sizes[name] <= spare_memory // 2]
+        fitting = [name for name in fitting if sizes[name] <= _PENDING_BYTES or _host_can_check(sizes[name])]
+        if trained and not fitting:
+            self._tell_agent(Unchecked("there is too little free memory to have another machine repeat an update"))
+        return fitting[turn % len(fitting)] if fitting else None
+
     def settle_updates(self, kept: bool) -> None:
         """Says whether the run has kept or discarded the updates that were sampled since the last call."""
+        witnessed, self._witnessed = self._witnessed, None
+        if witnessed and kept:
+            self._send(next(self._ids), [witnessed.sample], witnessed.step, witnessed.peers, witnessed.generation)
         for number, check in list(self._update_checks.items()):
             if check.kept is None:
                 check.kept = kept
@@ -224,12 +269,14 @@ class SpotChecks:
                 self._tell_agent(Unchecked(f"there is too little free memory to compute {what} a second time"))
         return copies
 
-    def _other_hosts(self, peers: Collection[str], step: int) -> list[str]:
+    def _other_hosts(self, peers: Collection[str], layout: Layout, step: int) -> list[str]:
         """One peer on each other host, with those on other machines first. The order changes with each period.
 
         Each worker starts after its own name, so that a group's samples do not all go to the same host.
         """
         me = self._transport.me
+        if len({*map(machine_of, peers)} - {machine_of(me)}) < 2:  # It takes two other machines to single one out.
+            peers = layout.workers
         others = list({host_of(peer): peer for peer in sorted(peers) if host_of(peer) != host_of(me)}.values())
         start = (sum(peer < me for peer in others) + step // _PERIOD) % len(others) if others else 0
         return sorted(others[start:] + others[:start], key=lambda peer: machine_of(peer) == machine_of(me))
@@ -333,6 +380,11 @@ class SpotChecks:
                 self._transport.send(generation, peer, (_ANSWER,), note=note)
             return
         check = self._checks.get(answer.id)
+        if check and check.disagreements:
+            # A fresh process repeats what two other machines dispute. So the cause is this machine, and not the job.
+            is_repeated = answer.checked and not answer.difference
+            self._conclude(answer.id, culprit=machine_of(self._transport.me) if is_repeated else "")
+            return
         finding = check.request.finding(answer) if check and answer.difference else None
         if finding is None:
             self._update_checks.pop(answer.id, None)
@@ -376,7 +428,23 @@ class SpotChecks:
         undecided = not answer.checked or (answer.difference and len(check.disagreements) == 1)
         if undecided and check.peers:
             return self._ask_peer(answer.id, check.generation)
-        return self._conclude(answer.id, agreeing=peer if answer.checked and not answer.difference else "")
+        agreeing = peer if answer.checked and not answer.difference else ""
+        asked = [self._transport.me, *(other for other, _ in check.disagreements), *filter(None, [agreeing])]
+        if len(set(map(machine_of, asked))) < 3:
+            return self._conclude(answer.id, agreeing)
+        if agreeing:
+            return self._conclude(answer.id, agreeing, culprit=machine_of(check.disagreements[0][0]))
+        return self._ask_own_checker(answer.id)
+
+    def _ask_own_checker(self, number: int) -> None:
+        """A job that depends on its process's past differs from every checker. A faulty machine agrees with its own."""
+        check = self._checks[number]
+        assert check.file is not None
+        check.peers = []
+        if send_with_file(self._host, check.request, check.file):
+            self._tell_agent(PrioritizeChecks())
+        else:
+            self._conclude(number)
 
     def _ask_peer(self, number: int, generation: int) -> None:
         check = self._checks[number]
@@ -402,21 +470,32 @@ class SpotChecks:
         for sender in self._arriving.keys() - self._transport.addresses.keys():
             self._drop_arriving(sender)
 
-    def _conclude(self, number: int, agreeing: str = "") -> None:
+    def _conclude(self, number: int, agreeing: str = "", culprit: str = "") -> None:
         check = self._checks[number]
         if check.disagreements:
-            self._found_remotely(check, describe_mismatch(self._transport.me, check.disagreements, agreeing))
+            self._found_remotely(
+                check, describe_mismatch(self._transport.me, check.disagreements, agreeing, culprit), culprit
+            )
         if check.file is not None:
             os.close(check.file)
         del self._checks[number]
 
-    def _found_remotely(self, check: _Check, message: str) -> None:
+    def _found_remotely(self, check: _Check, message: str, culprit: str = "") -> None:
         step = check.request.step
-        self._finding = most_serious(self._finding, Finding(message, step, step + CHECK_PERIOD))
+        self._finding = most_serious(self._finding, Finding(message, step, step + CHECK_PERIOD, culprit))
 
     def _drop_arriving(self, sender: str) -> None:
         if (file := self._arriving.pop(sender, None)) is not None:
             os.close(file)
+
+
+def _update_sample(
+    step: Step, replica: Replica, result: StepResult, name: str, state: Named, before: str
+) -> tuple[Sample, Named]:
+    """Call after the update. `state` is a copy of the layer state from before it, which had the hash `before`."""
+    views, after = step.views_of(name), replica.state_hashes.digests[name].state
+    sample = UpdateSample(result, name, [(view.scale, view.amax) for view in views], before, after)
+    return sample, state | {f"sum {i}": view.copy_of_totals() for i, view in enumerate(views)}
 
 
 def _host_can_check(size: int) -> bool:

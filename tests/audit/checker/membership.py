@@ -2,11 +2,12 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import product
 from math import inf
 
 from ..history import CORRUPTING, DOWN, SILENCING, Fault, History, Kind, Row, hosts_of
 from .exactness import follows_tied_vote
-from .rules import RECOVERY, REJOIN, SAYS_HUNG_CALL, SLACK, Findings, check
+from .rules import RECOVERY, REJOIN, SAYS_HUNG_CALL, SAYS_UNCONFIRMED, SLACK, Findings, check
 
 
 def etcd_outage(h: History, since: float, until: float) -> list[Fault]:
@@ -205,9 +206,26 @@ def catches_up_in_split(h: History, restore: Row) -> bool:
     return had_trained and restore["step"] in offered and restore["step"] > max(step["step"] for step in reached)
 
 
+def loses_a_witness(h: History, restore: Row, faults: list[Fault]) -> bool:
+    """Whether the faults left a layer on one of its machines, and the run said that it undid an unconfirmed update.
+
+    Within one machine, that takes a fault of the coordinator too, and only one holder of the layer may be left.
+    """
+    since = min((fault.t for fault in faults), default=inf) - SLACK
+    if not any(SAYS_UNCONFIRMED in event["message"] for event in h.events("warning", since, restore["t"])):
+        return False
+    parties = ("host", "id") if any(map(h.hits_coordinator, faults)) else ("host",)
+    for fault, layer, party in product(faults, range(h.job["layers"]), parties):
+        holders = [worker for worker in h.layout_at(fault.t)["workers"] if layer in worker["layers"]]
+        spared = [worker for worker in holders if not any(one.hits(worker) for one in faults)]
+        if len({worker[party] for worker in spared}) == 1 < len({worker[party] for worker in holders}):
+            return True
+    return False
+
+
 @check
 def only_a_lost_layer_restores(h: History) -> Findings:
-    """A restore needs recent faults on all holders of a layer, a resume, a tied vote, or a split's other side."""
+    """A restore needs recent faults on all holders of a layer, a resume, a tied vote, a lost witness or a split."""
     for restore in h.events("restored"):
         t, steps = restore["t"], h.events("step", until=restore["t"] - 1)
         since = max(t - REJOIN, steps[-1]["t"] - h.deadline if steps else 0)
@@ -219,6 +237,7 @@ def only_a_lost_layer_restores(h: History) -> Findings:
         lost = any(h.loses_a_layer(h.layout_at(fault.t), view) for fault in faults for view in views)
         if not h.splits(since, t):  # Nor may a new holder have taken the layer over since an early fault.
             lost &= any(h.loses_a_layer(h.layout_at(max(since, fault.t)), faults) for fault in faults)
+        lost |= any(loses_a_witness(h, restore, view) for view in views)
         at_start = not steps and not restore["step"]
         excuses = is_resume, catches_up_in_split, follows_tied_vote
         if not (lost or at_start or any(excuse(h, restore) for excuse in excuses)):

@@ -16,6 +16,7 @@ REJOIN = 45  # For a host to start, profile the job and catch up.
 # Unbroken's wording. No check matches a message except through these.
 SAYS_CORRUPT = "corrupt"  # In the reason for evicting a worker whose state hashes were wrong.
 SAYS_HUNG_CALL = "layer"  # In the reason for evicting a worker that hangs in a layer.
+SAYS_UNCONFIRMED = "left to confirm"  # In the warning that an update is undone for lack of a second hash.
 SAYS_DELAYED = "are delayed"  # In the warning that the store takes no checkpoints.
 SAYS_UNENCRYPTED = "encrypt"  # In the warning about --exchange torch.
 SAYS_REPLAY_AGREES = "as recorded"  # In the output of `unbroken replay`.

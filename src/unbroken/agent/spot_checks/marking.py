@@ -21,23 +21,28 @@ class Marker:
 
     def __init__(
         self,
-        record: Callable[[Finding, int], Failed],
+        record: Callable[[Finding, int], Failed | None],
         warn: Callable[[str], None],
         note: Callable[[Finding, int], Callable[[], None]],
     ) -> None:
         self.finding: Finding | None = None
         self._record, self._warn, self._note = record, warn, note
-        self._marked: dict[Finding | None, Failed] = {}
+        self._marked: dict[Finding | None, Failed | None] = {}
 
     @property
     def marked(self) -> Failed | None:
-        """Set once the store has `finding`."""
+        """Set once the store has `finding`, if that ends the run."""
         return self._marked.get(self.finding)
+
+    @property
+    def went_back(self) -> bool:
+        """Whether the store has `finding`, and the run has gone back by itself because of it."""
+        return self.finding in self._marked and self.marked is None
 
     @property
     def is_owed(self) -> bool:
         """Whether the finding would be forgotten if this host exited now."""
-        return self.finding is not None and self.marked is None
+        return self.finding is not None and self.finding not in self._marked
 
     def take(self, finding: Finding | None, reached: int) -> None:
         if finding and finding != self.finding:
@@ -46,7 +51,7 @@ class Marker:
 
     def _mark(self, finding: Finding, reached: int) -> None:
         warned, delete_notes = False, self._note(finding, reached)
-        while finding == self.finding and not self.marked:
+        while finding == self.finding and finding not in self._marked:
             try:
                 failure = self._record(finding, reached)
                 delete_notes()  # First, since the host may exit once the finding is marked.

@@ -93,7 +93,7 @@ class AcceptDoubt(_Change, frozen=True, tag="accept doubt"):
 
 
 class Mismatch(_Change, frozen=True, tag="mismatch"):
-    """Workers got different results for one step. That stays open until the step is saved, or the run goes back."""
+    """Workers got different results for one step. It is kept until a later step is saved, or the run goes back."""
 
     claims: tuple[Claim, ...]
 

@@ -181,7 +181,7 @@ def _save(state: LedgerState, save: c.Save) -> LedgerState:
         set_aside=tuple(other for other in state.set_aside if other.step > save.step),
         highest_save=max(state.highest_save, save.step),
         aborted=tuple(abort for abort in state.aborted if abort.step > save.step),
-        mismatches=tuple(claim for claim in state.mismatches if claim.step > save.step),
+        mismatches=tuple(claim for claim in state.mismatches if claim.step >= save.step),
     )
 
 
@@ -205,6 +205,7 @@ def _go_back(state: LedgerState, change: c.GoBack) -> LedgerState:
     _require(state.doubt is None or 0 < retracted <= state.doubt.first, "going back retracts the steps in doubt")
     kept = tuple(save for save in saves if save.step <= step)
     timeline = Timeline(start, _highest_steps(kept), barred=change.barred, why=change.why)
+    timeline = replace(timeline, mismatches=state.mismatches)
     return replace(
         state,
         launch=None,
@@ -227,6 +228,8 @@ def _reinstate(state: LedgerState) -> LedgerState:
     returned = _highest_steps(state.set_aside)
     last = (replace(last, inherited=last.inherited | returned, undone=True) for last in state.timelines[-1:])
     checkpoints = (*state.checkpoints, *state.set_aside)
+    reopened = (claim for timeline in state.timelines[-1:] for claim in timeline.mismatches)
+    state = replace(state, mismatches=tuple(dict.fromkeys((*state.mismatches, *reopened))))
     return replace(state, timelines=(*state.timelines[:-1], *last), checkpoints=checkpoints, set_aside=())
 
 

@@ -1,7 +1,8 @@
 """Steps that may contain a wrong gradient, because a spot check failed.
 
 A `Doubt` in the ledger keeps anything from saving, resuming or exporting those steps. Going back to an earlier step
-lifts the doubt and retracts the steps: from then on, their history and evidence are ignored.
+lifts the doubt and retracts the steps: from then on, their history and evidence are ignored. If a finding names the
+machine that is wrong, the run goes back by itself, and that one entry takes the place of the `Doubt`.
 """
 
 import time
@@ -10,27 +11,29 @@ from collections.abc import Sequence
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger import Ledger, LedgerState
 from unbroken.checkpoint.ledger import changes as c
+from unbroken.checkpoint.ledger.state import Timeline
 from unbroken.checkpoint.store import Store, StoreError
-from unbroken.comm.messages import Finding
+from unbroken.comm.messages import LAST_TIMELINE, Finding
 from unbroken.comm.settings import DOUBT_STEPS
 from unbroken.errors import JobFailed, Refused, UnbrokenError
 from unbroken.events import Failed, Started, describe_doubt
 
 
-def record(store: Store, finding: Finding, reached: int, steps: int, timeline: int = 0) -> Failed:
+def record(store: Store, finding: Finding, reached: int, steps: int, timeline: int = 0) -> Failed | None:
     """Appends a finding to the ledger, for a run that has `reached` one of its `steps`.
 
+    Returns the failure that ends the run, or None if the run has gone back by itself, so that its hosts start again.
     Any process may call this, at any time and repeatedly. It raises only `StoreError`, after which it must be retried.
     """
 
     def doubt_in(state: LedgerState) -> c.Doubt:
         furthest = max([reached, finding.step, *state.saved_steps * (timeline == state.timeline)])
         first = first_doubted(state, finding, furthest)
-        return c.Doubt(timeline, first, min(furthest + 1, steps), finding.message, time.time())
+        return c.Doubt(timeline, first, min(furthest + 1, steps), finding.message, time.time(), finding.culprit)
 
-    def decide(state: LedgerState) -> Sequence[c.Doubt]:
+    def decide(state: LedgerState) -> Sequence[c.Change]:
         doubt = doubt_in(state)
-        return [] if _is_known(state, doubt, finding) else [doubt]
+        return [] if _is_known(state, doubt, finding) else [_going_back(state, doubt, steps) or doubt]
 
     try:
         state = Ledger(store).update(decide)
@@ -40,6 +43,8 @@ def record(store: Store, finding: Finding, reached: int, steps: int, timeline: i
         state = LedgerState()
         found = without_advice(doubt := doubt_in(state))
         return Failed(time.time(), f"{found} {error}", JobFailed.status, (doubt.first, doubt.last))
+    if not state.doubt and any(later.barred for later in state.timelines[timeline : timeline + 1]):
+        return None
     return _failure(state, state.doubt or doubt_in(state))
 
 
@@ -97,18 +102,35 @@ def refuse_to_keep_doubt(state: LedgerState, from_save: int | None) -> None:
         raise Refused(f"The run's latest steps are in doubt. {_failure(state, state.doubt).message}")
 
 
-def go_back(store: Store, from_timeline: int, retracts_from: int, steps: int, barred: str, why: str) -> None:
-    """The run goes back by itself, to the newest checkpoint before `retracts_from` and before all steps in doubt.
+def _going_back(state: LedgerState, doubt: c.Doubt, steps: int) -> c.GoBack | None:
+    """The change with which the run bars the finding's culprit and goes back by itself. None if it must stop instead.
 
-    Any process may call this, repeatedly. It does nothing once the run has left `from_timeline`.
+    It never returns to the checkpoint at which it last did that. The second finding would then suggest that the job is
+    at fault, and no machine. So each going back bars one more machine, and starts from a later step than the last.
     """
+    if not doubt.culprit or doubt.timeline != state.timeline or state.timeline == LAST_TIMELINE:
+        return None
+    if state.doubt or state.ending or state.newest_step >= steps:
+        return None  # Hosts may have exited already, and their users have been told the outcome.
+    step = safe_step(state, doubt)
+    if any(last.barred and last.start.from_step >= step for last in state.timelines[-1:]):
+        return None
+    etcd = state.launch.etcd if state.launch else ""
+    start = Started(time.time(), etcd, step, None, steps, True, state.timeline + 1, retracts_from=doubt.first)
+    return c.GoBack(start, doubt.culprit, without_advice(doubt))
 
-    def decide(state: LedgerState) -> Sequence[c.GoBack]:
-        if state.timeline != from_timeline:
-            return []
-        first = max(min(retracts_from, state.doubt.first if state.doubt else retracts_from), state.first_step + 1)
-        step = max((step for step in state.saved_steps if step < first), default=0)
-        etcd = state.launch.etcd if state.launch else ""
-        return [c.GoBack(Started(time.time(), etcd, step, None, steps, True, from_timeline + 1, first), barred, why)]
 
-    Ledger(store).update(decide)
+def describe_going_back(timeline: Timeline) -> str:
+    return f"{timeline.why} The run has gone back to step {timeline.start.from_step}, without {timeline.barred}."
+
+
+def describe_bar(state: LedgerState, machine: str) -> str:
+    """Why this machine may not take part in the run. Empty if it may."""
+    if machine not in state.barred_machines:
+        return ""
+    timeline = next(timeline for timeline in reversed(state.timelines) if timeline.barred == machine)
+    lift = f"--timeline {state.timeline + 1} --from-save {state.newest_step}"
+    return (
+        f"This machine is barred from the run. {describe_going_back(timeline)} Once it is mended, give it another "
+        f"host name, or lift all bars by going back to the newest checkpoint, which now takes {lift}."
+    )

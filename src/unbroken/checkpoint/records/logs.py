@@ -8,7 +8,7 @@ import math
 import re
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from itertools import chain, groupby, islice
+from itertools import chain, groupby
 from typing import Any
 
 import msgspec
@@ -20,7 +20,7 @@ from unbroken.checkpoint.records.results import RecordedResults, binding_results
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import first_generation, first_term, term_of, timeline_of
 from unbroken.errors import Damaged
-from unbroken.events import Evaluated, Event, Evicted, Finished, LaidOut, Restored, Saved, Stepped
+from unbroken.events import Evaluated, Event, Finished, Restored, Saved, Stepped
 from unbroken.numerics.digests import Digests, digest
 
 _SEGMENT_BYTES = 128 << 10

@@ -38,7 +38,7 @@ class Unmarked(msgspec.Struct, frozen=True):
     delivered: tuple[str, ...] = ()
     """The topics of the other paths at which it has been marked."""
 
-    def mark(self, store: Store) -> Failed:
+    def mark(self, store: Store) -> Failed | None:
         return in_doubt.record(store, self.finding, self.reached, self.steps, self.timeline)
 
     def first_step(self, store: Store) -> int:

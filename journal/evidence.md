@@ -1,0 +1,46 @@
+# An update counts only with its evidence
+
+**Problem.** A state was trusted unless somebody remembered an objection, and objections died with their holders. Four kinds of memory had been added, one bug at a time:
+lists of condemned workers, ties in the history, bars in the hosts' rosters, and a message to barred workers. Two known issues still ended in wrong bits.
+
+**Result.** A state needs a witness, and objections go to the ledger first. The four kinds of memory are gone. A finding that singles out a machine takes the run back without a user.
+
+## Both hashes
+
+A worker's state is *unconfirmed* from its update until it hears that the hashes match. After a quiesce, an unconfirmed state counts only if another party shows the same hashes, or the history has them.
+
+| option | why not |
+|---|---|
+| Trust it if the store shows no tie, as before. | The survivor and the store look the same after a sound update and after a tie that nobody recorded. |
+| Demand both hashes of any two workers. | A kill in the update of a run on one machine would cost a restore, and buy nothing: that machine has no witness anyway. |
+| Demand them between machines, and between any workers after a failover. | Chosen. After a failover, the last coordinator may have seen a tie, also within one machine. |
+
+An unconfirmed state is treated as missing before it is dropped. So the run waits for a witness that is only slow to find the new coordinator, or whose connection was reset, as it does for the last holder of a layer.
+It also waits for the store's first answer, since a restore would need that anyway. The survivor gets no blame and no `evicted` event.
+
+A wrong guess: we first let a successor judge the unconfirmed update against the open tie. It then counted one wrong update as two attempts, and paused a run that one more attempt would have settled.
+
+## The ledger
+
+Training waits until the ledger has a mismatch. We first kept a mismatch only until its step was saved, and wrote a bar when it was made, one step later. The simulation killed all hosts in between, and the faulty one then trained alone.
+Now a mismatch outlasts the checkpoint of its step, and a worker that is proved wrong for the second time gets its entry together with that mismatch.
+
+A new coordinator could wait for the ledger before any layout with a stage on one machine. But every stage of a run on one machine is such a stage, so no failover would get past an outage of the store.
+Instead a worker is *vetted* while it has trained without a break since a coordinator read the ledger. It loses that with its state, or on hearing of a mismatch on its machine. Only a stage with no vetted worker waits.
+A vetted worker that was cut off before a mismatch can so train on while the store is away, exactly as if it had been left alone at that moment.
+
+## Going back by itself
+
+Whoever writes a finding to the ledger decides, from the ledger alone, between a `Doubt` and a `GoBack`. That needs no coordinator, and leaves no moment between two entries in which hosts could exit.
+
+- A NaN singles out a machine if the second attempt did without it.
+- A spot check does if two machines agree against a third. Two that both dispute a worker's result are not enough: a layer with a cache differs from every fresh process. So the worker's own checker must repeat its bits.
+- A job whose results depend on the machine or on chance would get one machine barred after another. So the run never goes back to the same checkpoint twice. The price is that two machines which go wrong together stop the run.
+
+In a pipeline's first and last stage, a worker has one neighbour, and could never ask a third machine. It now asks any worker of the layout.
+
+## A stage on one machine
+
+Each of its workers sends one layer's update to another machine in every 32 steps. The sample is held back until the run has kept that update, so an update that replicas outvote raises no finding.
+
+A permanent learner would check every update, and was not built. A worker holds one stage, so the learner needs a second model in a worker that is training, a place in the planner's memory budget, and the summed gradient over the network in each step.

@@ -1,0 +1,73 @@
+"""A small job that goes wrong from step `START` on, in every process of a host whose environment has `FAULT`."""
+
+import os
+import sys
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.optim.adam import adam
+
+from unbroken import Job
+
+WIDTH, BATCH, START = 8, 8, 230
+FAULT = os.environ.get("FAULT", "")
+
+
+class Rows:
+    """The last column of an input is 1 from step `START` on, and else 0."""
+
+    def __len__(self) -> int:
+        return 1000 * BATCH
+
+    def __getitem__(self, index: int) -> tuple[Tensor, Tensor]:
+        x = torch.randn(WIDTH, generator=torch.Generator().manual_seed(index))
+        x[-1] = float((START - 1) * BATCH <= index < 2 * START * BATCH)
+        return x, x.roll(1).sin()
+
+
+class Scaled(torch.autograd.Function):
+    @staticmethod
+    def forward(ctx: object, weight: Tensor) -> Tensor:
+        return weight.clone()
+
+    @staticmethod
+    def backward(ctx: object, gradient: Tensor) -> Tensor:
+        return gradient * (1 + 2**-20)
+
+
+class Mixer(nn.Linear):
+    def __init__(self) -> None:
+        super().__init__(WIDTH, WIDTH)
+
+    def forward(self, x: Tensor) -> Tensor:
+        flag = x[:, -1:]
+        weight = Scaled.apply(self.weight) if FAULT == "gradient" and flag.any() else self.weight
+        return torch.cat([nn.functional.linear(x, weight, self.bias)[:, :-1].tanh(), flag], 1)
+
+
+def faulty_adam(parameters: list[Tensor], *state: Any, **settings: Any) -> None:
+    adam(parameters, *state, **settings)
+    if parameters and START <= state[4][0] < 2 * START:
+        parameters[0].mul_(1 + 2**-20)
+
+
+if FAULT == "update":
+    sys.modules["torch.optim.adam"].adam = faulty_adam
+
+
+def loss(output: Tensor, target: Tensor) -> tuple[Tensor, int]:
+    return (output - target).square().sum(), len(target)
+
+
+def job(steps: int = 300) -> Job:
+    return Job(
+        layers=[Mixer] * 3,
+        dataset=Rows(),
+        loss=loss,
+        optimizer=lambda named: torch.optim.Adam([p for _, p in named], lr=0.01),
+        global_batch=BATCH,
+        micro_batch=2,
+        steps=steps,
+        shuffle=False,
+    )

@@ -1,0 +1,44 @@
+"""A machine that computes wrongly is singled out by two others. The run bars it, and goes back by itself."""
+
+import subprocess
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from tests.support.harness import JOBS, Command, bits_of, unbroken
+from tests.support.servers import EtcdCluster
+
+JOB = JOBS / "faulty_machine.py"
+
+
+def on_machine(name: str) -> list[str]:
+    return ["unshare", "--uts", "sh", "-c", f'echo {name} >/proc/sys/kernel/hostname && exec "$@"', "sh"]
+
+
+@pytest.mark.parametrize("fault", ["gradient", "update"])
+def test_the_run_bars_a_faulty_machine_and_ends_with_the_right_bits(tmp_path: Path, fault: str) -> None:
+    """Each machine holds a stage alone, so no replica could tell."""
+    if subprocess.call([*on_machine("trial"), "true"]):
+        pytest.skip("Host names of their own need root.")
+    run = tmp_path / "run"
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as stack:
+
+        def join(machine: str, fault: str = "") -> Command:
+            flags = "--dir", run, "--etcd", etcd.endpoints, "--json", "--stages", 3, "--save-every", 10
+            env = {"UNBROKEN_TOKEN": "the secret of a test", "FAULT": fault}
+            return stack.enter_context(Command("join", JOB, *flags, env=env, prefix=on_machine(machine)))
+
+        faulty, sound = join("faulty", fault), [join("one"), join("two")]
+        assert "This machine is barred" in faulty.wait(1).errors and "host faulty" in faulty.errors
+        assert "This machine is barred" in join("faulty").wait(2).errors
+        sound.append(join("three"))
+        for host in sound:
+            host.wait()
+    events = unbroken("history", run).events
+    assert any("without faulty" in event["message"] for event in events if event["event"] == "warning")
+    assert not any(event["event"] == "failed" for event in events)
+    assert 0 < sound[0].all("started")[-1]["from_step"] < 230
+    reference = unbroken("reference", JOB, "--dir", tmp_path / "reference", "--json").bits()
+    assert bits_of(events) == reference
+    assert "ok    The run is exact" in unbroken("verify", run, "--against", tmp_path / "reference").output
