@@ -61,7 +61,14 @@ We found both by reading, and no compared seed showed either. A worker could be 
 - We aimed at 4,000 lines, from 4,266, and have 4,327. Merging the trackers and the small files saved less than the
   transition table, the parts' constructors and plainer comments cost. We found little dead code.
 
+## Phases in place of flags
+
+`CommitProtocol` had grown to 791 lines and 18 state fields, and `_after_quiesce` had 19 returns. Each round now has a `Phase`, with a table of which may follow which.
+What follows a quiesce is `next_action`, a pure function of a `Situation`, which a test tries on every combination of its facts. Stops, endings, evaluations, the counting of votes and
+disputes each moved to a part that returns a verdict, and never starts a round itself. The transcripts of 3,208 seeds, from 19 ranges, were the same before and after.
+
+Gathering the members stayed outside the pure function. It evicts and calls in workers between its questions, and another order would have changed the transcripts.
+
 ## What remains
 
-A few fields are still set from outside their part: `Balancer.layout`, `StepLog.saved`, `Recovery.may_repair` and
-`corrupt`, the members of `Round`, and the clock and world size in `Membership`.
+A few fields are still set from outside their part: `Balancer.layout`, `StepLog.saved`, `Recovery.corrupt`, the members of `Round`, and the clock and world size in `Membership`.

@@ -10,6 +10,8 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** It also goes to each doubted worker that joins or comes back. A worker that has not reached the coordinator before all who know of the bar die is [another bug](bar-dies-with-all-who-knew.md).
 
+Bars have since [moved to the ledger](../evidence.md), and `Barred` is gone.
+
 **Test.** `tests/simulation/test_bad_hosts.py::test_a_barred_host_s_restarted_worker_hears_of_the_bar`.
 
 **Cost.** One message for each such worker.

@@ -307,7 +307,7 @@ class Blame:
     # Surviving every process: see evidence.py.
 
     def offenders(self) -> list[m.Bar]:
-        """The bars for wrong results. A worker that was proved wrong twice has one of no length until it gets its own."""
+        """The bars for wrong results. A worker that was proved wrong twice has one at once, if of no length."""
         judged = {claim.step for fault, claim in self.claims().items() if fault.status == m.CLEARED}
         lost = (f for f in self.faults if f.claim and (f.status == m.CLOSED or f.claim.step in judged))
         wrong = by_scope(lost)

@@ -39,10 +39,8 @@ def record(store: Store, finding: Finding, reached: int, steps: int, timeline: i
         state = Ledger(store).update(decide)
     except StoreError:
         raise
-    except UnbrokenError as error:  # The ledger is damaged, so nothing can resume from it either.
-        state = LedgerState()
-        found = without_advice(doubt := doubt_in(state))
-        return Failed(time.time(), f"{found} {error}", JobFailed.status, (doubt.first, doubt.last))
+    except UnbrokenError as error:  # The user may mend a damaged ledger, so the finding must not count as recorded.
+        raise StoreError(str(error)) from error
     if not state.doubt and any(later.barred for later in state.timelines[timeline : timeline + 1]):
         return None
     return _failure(state, state.doubt or doubt_in(state))
