@@ -106,18 +106,20 @@ def test_a_new_coordinator_does_not_put_off_a_timed_checkpoint(tmp_path: Path) -
         trial.finish(run)
 
 
-def test_the_coordinator_and_a_worker_killed_between_a_decision_and_its_update(tmp_path: Path) -> None:
+@pytest.mark.parametrize("workers", [4, 6])
+def test_the_coordinator_and_a_worker_killed_between_a_decision_and_its_update(tmp_path: Path, workers: int) -> None:
+    """The others' update counts if two of them can compare it."""
     with Trial(tmp_path, *TWO_STAGES) as trial:
-        run = trial.run(4)
-        layout = settled(run, 4)
-        since, victim = len(run.events), dp_groups(layout)[0][0]
+        run = trial.run(workers)
+        layout = settled(run, workers)
+        since, (victim, *replicas) = len(run.events), max(dp_groups(layout), key=len)
         trial.arm("decided", "freeze", only=victim).fired()
         for pid in (boss(layout), victim):
             os.kill(pid, signal.SIGKILL)
         replaced(run, layout, {boss(layout), victim}, since)
-        assert victim in evictions(run)
+        assert evictions(run).keys() == {victim}
         trial.finish(run)
-        assert not run.all("restored")
+        assert len(run.all("restored")) == (len(replicas) == 1)
 
 
 @pytest.mark.parametrize("save_every", ["5", "1h"])
