@@ -29,6 +29,12 @@ A new coordinator could wait for the ledger before any layout with a stage on on
 Instead a worker is *vetted* while it has trained without a break since a coordinator read the ledger. It loses that with its state, or on hearing of a mismatch on its machine. Only a stage with no vetted worker waits.
 A vetted worker that was cut off before a mismatch can so train on while the store is away, exactly as if it had been left alone at that moment.
 
+## A simpler rule for ties, which lost
+
+We meant to shrink `ties.py` to one rule: a majority wins, and a tie is computed again and then stops the run. So we took out what goes beyond it: workers that change places so that a third party computes the
+disputed result, the ranking of layouts that only repeat a tie, and the exception for a side that has won another dispute. That saved 40 lines. No wrong bit appeared, but 50 of 394 scripted cases, in 13 tests, then failed or paused
+although enough sound hosts were there. In some of those, a single passing error and a restart ended the run. We kept the layouts' part. The rest of the file decides which results count, and each rule there has a test with wrong bits.
+
 ## Going back by itself
 
 Whoever writes a finding to the ledger decides, from the ledger alone, between a `Doubt` and a `GoBack`. That needs no coordinator, and leaves no moment between two entries in which hosts could exit.
