@@ -3,6 +3,7 @@
 import dataclasses
 from collections import Counter
 from collections.abc import Callable
+from functools import reduce
 
 import pytest
 from msgspec.structs import replace
@@ -18,6 +19,8 @@ from tests.simulation.test_stops import build_slowly
 from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE
 from unbroken import events
+from unbroken.checkpoint.ledger import changes as c
+from unbroken.checkpoint.ledger.state import LedgerState, apply
 from unbroken.checkpoint.records.results import binding_results
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
@@ -429,6 +432,14 @@ def test_one_wrong_update_on_one_machine_is_got_past_although_hosts_are_restarte
     if restarted == "all":
         script.leader.kill()
     script.finish()
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_a_going_back_ends_a_mismatch_in_the_ledger_unless_it_is_refused(is_refused: bool) -> None:
+    claims = (events.Claim("h0-a-0-0", 1, 9, "update", "0", "x"), events.Claim("h1-a-0-0", 1, 9, "update", "0", "y"))
+    changes = [c.Save(4, 0, "", ""), c.Save(8, 0, "", ""), c.Mismatch(claims)]
+    changes += [c.GoBack(events.Started(0, None, 4, None, 14, timeline=1)), *[c.Reinstate()] * is_refused]
+    assert reduce(apply, changes, LedgerState()).mismatches == claims * is_refused
 
 
 @pytest.mark.parametrize("then", ["nothing", "a refusal", "a checkpoint and a refusal"])

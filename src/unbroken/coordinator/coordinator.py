@@ -10,9 +10,8 @@ from functools import cache
 from msgspec.structs import replace
 
 from unbroken import events
-from unbroken.checkpoint.ledger import LedgerState
+from unbroken.checkpoint.ledger.state import LedgerState
 from unbroken.checkpoint.manifest import Manifest, describe_beyond_the_end
-from unbroken.checkpoint.records.in_doubt import describe_going_back
 from unbroken.checkpoint.records.results import RecordedResults
 from unbroken.comm import messages as m
 from unbroken.comm.timings import Stopwatch, timeout_scale
@@ -451,7 +450,7 @@ class Coordinator:
         self.recovery.evidence.read(state)
         for timeline in state.timelines[-1:]:
             if timeline.barred and timeline.start.from_step == state.newest_step:
-                self.out.emit(events.Warned(self.out.wall, describe_going_back(timeline)))
+                self.out.emit(events.Warned(self.out.wall, timeline.describe()))
 
     def evidence_recorded(self, request: RecordEvidence) -> None:
         self.recovery.evidence.recorded(request)

@@ -12,8 +12,8 @@ from itertools import islice
 
 from msgspec.structs import astuple
 
-from unbroken.checkpoint.ledger import LedgerState
 from unbroken.checkpoint.ledger import changes as c
+from unbroken.checkpoint.ledger.state import LedgerState
 from unbroken.comm import messages as m
 from unbroken.coordinator.blame import Blame
 from unbroken.coordinator.effects import EffectQueue, RecordEvidence

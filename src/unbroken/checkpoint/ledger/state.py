@@ -35,6 +35,10 @@ class Timeline(msgspec.Struct, frozen=True, omit_defaults=True):
     mismatches: tuple[Claim, ...] = ()
     """Those that were open when it began. They count again if its checkpoints are reinstated."""
 
+    def describe(self) -> str:
+        """For a timeline that the run began by itself."""
+        return f"{self.why} The run has gone back to step {self.start.from_step}, without {self.barred}."
+
     def trusted_after(self, trusted: int) -> int:
         """`LedgerState.trusted` on this timeline, given that of the one before."""
         # With --retract, the user may choose a step that the spot checks have yet to get past.
@@ -204,8 +208,7 @@ def _go_back(state: LedgerState, change: c.GoBack) -> LedgerState:
     _require(not 0 < retracted <= step, "a timeline begins before the steps that it retracts")
     _require(state.doubt is None or 0 < retracted <= state.doubt.first, "going back retracts the steps in doubt")
     kept = tuple(save for save in saves if save.step <= step)
-    timeline = Timeline(start, _highest_steps(kept), barred=change.barred, why=change.why)
-    timeline = replace(timeline, mismatches=state.mismatches)
+    timeline = Timeline(start, _highest_steps(kept), barred=change.barred, why=change.why, mismatches=state.mismatches)
     return replace(
         state,
         launch=None,

@@ -11,7 +11,6 @@ from collections.abc import Sequence
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger import Ledger, LedgerState
 from unbroken.checkpoint.ledger import changes as c
-from unbroken.checkpoint.ledger.state import Timeline
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm.messages import LAST_TIMELINE, Finding
 from unbroken.comm.settings import DOUBT_STEPS
@@ -118,10 +117,6 @@ def _going_back(state: LedgerState, doubt: c.Doubt, steps: int) -> c.GoBack | No
     return c.GoBack(start, doubt.culprit, without_advice(doubt))
 
 
-def describe_going_back(timeline: Timeline) -> str:
-    return f"{timeline.why} The run has gone back to step {timeline.start.from_step}, without {timeline.barred}."
-
-
 def describe_bar(state: LedgerState, machine: str) -> str:
     """Why this machine may not take part in the run. Empty if it may."""
     if machine not in state.barred_machines:
@@ -129,6 +124,6 @@ def describe_bar(state: LedgerState, machine: str) -> str:
     timeline = next(timeline for timeline in reversed(state.timelines) if timeline.barred == machine)
     lift = f"--timeline {state.timeline + 1} --from-save {state.newest_step}"
     return (
-        f"This machine is barred from the run. {describe_going_back(timeline)} Once it is mended, give it another "
+        f"This machine is barred from the run. {timeline.describe()} Once it is mended, give it another "
         f"host name, or lift all bars by going back to the newest checkpoint, which now takes {lift}."
     )
