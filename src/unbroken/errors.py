@@ -48,7 +48,9 @@ class MustStartAgain(UnbrokenError):
 class WentBack(MustStartAgain):
     """The run has begun a later timeline than this process's, so nothing that this process holds may be used."""
 
-    def __init__(self, cause: str = "Another host has taken the run back (--from-save, or a backup)") -> None:
+    def __init__(
+        self, cause: str = "Another host has taken the run back (for --from-save, a backup or a finding)"
+    ) -> None:
         super().__init__(f"{cause}, so this host starts again.")
 
 

@@ -243,7 +243,7 @@ class Supervisor:
             self._handle_event(event)
         self._tend_setbacks(now)
         # Read first: the watch looks for the run's end before it sets its error.
-        superseded = WentBack() if self.marker.went_back else self.watch.error
+        superseded = WentBack("A finding has taken the run back") if self.marker.went_back else self.watch.error
         if self.finish.event:
             self._handle_event(self.finish.event)
         if superseded and not (self._ended or self.signals.received):  # A host that exits still ends its checks.
