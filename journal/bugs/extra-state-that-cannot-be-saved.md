@@ -1,6 +1,6 @@
 # Extra state that a checkpoint cannot hold was assumed constant, even if the optimizer changed it
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: fixed.
 
 **How it showed.** A layer whose `get_extra_state` returns an object with a gain, which the optimizer lowers at each step, passed the preflight. A resume puts the gain back to the builder's.
 
@@ -8,7 +8,7 @@ Severity: wrong answer. Status: open.
 
 **Cause.** What cannot be flattened is saved as nothing, so that sound layers with a constant object can train.
 
-**Fix.** The preflight makes an update, undoes it as a checkpoint would, and compares a hash of the object's contents. It then makes 53 updates, resumes a new layer from them, and compares a pass of both.
+**Tried first.** The preflight makes an update, undoes it as a checkpoint would, and compares a hash of the object's contents. It then makes 53 updates, resumes a new layer from them, and compares a pass of both.
 That needs no look into the object. If either differs, the job is refused.
 
 A change that only a later update makes is left to the spot checks, which load a new layer as a resume does, in every step. They stop the run unless the change shows only in [micro-batches that they do not sample](sampling-misses-rare-faults.md).
@@ -17,7 +17,6 @@ Saving only an object's plain attributes would miss other objects, and would mak
 
 **Left to try.** The argument holds for an opaque object, but not for a plain one like that above. Its numbers and tensors could be saved as those of an optimizer's helpers are, and be left out of the replicas' hashes.
 
-**Test.** `tests/numerics/test_extra_state.py::test_an_update_may_not_change_what_a_checkpoint_cannot_hold`, whose case `much-later` is expected to fail, and
-`tests/preflight/test_recompute.py::test_a_late_change_of_extra_state_that_no_checkpoint_holds_is_found`.
+**Fix.** Every update by the job's own code is followed by a comparison of the extra state that no checkpoint holds. Any change is refused at that step.
 
-**Cost.** Up to 1 s of updates, a build and two passes in the preflight, for a kind of layer with such state and an optimizer of the user's.
+**Test.** `test_an_update_may_not_change_what_a_checkpoint_cannot_hold` in `tests/numerics/test_extra_state.py`, for "much-later".

@@ -1,6 +1,6 @@
 # A resume loses an optimizer's tensors in a global
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: fixed.
 
 **How it showed.** An average of the weights in a global dictionary, which is copied back once at update 121, was accepted and not saved.
 
@@ -8,7 +8,7 @@ Severity: wrong answer. Status: open.
 
 **Cause.** A global, or an object that all layers' optimizers share, belongs to no layer state. The same goes for a container or an object that a builder puts on a parameter, since the preflight's miniatures share it. Its contents depend on the layout.
 
-**Fix.** In part. The preflight collects up to 32 numbers that the optimizer's code compares its counts with, or can reach. It moves a miniature's counts to each of them, and resumes there.
+**Tried first.** In part. The preflight collects up to 32 numbers that the optimizer's code compares its counts with, or can reach. It moves a miniature's counts to each of them, and resumes there.
 If the weights then differ, and again after up to 5,000 real updates, the job is refused. That second trial spares a sound job whose cache the jump has left stale.
 
 What is left is state that acts only on rare gradients, at real sizes, or at a count that none of those numbers tells, and a snapshot that is used over 5,000 updates after it was taken.
@@ -18,6 +18,6 @@ A check [after the event](function-swapped-by-a-gradient.md) comes too late here
 That stopped a run at the update that copied an average back. But a snapshot that a resume had lost was missing in the checker too, and that run finished with other bits.
 It also harmed a sound job that logs from such an average in one rare update: the checker added 15 false lines to its 3. So we did not keep it.
 
-**Test.** `tests/checkpoint/test_held_state.py::test_a_copy_of_the_weights_in_a_global_is_refused_if_it_acts`. `test_a_copy_in_a_global_that_acts_on_rare_gradients_is_refused` is expected to fail.
+**Fix.** [The sealed update](../sealed-update.md) follows the globals that the update's code names, and refuses any change to them.
 
-**Cost.** For an optimizer of the user's, one more process for each of the first three layers of a kind, and about ten small updates for each number. They cannot change files or use the network.
+**Test.** `test_exact_or_refused_but_never_wrong` in `tests/numerics/test_sealed_update.py`, for "SharedAndActsByChance".

@@ -41,10 +41,10 @@ class Job:
         Returns the sum of the losses, never their mean, and the number of items summed, such as tokens. A step's loss
         and gradient are the sum over the global batch divided by the total count (or by 1, if that is 0).
         Example: `lambda output, target: (cross_entropy(output, target, reduction="sum"), len(target))`
-    optimizer: `(list of (name, parameter)) -> Optimizer`
-        Called for each layer and each tied weight that has trainable parameters. They are named as in
-        `nn.Sequential(*layers)`. Where that gives other settings than one call for the whole model, the list also
-        has stand-ins for all other parameters. A parameter that got no gradient is skipped, as in PyTorch.
+    optimizer: `(list of (name, parameter)) -> Optimizer`, or a list of optimizers
+        Written as for the whole model, with the trainable parameters named as in `nn.Sequential(*layers)`. It is
+        called for each layer and each tied weight, and cannot read the values of the others' parameters. A parameter
+        that got no gradient is skipped, as in PyTorch.
         Example: `lambda named: torch.optim.AdamW([p for _, p in named], lr=1e-3)`
     global_batch: int
         Examples per optimizer step, over all workers together. It does not change when workers join or fail.
@@ -60,6 +60,14 @@ class Job:
         An alternative to `learning_rate` in which each group keeps its own rate. Called once for each optimizer.
         The scheduler is stepped after each update, and its state is part of the checkpoints.
         Example: `lambda optimizer: torch.optim.lr_scheduler.CosineAnnealingLR(optimizer, 1000)`
+    per_layer: bool, default False
+        Gives each layer and each tied weight an optimizer and a scheduler of its own, which get only its parameters.
+        Your own code may then branch on values, draw random numbers and be compiled. Whatever spans parameters,
+        such as a norm, then spans only that layer's.
+    after_update: `(step, list of (name, parameter)) -> None`, default None
+        For logs and snapshots. After each update it is called for each layer and each tied weight, on one replica,
+        with copies of the parameters. After a restore a step may come again.
+        Example: `lambda step, named: print(step, {name: p.norm().item() for name, p in named})`
     clip_norm: float, default None
         Clips the gradient to this L2 norm over the entire model, as `torch.nn.utils.clip_grad_norm_` does.
     tied: list of lists of `(layer index, parameter name)`, default ()
@@ -87,12 +95,14 @@ class Job:
     layers: Sequence[Callable[[], nn.Module]]
     dataset: Any
     loss: Callable[[Any, Any], tuple[Tensor, Tensor | int | float]]
-    optimizer: Callable[[list[tuple[str, nn.Parameter]]], Optimizer]
+    optimizer: Callable[[list[tuple[str, nn.Parameter]]], Optimizer | list[Optimizer]]
     global_batch: int
     micro_batch: int
     steps: int
     learning_rate: Callable[[int], float] | None = None
     lr_scheduler: Callable[[Optimizer], LRScheduler] | None = None
+    per_layer: bool = False
+    after_update: Callable[[int, list[tuple[str, nn.Parameter]]], object] | None = None
     clip_norm: float | None = None
     tied: Sequence[Sequence[tuple[int, str]]] = ()
     seed: int = 0
@@ -128,9 +138,11 @@ class Job:
             raise _invalid(f"clip_norm must be a positive number or None, not {self.clip_norm!r}")
 
     def _check_functions(self) -> None:
-        for name in ("loss", "optimizer", "learning_rate", "lr_scheduler", "collate"):
+        for name in ("loss", "optimizer", "learning_rate", "lr_scheduler", "after_update", "collate"):
             if not callable(value := getattr(self, name)) and (value is not None or name in ("loss", "optimizer")):
                 raise _invalid(f"{name} must be a function, not {value!r}")
+        if not isinstance(self.per_layer, bool):
+            raise _invalid(f"per_layer must be True or False, not {self.per_layer!r}")
         if self.learning_rate is not None and self.lr_scheduler is not None:
             raise _invalid("learning_rate and lr_scheduler would both set the rates. Keep one of them")
         if not isinstance(self.layers, Sequence) or not self.layers:

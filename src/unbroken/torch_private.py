@@ -11,13 +11,14 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from datetime import timedelta
+from functools import cache
 from operator import attrgetter
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 from torch.nn.modules import batchnorm
-from torch.utils import _device, _pytree, hooks
+from torch.utils import _device, _python_dispatch, _pytree, hooks
 
 from unbroken.errors import Refused
 
@@ -36,7 +37,7 @@ def check_version() -> None:
         for use in (version_of, base_of, has_hook, lambda t: sparse_pieces(t.to_sparse()), tree_leaves):
             use(tensor)
         forward_hooks(layer), is_persistent(layer, ""), tracks_statistics(layer), active_modes(), hooks_registered()
-        gloo_options(None, 1, timedelta()), has_step_hooks(None)
+        gloo_options(None, 1, timedelta()), has_step_hooks(None), written_arguments(torch.ops.aten.add_.Tensor)
     except AttributeError as error:
         raise Refused(f"Unbroken cannot keep a run exact on PyTorch {torch.__version__}: {error}. {advice}") from None
 
@@ -66,11 +67,8 @@ def hook_numbers(weight: Tensor) -> set[int]:
     return {*(weight._backward_hooks or ()), *(weight._post_accumulate_grad_hooks or ())}
 
 
-def through_hooks(weight: Tensor, gradient: Tensor) -> Tensor:
-    """What the hooks from `register_hook` make of a gradient, which need not have the weight's shape or device."""
-    for hook in (weight._backward_hooks or {}).values():
-        gradient = gradient if (result := hook(gradient)) is None else result
-    return gradient
+def gradient_hooks(weight: Tensor) -> list[Callable[..., Any]]:
+    return [*(weight._backward_hooks or {}).values(), *(weight._post_accumulate_grad_hooks or {}).values()]
 
 
 def remove_hooks(weight: Tensor, numbers: set[int]) -> None:
@@ -103,15 +101,67 @@ def is_persistent(module: nn.Module, buffer: str) -> bool:
     return buffer not in module._non_persistent_buffers_set
 
 
+def global_step_hooks() -> tuple[dict[int, Any], dict[int, Any]]:
+    """The hooks that run before and after the updates of all optimizers."""
+    module = sys.modules[torch.optim.Optimizer.__module__]
+    return module._global_optimizer_pre_hooks, module._global_optimizer_post_hooks
+
+
 def has_step_hooks(optimizer: object) -> bool:
     """Whether a hook runs with its updates: one of its own, or one that is registered for all optimizers."""
-    module = sys.modules[torch.optim.Optimizer.__module__]
     own = (getattr(optimizer, f"_optimizer_step_{when}_hooks", None) for when in ("pre", "post"))
-    return bool(any(own) or module._global_optimizer_pre_hooks or module._global_optimizer_post_hooks)
+    return any(own) or any(global_step_hooks())
 
 
-OPTIMIZER_FLAGS = ("_opt_called", "_need_device_dtype_check_for_fused", "_warned_capturable_if_run_uncaptured")
-"""Attributes that PyTorch itself changes in an optimizer's first update. They only decide on checks and warnings."""
+def without_step_hooks(step: Any) -> Any:
+    """An optimizer's `step` as its class defines it, without the wrapper that calls the hooks."""
+    while getattr(step, "hooked", False) and hasattr(step, "__wrapped__"):
+        step = step.__wrapped__
+    return step
+
+
+def is_wrapped_by_scheduler(optimizer: torch.optim.Optimizer) -> bool:
+    """Whether the `step` among its attributes is only the wrapper with which a scheduler notes the calls."""
+    step = vars(optimizer).get("step")
+    return hasattr(step, "_wrapped_by_lr_sched") and getattr(step, "__wrapped__", None) is type(optimizer).step
+
+
+TorchDispatchMode = _python_dispatch.TorchDispatchMode
+
+
+@cache
+def written_arguments(operator: Any) -> list[tuple[int, str]]:
+    """The position and the name of each argument that an operator changes in place."""
+    arguments = enumerate(operator._schema.arguments)
+    return [(place, one.name) for place, one in arguments if one.alias_info and one.alias_info.is_write]
+
+
+def memory_id(tensor: Tensor) -> int:
+    """Equal for tensors that share a storage, even on the meta device. 0 if the tensor has none."""
+    return tensor.untyped_storage()._cdata if tensor.layout == torch.strided else 0
+
+
+def operator_name(operator: Any) -> str:
+    return str(operator._schema.name).removeprefix("aten::")
+
+
+@contextmanager
+def fusing_on_meta() -> Iterator[None]:
+    """A fused optimizer would refuse parameters on the meta device."""
+    names = vars(sys.modules[torch.optim.Optimizer.__module__])
+    usual = names["_get_fused_kernels_supported_devices"]
+    names["_get_fused_kernels_supported_devices"] = lambda: [*usual(), "meta"]
+    try:
+        yield
+    finally:
+        names["_get_fused_kernels_supported_devices"] = usual
+
+
+def is_compiled(function: object) -> bool:
+    """Whether it is from `torch.compile` or TorchScript. Under a dispatch mode it would run with other bits."""
+    notes = getattr(function, "__dict__", {})
+    is_from_dynamo = "_torchdynamo_orig_callable" in notes and not notes.get("_torchdynamo_disable")
+    return is_from_dynamo or isinstance(function, torch.jit.ScriptFunction)
 
 
 def tracks_statistics(module: nn.Module) -> bool:
@@ -239,6 +289,19 @@ def log_fatal_errors_only() -> None:
 
 run_backward: Any = torch.autograd.Variable._execution_engine.run_backward if SHORTCUTS else None
 """Autograd's engine. It takes roots, gradients, keep_graph, create_graph, inputs, allow_unreachable, accumulate."""
+
+
+def note_writes(storage: torch.UntypedStorage) -> None:
+    """Marks memory as copy-on-write, with no copy. PyTorch takes the mark off when anything asks to write there."""
+    if SHORTCUTS and storage.resizable():  # If not, an array of NumPy's may share the memory.
+        with suppress(RuntimeError):
+            torch._lazy_clone(torch.empty(0, dtype=torch.uint8, device=storage.device).set_(storage))
+
+
+def may_have_been_written(storage: torch.UntypedStorage) -> bool:
+    """False only if the mark of `note_writes` is still there. It may be called on any version."""
+    view = torch.empty(0, dtype=torch.uint8, device=storage.device).set_(storage)
+    return not (SHORTCUTS and torch._C._is_cow_tensor(view))  # type: ignore[attr-defined]
 
 
 def storage_users(storage: torch.UntypedStorage) -> int:

@@ -14,6 +14,7 @@ from torch import nn
 from torch.optim.lr_scheduler import LambdaLR
 
 from tests.support import inprocess
+from tests.support.unseen import UnseenList
 from unbroken import events
 from unbroken.agent.preflight_runner import runner
 from unbroken.agent.preflight_runner.recorded_inputs import InputCheck
@@ -244,7 +245,7 @@ def test_a_worker_that_starts_beyond_the_table_catches_up_with_the_schedule() ->
     def optimizer(named: list[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
         return torch.optim.SGD([p for _, p in named], lr=named[0][1].std().item())
 
-    job = replace(decays(12, scheduler=True, steps=20), optimizer=optimizer)
+    job = replace(decays(12, scheduler=True, steps=20), optimizer=optimizer, per_layer=True)
     whole, model = rates_of(job), empty_model(job)
     model.rates = runner._hash_rates(model, inprocess.probe(replace(job, steps=10)), 1)
     model.build(0, at_start=False)
@@ -256,7 +257,7 @@ def test_a_worker_that_starts_beyond_the_table_catches_up_with_the_schedule() ->
 
 @pytest.mark.parametrize("table", [100, 110], ids=["within the job", "with the job"])
 def test_no_step_waits_for_the_scheduler_where_the_table_ends(table: int) -> None:
-    asked = list[int]()
+    asked = UnseenList()
     scheduler = partial(torch.optim.lr_scheduler.LambdaLR, lr_lambda=lambda n: asked.append(n) or 1 / (1 + n))
     job = replace(JOB, learning_rate=None, lr_scheduler=scheduler, steps=110)
     model, counts = empty_model(job), []
@@ -284,8 +285,8 @@ def test_a_vote_says_which_rates_came_before_it_even_beyond_the_table(scheduler:
 
 @pytest.mark.parametrize("in_table", [0.01, 0.02], ids=["as in the table", "unlike the table"])
 def test_a_step_s_own_rate_is_the_last_that_is_asked_for_before_its_update(in_table: float) -> None:
-    """A job may note that step, for a schedule of the momentum."""
-    asked = list[int]()
+    """A job may log that step."""
+    asked = UnseenList()
     model = empty_model(replace(JOB, learning_rate=lambda step: asked.append(step) or 0.01))
     model.rates = rates_of(replace(JOB, steps=10, learning_rate=lambda _: in_table))
     for number in (10, 11, 12, 20, 13):
@@ -299,7 +300,7 @@ def test_a_step_s_own_rate_is_the_last_that_is_asked_for_before_its_update(in_ta
 def test_a_restarted_worker_computes_the_rates_again_only_if_the_last_was_another(
     tmp_path: Path, last_rate: float
 ) -> None:
-    asked = list[int]()
+    asked = UnseenList()
     job = replace(JOB, learning_rate=lambda step: asked.append(step) or 0.01)
     dead, new = empty_model(replace(JOB, learning_rate=lambda n: last_rate if n == 79 else 0.01)), empty_model(job)
     whole, dead.rates = rates_of(job), rates_of(replace(job, steps=10))
@@ -316,7 +317,7 @@ def test_a_restarted_worker_computes_the_rates_again_only_if_the_last_was_anothe
 
 def test_slow_rates_are_no_hang(monkeypatch: pytest.MonkeyPatch) -> None:
     """Each takes 0.1 s, and no block may take `SECONDS`."""
-    calls = list[int]()
+    calls = UnseenList()
     monkeypatch.setattr(time, "monotonic", lambda: len(calls) / 10)
     model = empty_model(replace(JOB, steps=600, learning_rate=lambda step: calls.append(step) or 0.01))
     model.saved_step = 600

@@ -103,7 +103,10 @@ OPTIMIZERS = {
     "adagrad": _job(optimizer="lambda named: torch.optim.Adagrad(parameters_of(named), eps=1e-3)"),
     "groups": _job(optimizer="partial(grouped, vector_rate=3e-3)"),
     "own_optimizer": _job(optimizer="Momentum"),
-    "step_hook": _job(optimizer="lambda named: with_step_hook(adamw(parameters_of(named)), NORMS.append)"),
+    "step_hook": _job(
+        optimizer="lambda named: with_step_hook(adamw(parameters_of(named)), [].append)",
+        after_update="lambda step, named: NORMS.append(named[0][1].detach().zero_())",
+    ),
     "two_optimizers": _job(
         optimizer="partial(Combined, picks=lambda _, p: p.ndim == 2, special=partial(torch.optim.SGD, lr=3e-3))"
     ),

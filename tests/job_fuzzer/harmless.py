@@ -7,6 +7,7 @@ Layers take and return float32 tensors of shape (batch, length, WIDTH), unless t
 # ruff: noqa: ANN001, ANN002, ANN003, ANN201, ANN204, ANN205
 
 import functools
+import logging
 import math
 import random
 
@@ -532,7 +533,7 @@ def cached_rate(step):
 
 
 def logged_rate(step):
-    NORMS.append(step)
+    logging.getLogger("job").debug("step %d", step)
     return 5e-3 * min(1, step / 3)
 
 

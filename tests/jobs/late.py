@@ -85,11 +85,21 @@ class Forgetful(torch.optim.SGD):
 
 
 class Secretive(torch.optim.SGD):
-    """It counts its updates by its position in a file, which no trial changes."""
+    """It counts its updates by its position in a file."""
 
     def step(self) -> None:
         updates = FILES.setdefault(self, io.BytesIO()).seek(1, io.SEEK_CUR)
         for parameter in self.param_groups[0]["params"] if updates > 120 else ():
+            parameter.grad.mul_(0.5)
+        super().step()
+
+
+class Hiding(torch.optim.SGD):
+    """It counts its updates in the environment, where only a spot check can notice."""
+
+    def step(self) -> None:
+        os.environ[str(id(self))] = tally = os.environ.get(str(id(self)), "") + "|"
+        for parameter in self.param_groups[0]["params"] if len(tally) > 120 else ():
             parameter.grad.mul_(0.5)
         super().step()
 
@@ -109,7 +119,7 @@ class Normalising(torch.optim.SGD):
 
     def step(self) -> None:
         (group,) = self.param_groups
-        group["tally"] = group.get("tally", "") + "|"  # The preflight would move a number ahead.
+        group["tally"] = group.get("tally", "") + "|"
         norm = sum(parameter.grad.square().sum() for parameter in group["params"]).sqrt()
         for parameter in group["params"] if len(group["tally"]) > 120 else ():
             parameter.grad.div_(norm)
@@ -121,7 +131,7 @@ def loss(output: Tensor, target: Tensor) -> tuple[Tensor, int]:
 
 
 def job(steps: int = 600, trap: str = "", start: int = 150) -> Job:
-    kinds = {"set": Forgetful, "text": Tallying, "optimizer": Secretive, "common norm": Normalising}
+    kinds = {"set": Forgetful, "text": Tallying, "file": Secretive, "optimizer": Hiding, "common norm": Normalising}
     kind = kinds.get(trap, torch.optim.SGD)
     traps = {"host": [trap] * 3, "attribute": ["", trap, "reads attribute"]}.get(trap, ["", trap, ""])
     return Job(

@@ -63,6 +63,7 @@ def job(
         dataset=[((torch.randint(WORDS, ()), load), (torch.randn(WIDTH), weight)) for weight in weights],
         loss=lambda output, target: (((output[0] - target[0]).square().sum(1) * target[1]).sum(), len(output[0])),
         optimizer=optimizer,
+        per_layer=True,
         global_batch=batch,
         micro_batch=MICRO_BATCH,
         steps=steps,

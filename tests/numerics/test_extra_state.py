@@ -77,23 +77,25 @@ def test_a_forward_pass_may_not_change_it() -> None:
         probe(load("extras", forms="tensor count"))
 
 
-UNSEEN = pytest.mark.xfail(reason="See journal/bugs/extra-state-that-cannot-be-saved.md.", strict=True)
-
-
 @pytest.mark.parametrize(
-    "form", ["boxed", "locked", "late", "opaque", "stepwise", pytest.param("much-later", marks=UNSEEN)]
+    ("form", "step"),
+    [
+        ("boxed", 1),
+        ("locked", 1),
+        ("opaque", 1),
+        ("derived", 1),
+        ("late", 7),
+        ("stepwise", "2[01]"),
+        ("much-later", "100[01]"),
+    ],
 )
-def test_an_update_may_not_change_what_a_checkpoint_cannot_hold(form: str) -> None:
-    with pytest.raises(Refused, match=r"layer 1 .* an update changes the extra state 1\._extra_state"):
-        probe(load("extras", forms=f"tensor {form}"))
+def test_an_update_may_not_change_what_a_checkpoint_cannot_hold(form: str, step: object) -> None:
+    with pytest.raises(Refused, match=rf"Layer 1 .* at step {step}, an update changes the extra state 1\._extra_state"):
+        train(load("extras", forms=f"tensor {form}", steps=1020))
 
 
-def test_what_a_checkpoint_cannot_hold_may_be_computed_from_the_weights() -> None:
-    probe(load("extras", forms="tensor derived"))
-
-
-def test_what_a_checkpoint_cannot_hold_may_change_later_if_it_has_no_effect() -> None:
-    probe(load("extras", forms="tensor log"))
+def test_it_may_hold_a_constant_that_a_checkpoint_cannot() -> None:
+    train(load("extras", forms="tensor object"))
 
 
 def test_an_attribute_that_is_added_later_counts_as_a_change() -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.harness import ROOT, Command, sets, unbroken
-from tests.support.inprocess import load, path, probe, train
+from tests.support.inprocess import load, path, planned, train
 from unbroken.errors import JobFailed, Refused
 from unbroken.job import load_job
 from unbroken.numerics.model import empty_model
@@ -37,10 +37,10 @@ REFUSALS = {
     "no module": "layer 2 returned .* not an nn.Module",
     "builder raises": "(?s)the builder of layer 2.*faulty.py.*TypeError",
     "closure": "LBFGS of layer 1 cannot be made exact",
-    "global optimizer": "Normalised of layer 1 .* depends on the others",
-    "forgetful optimizer": "Forgetful of layer 1 .* a checkpoint would lose",
-    "slowly forgetful optimizer": "LooksAhead of layer 1 .* a checkpoint would lose",
-    "scheduler": "SGD of layer 1 .* put a schedule in learning_rate",
+    "global optimizer": "Normalised of layer \\d .* values of other layers",
+    "forgetful optimizer": "Forgetful of layer 1 .* `UPDATES` has changed",
+    "slowly forgetful optimizer": "LooksAhead of layer 1 .* `UPDATES` has changed",
+    "scheduler": "SGD of layer 1 .*SCHEDULERS.* has changed",
     "no optimizer": "must return a torch.optim.Optimizer",
     "tie unknown": "layer 2 .* has no such parameter",
     "tie out of range": r"tied has \(3, 'bias'\)",
@@ -58,7 +58,8 @@ FAILURES = {
 
 def assert_one_message(done: Command, pattern: str) -> None:
     """`wait` has checked that no process is left."""
-    assert done.errors.startswith("unbroken: ") and done.errors.count("unbroken: ") == 1, done.errors
+    message = re.sub(r"^Warning: each pass changes calls .*\n", "", done.errors)  # The faulty layer counts its calls.
+    assert message.startswith("unbroken: ") and done.errors.count("unbroken: ") == 1, done.errors
     assert re.search(pattern, done.errors, re.DOTALL), done.errors
     assert str(ROOT / "src") not in done.errors and done.errors.count("Traceback") <= 1, done.errors
 
@@ -66,7 +67,7 @@ def assert_one_message(done: Command, pattern: str) -> None:
 @pytest.mark.parametrize("fault", REFUSALS)
 def test_refusals(fault: str) -> None:
     with pytest.raises(Refused, match=REFUSALS[fault]):
-        probe(load("faulty", fault=fault))
+        planned(load("faulty", fault=fault))
 
 
 @pytest.mark.parametrize("fault", FAILURES)

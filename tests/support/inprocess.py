@@ -7,9 +7,8 @@ from tests.support.plain_loop import Curve
 from unbroken.job import Job, load_job
 from unbroken.numerics import reference
 from unbroken.numerics.model import Model, empty_model
-from unbroken.numerics.optimizer_plan import OptimizerPlan
 from unbroken.numerics.planned_optimizer import with_plan
-from unbroken.preflight.checks.whole_optimizer import check_whole_optimizer
+from unbroken.preflight.checks.whole_model import plan_optimizers
 from unbroken.preflight.profiling.probe import Activations, LayerProbe, probe_layer
 
 
@@ -32,9 +31,10 @@ def probe(job: Job, thorough: bool = False) -> list[LayerProbe]:
 
 def _preflight(job: Job) -> tuple[Job, list[LayerProbe]]:
     probes = probe(job)
-    if whole_model := check_whole_optimizer(empty_model(job), [one.parameters for one in probes]):
-        probes = probe(with_plan(job, OptimizerPlan(whole_model)))
-    return with_plan(job, OptimizerPlan(whole_model, probes[-1].unsaved_attributes)), probes
+    specs = tuple({spec.name: spec for one in probes for spec in one.parameters}.values())
+    plan = plan_optimizers(empty_model(job), specs, any(one.runs_job_code for one in probes))
+    job = with_plan(job, plan)
+    return job, probe(job) if plan.changes_settings else probes
 
 
 def planned(job: Job) -> Job:

@@ -42,7 +42,6 @@ def remedy(failure: Event, directory: Path, first_wrong: int) -> int:
         ),
         ("auxiliary loss", ["--workers", 3, "--stages", 3], "layer 2 (Mixer)", START),
         ("attribute", ["--workers", 3, "--stages", 3], "layer 2 (Mixer) with the loss can tell", START),
-        ("common norm", ["--workers", 1], "depends on other parameters", 121),
         ("optimizer", ["--workers", 2], "the update of layer", 121),
     ],
 )
@@ -59,17 +58,17 @@ def test_a_job_that_becomes_inexact_is_stopped_within_100_steps(
     assert "--from-save" in unbroken("export", tmp_path, tmp_path / "out", status=2).errors
 
 
+def test_an_optimizer_that_begins_to_look_across_layers_is_refused_before_that_step_counts(tmp_path: Path) -> None:
+    with train(tmp_path, "--workers", 1, *sets(trap="common norm")) as command:
+        (failure,) = command.wait(2).all("failed")
+    assert re.search(r"of layer \d .* at step 121, .* values of (other|different) layers", failure["message"])
+    assert max(command.bits()) == 120
+    unbroken("verify", tmp_path)
+
+
 def test_a_cache_that_a_rare_input_changes_stops_even_a_short_run_on_one_worker(tmp_path: Path) -> None:
     command = unbroken("run", JOBS / "rescaled_table.py", "--dir", tmp_path, "--json", "--workers", 1, status=1)
     assert "layer 1 (Table)" in command.errors and "--from-save 0" in command.errors and not command.all("finished")
-
-
-@pytest.mark.parametrize(("swapped", "status"), [("rule", 1), ("logger", 0)])
-def test_the_update_after_a_swap_of_a_function_is_checked(tmp_path: Path, swapped: str, status: int) -> None:
-    """The regular checks are at steps 16 and 19. Until the first, a restore would go unnoticed."""
-    job = JOBS / "exact" / "across.py", *sets(optimizer=f"swaps its {swapped}", steps=20)
-    command = unbroken("run", *job, "--dir", tmp_path, "--json", "--workers", 1, status=status)
-    assert bool(re.search(r"the update of layer .* at step 7\b", command.errors)) == bool(status)
 
 
 def test_a_host_with_wrong_gradients_is_found_and_the_run_recovers_as_the_message_says(tmp_path: Path) -> None:

@@ -13,6 +13,7 @@ import pytest
 import torch
 from torch import nn
 
+from tests.support.unseen import UnseenList
 from unbroken import Job
 from unbroken.checkpoint.store import open_store
 from unbroken.checkpoint.writer import Writer
@@ -159,7 +160,7 @@ def test_a_learner_reports_corruption_that_its_next_update_would_overwrite(train
 def test_a_learner_beyond_the_table_of_rates_catches_up_with_the_schedule_before_anyone_waits(
     trainer: Trainer, step: int
 ) -> None:
-    asked, seq = list[int](), quiesce(trainer, 2)
+    asked, seq = UnseenList(), quiesce(trainer, 2)
     scheduler = partial(torch.optim.lr_scheduler.LambdaLR, lr_lambda=lambda n: asked.append(n) or 1 / (1 + n))
     model = trainer.replica.model = empty_model(replace(JOB, learning_rate=None, lr_scheduler=scheduler))
     model.rates = RateHashes(bytes(10 * WIDTH), owners=("0",))
@@ -207,7 +208,8 @@ def test_a_large_update_by_the_user_s_optimizer_is_checked_or_else_reported(
     trainer: Trainer, memory: int, copied: list[str], monkeypatch: pytest.MonkeyPatch
 ) -> None:
     state, told = trainer.replica.model.layer_states["1"], list[object]()
-    state.use_optimizer(type("Own", (torch.optim.SGD,), {})(list(state.parameters.values())))
+    own = empty_model(replace(JOB, optimizer=type("Own", (torch.optim.SGD,), {})))
+    state.update = own.new_update("1", state.parameters, state.parameters)
     monkeypatch.setattr("unbroken.worker.spot_checks._PENDING_BYTES", 200)
     monkeypatch.setattr(trainer.spot_checks, "_tell_agent", told.append)
     assert list(trainer.spot_checks._copy_states(trainer.replica, memory)) == copied

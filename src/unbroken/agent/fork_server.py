@@ -20,7 +20,6 @@ from unbroken.agent.init_from.copying import copy_checkpoint
 from unbroken.agent.job_processes import ignore_sigterm, let_forks_be_terminated
 from unbroken.agent.linux import fork_for, read_whole
 from unbroken.agent.preflight_runner.data_check import check_inputs
-from unbroken.agent.preflight_runner.late_trials import earlier_step
 from unbroken.agent.preflight_runner.runner import has_other_sources, open_profiled, preflight
 from unbroken.agent.relay import relay_for_others
 from unbroken.agent.spot_checks.checker import check_samples
@@ -110,10 +109,8 @@ def run_role(role: Role, agent: socket.socket, descriptors: list[int]) -> None:
     match role:
         case fork_client.PreflightRole(settings, saved_step):
             loading = noting_whereabouts(descriptors[1], f"loading {settings.job.path}")
-            earlier, timeout = partial(earlier_step, settings, saved_step), _call_timeout(settings)
-            _answer(
-                descriptors[0], partial(preflight, settings.job, timeout, settings.memory, saved_step, loading, earlier)
-            )
+            timeout = _call_timeout(settings)
+            _answer(descriptors[0], partial(preflight, settings.job, timeout, settings.memory, saved_step, loading))
         case fork_client.InitFromRole():
             with noting_whereabouts(descriptors[1], f"copying the checkpoint of {role.flag}"):
                 _answer(descriptors[0], partial(_copy_checkpoint, role))

@@ -130,6 +130,7 @@ def reference(
                 history.flush()
                 flushed = now
             began, last_good = now, StateHashes(result.step, after)
+            model.report_update(result.step, list(model.layer_states))
             evaluate_if_due(result.step)
         manifest = save(job.steps)
         report(events.Finished(time.time(), job.steps, manifest.hash))
@@ -161,7 +162,7 @@ def load_checkpoint(model: Model, store: Store, step: int) -> None:
         return
     manifest = catalog.read_manifest(store, step)
     for name, state in read_layer_states(store, manifest, list(model.layer_states)):
-        model.layer_states[name].load(state, step)
+        model.layer_states[name].load(state)
     if model.digests() != manifest.layer_states:
         raise damaged(manifest.path, "lists hashes that do not match its tensors")
 

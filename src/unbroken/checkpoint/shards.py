@@ -4,13 +4,12 @@ import json
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any
 
-import msgspec
 import numpy
 import safetensors.torch
 import torch
 
 from unbroken.checkpoint import large_shards
-from unbroken.checkpoint.catalog import read_manifest, read_shard
+from unbroken.checkpoint.catalog import read_shard
 from unbroken.checkpoint.manifest import Manifest, damaged
 from unbroken.checkpoint.store import Store
 from unbroken.checkpoint.store.base import Data, in_pieces, read_in
@@ -20,7 +19,7 @@ from unbroken.device.interface import get_device
 from unbroken.errors import Refused
 from unbroken.numerics.digests import NOTES, running_digest
 from unbroken.numerics.names import describe_state
-from unbroken.numerics.state import DTYPES, EXTRA, State, read_json
+from unbroken.numerics.state import DTYPES, EXTRA, State
 from unbroken.numerics.tensors import dense
 
 SHARD_BYTES = 16 << 20
@@ -118,18 +117,6 @@ def read_tensors(store: Store, shard: Shard, constants: State | None = None) -> 
             overwrite(constants[name], tensors[name])
             tensors[name] = constants[name]
     return tensors
-
-
-def lacks_held_state(store: Store, step: int) -> bool:
-    """Whether a version of Unbroken wrote this checkpoint that saved only what `without_held_state` leaves."""
-    manifest = read_manifest(store, step)
-    if manifest.run is msgspec.UNSET:
-        return True
-    notes = [(one, NOTES + name) for one in manifest.shards for name, own in one.tensors.items() if NOTES + name in own]
-    if not notes:
-        return False
-    shard, name = min(notes, key=lambda found: found[0].size)
-    return isinstance(read_json(read_tensors(store, shard)[name]), list)
 
 
 def _decode(data: bytes) -> State:

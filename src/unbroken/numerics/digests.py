@@ -7,9 +7,9 @@ import msgspec
 import xxhash
 
 NOTES = "@notes."
-"""How the name of the one tensor begins that a layer state saves but does not hash. See optimizer_attributes.py."""
+"""How the name of the one tensor begins that a layer state saves but does not hash. See update/encoding.py."""
 SCHEDULER_NOTES = f"{NOTES}scheduler."
-"""Likewise, but not even the name is hashed, since earlier checkpoints lack it. See scheduler_state.py."""
+"""Likewise, but not even the name is hashed, and only format 2 has it."""
 
 
 class Digests(msgspec.Struct, frozen=True, array_like=True):

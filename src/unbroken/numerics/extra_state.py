@@ -3,7 +3,8 @@
 Extra state is hashed and checkpointed with the buffers, so a forward pass that changes it is refused.
 """
 
-from contextlib import AbstractContextManager
+from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager
 
 import torch
 from torch import Tensor, nn
@@ -13,6 +14,7 @@ from unbroken.errors import Refused
 from unbroken.numerics.calls import Calls
 from unbroken.numerics.state import EXTRA, State, flatten, read_json, storable, unflatten, write_json
 from unbroken.numerics.tensors import dense
+from unbroken.numerics.update.frozen import outline
 
 KEY = "_extra_state"
 """The key of a module's extra state in its `state_dict`."""
@@ -63,7 +65,7 @@ class ExtraState:
         tensors: State = {}
         try:
             flat = flatten([value], EXTRA + name, tensors)  # In a list, so that no tensor takes the JSON's name.
-        except Refused:  # An object that cannot be flattened must be a constant: see `check_unsaved_state`.
+        except Refused:  # An object that cannot be flattened must be a constant: see `keeping_unsaved`.
             return {EXTRA + name: write_json([None])}
         return tensors | {EXTRA + name: write_json(flat)}
 
@@ -74,3 +76,23 @@ class ExtraState:
 
     def _call(self, method: str) -> AbstractContextManager[None]:
         return self._calls(f"{method} of layer {self._index}", "between two passes", method, self._index)
+
+
+@contextmanager
+def keeping_unsaved(layers: Sequence[ExtraState], step: int) -> Iterator[None]:
+    """Wraps the updates of a step, which may not change any extra state that a checkpoint leaves out."""
+
+    def outlines() -> dict[str, object]:
+        return {
+            name: outline(value, all_attributes=True) for layer in layers for name, value in layer.unsaved().items()
+        }
+
+    before = outlines()
+    yield
+    after = outlines()
+    for name in sorted(name for name in {*before, *after} if before.get(name) != after.get(name)):
+        raise Refused(
+            f"Layer {name.partition('.')[0]} cannot be made exact: at step {step}, an update changes the extra state "
+            f"{name}, which a checkpoint cannot hold. Return only tensors, numbers, strings, lists and dictionaries "
+            "from `get_extra_state`."
+        )

@@ -3,9 +3,10 @@
 Layer states are the same in every layout, so no optimizer can tell how the model was cut into stages.
 """
 
-from collections.abc import Callable, Collection, Container, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 import torch
@@ -15,14 +16,13 @@ from torch.optim import Optimizer
 from unbroken.device.host import overwrite
 from unbroken.device.interface import Device, default_device
 from unbroken.numerics import fixed_point
-from unbroken.numerics.digests import NOTES, SCHEDULER_NOTES, Digests, combine, state_hash
+from unbroken.numerics.digests import Digests, combine, state_hash
 from unbroken.numerics.extra_state import ExtraState
-from unbroken.numerics.optimizer_attributes import FAR
-from unbroken.numerics.optimizer_state import OptimizerState, optimizers_within
-from unbroken.numerics.scheduler_state import SchedulerState
 from unbroken.numerics.state import EXTRA, State, hashing, read_json, storable, write_json
 from unbroken.numerics.tensors import is_block
-from unbroken.torch_private import has_step_hooks
+from unbroken.numerics.update import format2
+from unbroken.numerics.update.format2_owners import Fingerprint
+from unbroken.numerics.update.sealed import SealedUpdate
 
 _SCALES = "grids"
 """The key of the scales in a checkpoint. It is part of the state hash, so it cannot be renamed."""
@@ -60,48 +60,36 @@ class LayerState:
     buffers: Callable[[], State]
     """Looked up each time, since a module may replace a buffer."""
     trainables: list[Trainable]
-    optimizer: Optimizer | None
+    update: SealedUpdate | None
     uses: int = 1
     """How many layers contribute to its gradient."""
     extra_state: ExtraState | None = None
-    scheduler: SchedulerState | None = None
     device: Device = field(default_factory=default_device)
-    unsaved_attributes: Container[str] = frozenset()
-    """See `OptimizerPlan`."""
     optimizer_hooks: set[int] = field(default_factory=set)
     """For a tied weight: the `hook_numbers` of the hooks that the job's `optimizer` has registered on it."""
-    optimizer_state: OptimizerState | None = field(init=False)
     _switched: dict[int, bool] = field(init=False, default_factory=dict)
     """By place, the `requires_grad` of each trainable that updates have frozen or thawed."""
     _built_strides: dict[int, Sequence[int]] = field(init=False, default_factory=dict)
     """By place, the first strides of each trainable that has been given others, as by `weight.data = other`."""
-    initial_groups: list[dict[str, Any]] = field(init=False)
-    """The parameter groups as the job's `optimizer` made them, before any scheduler or update."""
+    _as_loaded: State = field(init=False, default_factory=dict)
+    """Until the next update: all but the weights of a checkpoint of format 2, whose hashes the run has agreed on."""
 
-    def __post_init__(self) -> None:
-        self.use_optimizer(self.optimizer)
+    @property
+    def optimizer(self) -> Optimizer | None:
+        """The first, if the job gives several."""
+        return self.update.optimizers[0] if self.update else None
 
-    def use_optimizer(self, optimizer: Optimizer | None) -> None:
-        """Takes an optimizer that has made no update yet."""
-        self.optimizer, self.optimizer_state = optimizer, None
-        self.initial_groups = [dict(group) for one in optimizers_within(optimizer) for group in one.param_groups]
-        if optimizer is not None:
-            trained = {t.name: t.parameter for t in self.trainables}
-            self.optimizer_state = OptimizerState(self.name, optimizer, trained, self.unsaved_attributes)
+    @property
+    def has_own_optimizer(self) -> bool:
+        """Whether an update runs other code than PyTorch's optimizers and schedulers, and functions of the step."""
+        return self.update is not None and self.update.graph is not None
 
-    @contextmanager
-    def updating(self) -> Iterator[None]:
-        """Wraps an update, to learn what it changes in the optimizer."""
-        with self.switching(), self.optimizer_state.updating() if self.optimizer_state else nullcontext():
-            yield
-
-    @contextmanager
-    def scheduling(self) -> Iterator[None]:
-        """Wraps a step of the scheduler, which may set more in the optimizer than its groups' settings."""
-        attributes = self.optimizer_state and self.optimizer_state.attributes
-        is_watched = self.scheduler is not None and attributes is not None and self.scheduler.runs_job_code
-        with self.switching(), attributes.watching(is_update=False) if attributes and is_watched else nullcontext():
-            yield
+    def apply(self, step: int, rate: float | None, without_gradient: Collection[str]) -> None:
+        """Makes the update of a step. Call it once the gradients are set."""
+        if self.update:
+            self._as_loaded = {}
+            with self._making_state(), self.switching():
+                self.update.step(step, rate, without_gradient)
 
     @contextmanager
     def switching(self) -> Iterator[None]:
@@ -148,7 +136,7 @@ class LayerState:
                 self._built_strides.setdefault(place, _dense(old.shape, old.stride()))
                 old.data = old.data.new_empty_strided(old.shape, strides)
 
-    def making_state(self) -> AbstractContextManager[None]:
+    def _making_state(self) -> AbstractContextManager[None]:
         """Wraps an update once the gradients are set. A parameter's first update creates state that stays."""
         first = [t for t in self.trainables if not t.was_updated and t.parameter.grad is not None]
         for trainable in first:
@@ -156,29 +144,27 @@ class LayerState:
         return self.device.lasting_memory() if first else nullcontext()
 
     @property
-    def has_own_optimizer(self) -> bool:
-        """Whether an update runs the user's code, other than a scheduler."""
-        return self.saves_attributes or (self.optimizer is not None and has_step_hooks(self.optimizer))
-
-    @property
-    def saves_attributes(self) -> bool:
-        """False for PyTorch's own optimizers, even with a hook that is global or that `lr_scheduler` has added."""
-        return self.optimizer_state is not None and self.optimizer_state.attributes is not None
-
-    @property
     def _json_name(self) -> str:
         """The name of the tensor of JSON bytes that holds all state other than tensors."""
         return f"{EXTRA}{self.name}"
 
-    def state(self, notes: bool = True) -> State:
-        """The state as named tensors, live and not copied. To hash it, pass `notes=False`, which leaves those empty."""
+    def state(self) -> State:
+        """The state as named tensors, live and not copied."""
+        if self._as_loaded:
+            return self.weights() | self._as_loaded
+        return self._with_record(self.update.record if self.update else None)
+
+    def fingerprinter(self) -> Callable[[bool], State]:
+        """Call it before any update. The result gives the state for the fingerprint, before or after the first."""
+        if not (self.update and self.has_own_optimizer):
+            return lambda _: self.state()
+        fingerprint = Fingerprint(self.update)
+        return lambda has_updated: self._with_record(partial(fingerprint.record, has_updated=has_updated))
+
+    def _with_record(self, of_update: Callable[[State], dict[str, Any]] | None) -> State:
         tensors = self.weights()
         record: dict[str, Any] = {_SCALES: [trainable.scale for trainable in self.trainables]}
-        record |= self.optimizer_state.record(tensors, notes) if self.optimizer_state else {"optimizers": []}
-        if self.scheduler:
-            record["scheduler"] = self.scheduler.record(f"{self._json_name}.scheduler", tensors)
-            if notes:
-                tensors[SCHEDULER_NOTES + self.name] = write_json(self.scheduler.notes())
+        record |= of_update(tensors) if of_update else {"optimizers": []}
         tensors[self._json_name] = write_json(record)
         return tensors
 
@@ -209,24 +195,22 @@ class LayerState:
         if self.extra_state:
             self.extra_state.load(state)
 
-    def load(self, state: State, step: int = 0) -> None:
-        """Give the `step` of a checkpoint. One of an earlier version does not say how far the scheduler had got."""
-        self._load_all_but_scheduler(state, record := read_json(state[self._json_name]))
-        if self.scheduler:
-            notes = read_json(state[key]) if (key := SCHEDULER_NOTES + self.name) in state else None
-            device, is_only_setter = self.trainables[0].parameter.device, not self.has_own_optimizer
-            with self.switching():
-                has_stepped = self.scheduler.restore(record["scheduler"], notes, step, state, device, is_only_setter)
-            if has_stepped:  # It may have reset the moments, or decayed the weights, once more.
-                self._load_all_but_scheduler(state, record)
-
-    def _load_all_but_scheduler(self, state: State, record: dict[str, Any]) -> None:
+    def load(self, state: State, for_fork: bool = False) -> None:
+        """`for_fork` leaves the schedulers as they were built, and accepts an old checkpoint that may lack state."""
+        record, update, self._as_loaded = read_json(state[self._json_name]), self.update, {}
+        if update and "update" not in record and not for_fork:
+            format2.refuse_if_incomplete(update, state)
+        if update and update.is_guarded and not record.get("guarded"):
+            update.drop_guard()
         self.load_weights(state)
         for trainable, value in zip(self.trainables, record[_SCALES], strict=True):
             trainable.scale = value
-        if self.optimizer_state:
-            with self.device.lasting_memory():
-                self.optimizer_state.restore(record, state)
+        with self.device.lasting_memory():
+            if update and self.has_own_optimizer and "update" not in record:
+                live, weights = format2.restore(update, record, state, not for_fork), self.weights()
+                self._as_loaded = {} if for_fork else {key: live.get(key, state[key]) for key in state.keys() - weights}
+            elif update:
+                update.restore(record, state, with_schedulers=not for_fork)
 
     def digests(self) -> Digests:
         return hash_states([self], self.device)[0]
@@ -238,17 +222,6 @@ class LayerState:
 def _dense(shape: Sequence[int], strides: Sequence[int]) -> tuple[int, ...]:
     """These strides, or if they have gaps or overlaps, others in the same order."""
     return torch.empty_like(torch.empty_strided(shape, strides, device="meta")).stride()
-
-
-def without_held_state(name: str, state: State) -> State:
-    """What earlier versions of Unbroken saved of a layer state: no far attribute, and not which weights are frozen."""
-    kept = {key: tensor for key, tensor in state.items() if FAR not in key and not key.endswith(_SWITCHED)}
-    if NOTES + name in state:
-        notes = read_json(state[NOTES + name])
-        kept[NOTES + name] = write_json(
-            [one for one in notes["attributes"] if f"{one[0]}.{one[1]}" not in notes["far"]]
-        )
-    return kept
 
 
 @contextmanager
@@ -263,7 +236,7 @@ def ties_as_built(layer_states: Collection[LayerState]) -> Iterator[None]:
 
 def hash_states(layer_states: Collection[LayerState], device: Device) -> list[Digests]:
     """Hashes all of their tensors in one call of the device."""
-    states = [layer_state.state(notes=False) for layer_state in layer_states]
+    states = [layer_state.state() for layer_state in layer_states]
     with hashing(states):
         flat = iter(device.hash_tensors([tensor for state in states for tensor in state.values()]))
     hashes = [{name: next(flat) for name in state} for state in states]

@@ -1,11 +1,13 @@
 """Describes a parameter's class and attributes as plain data, so that another process can give them to a stand-in.
 
-A job's `optimizer` may choose by them, as S4's does by `p._optim`. What cannot be described is left out.
+A job's `optimizer` may choose by them, as S4's does by `p._optim`. What cannot be described becomes a bare object.
 """
 
 import enum
 import sys
+from collections.abc import Mapping
 from contextlib import suppress
+from types import SimpleNamespace
 from typing import Any
 
 import numpy
@@ -23,9 +25,10 @@ def class_name(value: object) -> tuple[str, str]:
     return type(value).__module__, type(value).__qualname__
 
 
-def describe_attributes(parameter: nn.Parameter) -> dict[str, Any]:
-    described = {}
-    for key, value in vars(parameter).items():
+def describe_attributes(attributes: Mapping[str, object]) -> dict[str, Any]:
+    described: dict[str, Any] = {}
+    for key, value in attributes.items():
+        described[key] = ("object",)
         with suppress(LookupError):
             described[key] = _describe(value, 0)
     return described
@@ -61,6 +64,8 @@ def _describe(value: Any, depth: int) -> Any:
 
 def _rebuild(described: Any) -> Any:
     match described:
+        case ("object",):
+            return SimpleNamespace()
         case "enum", kind, name:
             return _find_class(kind, enum.Enum)[name]
         case "numpy", dtype, number:

@@ -1,17 +1,16 @@
 """The layers that one process holds, and their state."""
 
 from array import array
-from collections.abc import Callable, Collection, Mapping
-from contextlib import AbstractContextManager, nullcontext
-from functools import cached_property, partial
+from collections.abc import Callable, Collection, Iterator, Mapping
+from contextlib import AbstractContextManager, contextmanager, nullcontext
+from functools import cached_property
 
 import torch
 from torch import Tensor, nn
-from torch.optim import Optimizer, SparseAdam
-from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+from torch.optim import SparseAdam
 
 from unbroken.device.interface import Device, default_device
-from unbroken.errors import JobFailed, Refused
+from unbroken.errors import CallRaised, Refused
 from unbroken.job import Job
 from unbroken.numerics.batch_hashes import batch_hash
 from unbroken.numerics.calls import Calls
@@ -22,23 +21,19 @@ from unbroken.numerics.input_use import InputUses
 from unbroken.numerics.layer_state import LayerState, Trainable, hash_states
 from unbroken.numerics.names import BUILDING, layer_name
 from unbroken.numerics.names import describe_state as describe_state
-from unbroken.numerics.optimizer_state import is_stock
-from unbroken.numerics.planned_optimizer import NO_PARAMETERS, plan_of
+from unbroken.numerics.planned_optimizer import plain_names, plan_of
 from unbroken.numerics.rate_hashes import CarriedRates, RateHashes
-from unbroken.numerics.scheduler_state import SchedulerState
 from unbroken.numerics.state import State
+from unbroken.numerics.update.building import NO_PARAMETERS, naming
+from unbroken.numerics.update.frozen import Frozen
+from unbroken.numerics.update.reach import Reach
+from unbroken.numerics.update.sealed import SealedUpdate
 from unbroken.torch_private import hook_numbers, is_persistent, remove_hooks, restart_variant_count
 
 
 def tie_names(job: Job) -> dict[tuple[int, str], str]:
     """For each use of a tied weight, the name of its layer state: the full name of its first use."""
     return {(i, name): f"{group[0][0]}.{group[0][1]}" for group in job.tied for i, name in group}
-
-
-def plain_names(job: Job) -> dict[str, str]:
-    """For each tied weight's layer state, the name that `named_parameters` gives it: that in its earliest layer."""
-    earliest = {f"{group[0][0]}.{group[0][1]}": min(group, key=lambda use: use[0]) for group in job.tied if group}
-    return {tie: f"{index}.{name}" for tie, (index, name) in earliest.items()}
 
 
 def data_order(job: Job) -> DataOrder:
@@ -68,10 +63,8 @@ class Model:
         """For own_rates.py: each schedule's running hashes, from the table's last step on."""
         self.rates_file: int | None = None
         """The descriptor of a file that passes those of `learning_rate` on to the worker that replaces this one."""
-        self.scheduler_trials: dict[str, tuple[LayerState, array[int]]] = {}
+        self.scheduler_trials: dict[str, tuple[SealedUpdate | None, array[int]]] = {}
         """For `trial_settings`: miniatures, each with the hashes of its steps so far."""
-        self.scheduler_twins: dict[str, tuple[list[LayerState], int]] = {}
-        """For `check_twins`: two more miniatures for each, with the last step after which they have moved."""
         self.saved_step = 0
         """For the preflight: the run's newest checkpoint, up to which it must hash every rate."""
         self.has_random_rates = False
@@ -80,10 +73,12 @@ class Model:
         """`JobProfile.sparse_dims`. Set it before building a layer whose gradients will be summed."""
         self.evaluated_at: dict[int, int] = {}
         """The layers whose latest call was an evaluation, with the step that it evaluated."""
-        self.unsaved_attributes = set(plan_of(job).unsaved_attributes)
-        """See `OptimizerPlan`. The preflight adds those that it finds."""
+        self.is_planning = False
+        """Set by the preflight until it has the plan. `optimizer` may then fail on a layer by itself."""
         self._ties = tie_names(job)
-        self._plain_names = plain_names(job)
+        with naming("learning_rate"):
+            (reach := Reach({"learning_rate": job.learning_rate})).refuse_what_is_outside()
+        self._rate_reach = Frozen(reach)
 
     @cached_property
     def order(self) -> DataOrder:
@@ -112,8 +107,7 @@ class Model:
                 shared.add(self._share(module, index, name, tie, overwrite=first and at_start))
         own = {f"{index}.{name}": p for name, p in module.named_parameters() if p not in shared}
         sparse = {m.weight for m in module.modules() if isinstance(m, nn.Embedding | nn.EmbeddingBag) and m.sparse}
-        layer_state = self._layer_state(str(index), own, sparse)
-        layer_state.buffers = lambda: _buffers(module, index)
+        layer_state = self._layer_state(str(index), own, sparse, lambda: _buffers(module, index))
         layer_state.extra_state = ExtraState(module, index, self.calls, self.device.torch_device)
         self.layer_states[layer_state.name], self.layers[index] = layer_state, module
 
@@ -123,74 +117,45 @@ class Model:
         needed = {*names, *(tie for (index, _), tie in self._ties.items() if index in self.layers)}
         self.layer_states = {name: layer_state for name, layer_state in self.layer_states.items() if name in needed}
 
-    def make_optimizer(self, name: str, named: list[tuple[str, nn.Parameter]]) -> Optimizer | None:
-        with self.calls(f"{BUILDING} the optimizer for {describe_state(name)}", "at set-up", "optimizer", name):
-            try:
-                optimizer = self.job.optimizer([(self._plain_names.get(full, full), p) for full, p in named])
-            except ValueError as error:
-                # The user's function may pick among the parameters, and find none that it wants in this layer state.
-                # The preflight makes sure that the whole model's optimizer has none of them either.
-                if NO_PARAMETERS in str(error):
-                    return None
-                raise
-        if not isinstance(optimizer, Optimizer):
-            raise Refused(f"optimizer must return a torch.optim.Optimizer, not {type(optimizer).__name__}.")
-        if not (hasattr(optimizer, "state") and hasattr(optimizer, "param_groups")):
-            raise Refused(f"The optimizer {type(optimizer).__name__} has no `state` and `param_groups` to save.")
-        return optimizer
-
-    def make_scheduler(self, name: str, optimizer: Optimizer | None) -> SchedulerState | None:
-        if optimizer is None or self.job.lr_scheduler is None:
-            return None
-        make = partial(self._scheduler, self.job, self.calls, name, optimizer)
-        return SchedulerState(name, make, optimizer, self.calls)
-
-    @staticmethod
-    def _scheduler(job: Job, calls: Calls, name: str, optimizer: Optimizer) -> LRScheduler:
-        assert job.lr_scheduler is not None
-        for group in optimizer.param_groups:
-            if isinstance(group.get("lr"), Tensor):  # A scheduler changes it in place, and other layers may share it.
-                group["lr"] = group["lr"].clone()
+    def new_update(
+        self, name: str, own: Mapping[str, nn.Parameter], weights: Mapping[str, Tensor], is_guarded: bool = True
+    ) -> SealedUpdate | None:
+        """None if `optimizer` trains none of these parameters. The arguments are those of `SealedUpdate`."""
         try:
-            # The seed is the same for all layer states, whose schedulers stand for one scheduler of the whole model.
-            with calls(f"{BUILDING} the lr_scheduler for {describe_state(name)}", "at set-up", "scheduler"):
-                scheduler = job.lr_scheduler(optimizer)
-        except JobFailed as error:
-            raise JobFailed(
-                f"{error}\nEach layer has an optimizer and a scheduler of its own, and this optimizer has "
-                f"{len(optimizer.param_groups)} parameter group(s). If the scheduler takes a value for each group, "
-                "make `optimizer` return all groups for every layer, even empty ones."
-            ) from None
-        if not isinstance(scheduler, LRScheduler):
-            raise Refused(
-                f"lr_scheduler must return one scheduler of torch.optim.lr_scheduler, not {type(scheduler).__name__}. "
-                "Combine several with SequentialLR or ChainedScheduler."
-            )
-        if isinstance(scheduler, ReduceLROnPlateau):
-            raise Refused(
-                "lr_scheduler cannot be ReduceLROnPlateau, whose `step` needs a metric: it is called with no "
-                "arguments after each update. Use a scheduler that depends only on the step."
-            )
-        return scheduler
+            update = SealedUpdate(self.job, self.calls, name, own, weights, is_guarded) if own else None
+        except CallRaised as error:
+            # `optimizer` may pick among the parameters, and find none that it wants in this layer state. The preflight
+            # makes sure that the whole model's optimizer has none of them either.
+            is_empty = NO_PARAMETERS in error.summary and not plan_of(self.job).whole_model
+            if self.job.per_layer and is_empty:
+                raise Refused(
+                    f"{next(iter(own))} would never be trained: for {describe_state(name)}, `optimizer` gives an empty "
+                    "list of parameters to an optimizer. Leave such an optimizer out. To keep a parameter as it is, "
+                    "set its requires_grad to False in the layer's builder."
+                ) from None
+            if self.job.per_layer or not (is_empty or self.is_planning):
+                raise
+            return None
+        return update if update and (update.has_parameters or not plan_of(self.job).whole_model) else None
 
-    def layer_state_of(
-        self,
-        name: str,
-        parameters: dict[str, nn.Parameter],
-        trainables: list[Trainable],
-        optimizer: Optimizer | None,
-        scheduled: bool,
-    ) -> LayerState:
-        """A layer state with no buffers and one use, which the model does not hold. It takes a new optimizer."""
-        device, unsaved = self.device, self.unsaved_attributes
-        state = LayerState(name, parameters, dict, trainables, optimizer, device=device, unsaved_attributes=unsaved)
-        state.scheduler = self.make_scheduler(name, optimizer) if scheduled else None
-        return state
+    @contextmanager
+    def calling_learning_rate(self) -> Iterator[None]:
+        """Wraps calls of `learning_rate`. Nothing that it can reach may change, in it or between two calls."""
+        with naming("learning_rate"):
+            self._rate_reach.check()
+            yield
+            self._rate_reach.check()
 
-    def step_scheduler(self, layer_state: LayerState, step: int) -> None:
-        """Call it after the update of this step."""
-        if scheduler := layer_state.scheduler:
-            scheduler.step_after(step)
+    def report_update(self, step: int, names: Collection[str]) -> None:
+        """Gives the job's `after_update` copies of the parameters of these layer states."""
+        if (callback := self.job.after_update) is None:
+            return
+        plain = plain_names(self.job)
+        for name in (name for name in names if self.layer_states[name].parameters):
+            parameters = self.layer_states[name].parameters.items()
+            copies = [(plain.get(key, key), nn.Parameter(p.detach().clone(), p.requires_grad)) for key, p in parameters]
+            with self.calls(f"after_update of {describe_state(name)}", f"at step {step}", "after_update", step, name):
+                callback(step, copies)
 
     def new_module(self, index: int) -> nn.Module:
         """A layer as its builder makes it, with no ties and no optimizer. The model does not hold it."""
@@ -259,20 +224,27 @@ class Model:
             remove_hooks(weight, earlier)
         state.optimizer_hooks, self.layer_states[tie] = added or earlier, state
 
-    def _layer_state(self, name: str, parameters: dict[str, nn.Parameter], sparse: Collection[Tensor]) -> LayerState:
+    def _layer_state(
+        self,
+        name: str,
+        parameters: dict[str, nn.Parameter],
+        sparse: Collection[Tensor],
+        buffers: Callable[[], State] = dict,
+    ) -> LayerState:
         """`sparse` has the parameters whose gradients may be sparse."""
-        named = [(full_name, p) for full_name, p in parameters.items() if p.requires_grad]
-        optimizer = self.make_optimizer(name, list(named)) if named else None
-        if isinstance(optimizer, SparseAdam):  # The layer may look rows up without an nn.Embedding.
-            sparse = {p for _, p in named if p.ndim}
+        own = {full_name: p for full_name, p in parameters.items() if p.requires_grad}
+        update = self.new_update(name, own, parameters | buffers())
+        lazy = [one for one in update.optimizers if isinstance(one, SparseAdam)] if update else []
+        # The layer may look rows up without an nn.Embedding.
+        sparse = {*sparse, *(p for one in lazy for group in one.param_groups for p in group["params"] if p.ndim)}
         # Apart from SparseAdam, those of PyTorch's optimizers that take sparse gradients treat them like dense ones.
-        may_be_lazy = optimizer is not None and (isinstance(optimizer, SparseAdam) or not is_stock(optimizer))
+        may_be_lazy = update is not None and (bool(lazy) or not update.built.has_stock_optimizers)
         trainables = []
-        for full_name, p in named:
+        for full_name, p in own.items():
             dims = self.sparse_dims.get(full_name, int(p in sparse))
             rows = p.shape[:dims].numel() + 1 if dims else 0
             trainables.append(Trainable(full_name, p, rows, layout_matters=may_be_lazy))
-        return self.layer_state_of(name, parameters, trainables, optimizer, scheduled=True)
+        return LayerState(name, parameters, buffers, trainables, update, device=self.device)
 
 
 def empty_model(job: Job, announce: Callable[[str], None] | None = None) -> Model:

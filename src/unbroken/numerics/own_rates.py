@@ -15,7 +15,7 @@ from unbroken.numerics.rate_hashes import WIDTH, next_hash, rate_hash
 def learning_rate(model: Model, step: int) -> float | None:
     if (schedule := model.job.learning_rate) is None:
         return None
-    with model.calls("learning_rate", f"at step {step}", "rate", step):
+    with model.calling_learning_rate(), model.calls("learning_rate", f"at step {step}", "rate", step):
         return float(schedule(step - 1))
 
 

@@ -6,7 +6,7 @@ Everything else is flattened into JSON, whose bytes are stored as one more tenso
 import json
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from typing import Any, TypeVar
+from typing import Any
 
 import torch
 from torch import Tensor
@@ -36,7 +36,6 @@ DTYPES = {
 }
 """The types that a checkpoint can hold, by their names in a safetensors file."""
 _STORED_DTYPES = frozenset(DTYPES.values())
-_T = TypeVar("_T")
 
 
 def storable(tensor: Tensor, name: str) -> Tensor:
@@ -151,13 +150,3 @@ def can_flatten(value: object) -> bool:
     except Refused:
         return False
     return True
-
-
-def nested(outermost: _T, kind: type[_T]) -> list[_T]:
-    """An optimizer or a scheduler, and all others of its `kind` that it holds in an attribute, or in a list there."""
-    found = [outermost]
-    for outer in found:
-        for value in vars(outer).values():
-            held = value if isinstance(value, list | tuple) else [value]
-            found += [inner for inner in held if isinstance(inner, kind) and inner not in found]
-    return found

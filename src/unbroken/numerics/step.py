@@ -22,11 +22,11 @@ from unbroken.numerics import fixed_point, own_rates, split_backward
 from unbroken.numerics.accumulator import Bucket, ParameterView, UnexpectedlySparse
 from unbroken.numerics.batches import Batch, load_batch
 from unbroken.numerics.digests import keyed
-from unbroken.numerics.lone_updates import check_idle_steps, checking_new_groups
-from unbroken.numerics.miniatures import check_twins, trial_settings, trial_steps_due
-from unbroken.numerics.model import Model, describe_state
+from unbroken.numerics.extra_state import keeping_unsaved
+from unbroken.numerics.miniatures import trial_settings, trial_steps_due
+from unbroken.numerics.model import Model
 from unbroken.numerics.outputs import checked_loss, checked_outputs, sum_unless_finite
-from unbroken.numerics.planned_optimizer import plan_of
+from unbroken.numerics.planned_optimizer import plain_names, plan_of
 from unbroken.numerics.rate_hashes import RateShare, rate_hash
 from unbroken.numerics.related_inputs import Watch, guard_of
 from unbroken.numerics.relations import UNRELATED, RelatedInputs, split_relations
@@ -192,8 +192,8 @@ class Step:
         cause = self._first_non_finite(losses, finite)
         share = self._rate_share()  # Before `_rate`, since a job may note the last step that it was asked for.
         inputs = tuple(self._batch_hashes), self._rate, self._model.rates.after(self.number), share
-        earlier_rates = self._model.rates.after(self.number - 1)
-        return StepStats(losses, self.examples, norms, fits, finite, cause, self.beyond_range(), *inputs, earlier_rates)
+        rest = self._model.rates.after(self.number - 1), self._without_gradient()
+        return StepStats(losses, self.examples, norms, fits, finite, cause, self.beyond_range(), *inputs, *rest)
 
     def beyond_range(self) -> str:
         """A warning if the sums have lost many elements of a gradient. Call it after the all-reduce."""
@@ -209,29 +209,27 @@ class Step:
 
     def apply(self, result: StepResult, only: Container[str] | None = None) -> None:
         """Turns the sums into gradients, and steps the optimizer of each layer state, or `only` those named."""
-        model, where, rate, plan = self._model, f"at step {self.number}", self._rate, plan_of(self._model.job)
+        model, without_gradient = self._model, set(result.without_gradient)
         model.carried_rates.applied(model.rates, self.number, result.carried_rates)
-        for name, layer_state in model.layer_states.items():
-            if only is not None and name not in only:
-                continue
-            for trainable in layer_state.trainables:
-                view = self._views[id(trainable.parameter)]
-                # In the heap, a first gradient would leave a hole that the optimizer's new state pins.
-                with nullcontext() if trainable.was_updated else self._device.lasting_memory():
-                    trainable.parameter.grad = view.gradient(result.factor)
-                trainable.scale = fixed_point.next_scale(trainable.scale, view.amax)
-            if layer_state.optimizer is not None:
-                check_idle_steps(plan, layer_state, self.number, result.grad_norm)
-                with checking_new_groups(plan, layer_state, self.number):
-                    with model.calls(f"the update of {describe_state(name)}", where, "update", self.number, name):
-                        for group in layer_state.optimizer.param_groups if rate is not None else ():
-                            group["lr"] = rate
-                        with layer_state.making_state(), layer_state.updating():
-                            layer_state.optimizer.step()
-                    with layer_state.scheduling() if layer_state.scheduler else nullcontext():
-                        model.step_scheduler(layer_state, self.number)
-            for trainable in layer_state.trainables:
-                trainable.parameter.grad = None
+        states = list(model.layer_states.values())
+        is_watched = any(state.has_own_optimizer for state in states)
+        with keeping_unsaved([state.extra_state for state in states if state.extra_state and is_watched], self.number):
+            for layer_state in (state for state in states if only is None or state.name in only):
+                for trainable in layer_state.trainables:
+                    view = self._views[id(trainable.parameter)]
+                    # In the heap, a first gradient would leave a hole that the optimizer's new state pins.
+                    with nullcontext() if trainable.was_updated else self._device.lasting_memory():
+                        trainable.parameter.grad = view.gradient(result.factor)
+                    trainable.scale = fixed_point.next_scale(trainable.scale, view.amax)
+                layer_state.apply(self.number, self._rate, without_gradient)
+                for trainable in layer_state.trainables:
+                    trainable.parameter.grad = None
+
+    def _without_gradient(self) -> tuple[str, ...]:
+        if not plan_of(job := self._model.job).whole_model:
+            return ()
+        names = [view.trainable.name for view in self._views.values() if view.amax == fixed_point.NO_GRADIENT]
+        return tuple(map(plain_names(job).get, names, names))
 
     @cached_property
     def _rate(self) -> float | None:
@@ -250,8 +248,6 @@ class Step:
         scheduled = tuple(trial_settings(model, name, due) for name in known.owners)
         if not known.has_ended(self.number):
             return None
-        for name in known.owners:
-            check_twins(model, name, self.number)
         earlier = self._earlier_hashes
         terms = scheduled if self._rate is None else (rate_hash(self._rate),)
         own_rates.extend(model, self.number, earlier, terms)

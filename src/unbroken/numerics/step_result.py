@@ -45,6 +45,8 @@ class StepStats(msgspec.Struct, frozen=True, omit_defaults=True):
     rate_share: RateShare | None = None
     earlier_rates: int = 0
     """As `rates`, up to the previous step."""
+    without_gradient: tuple[str, ...] = ()
+    """The parameters that got no gradient, if other layers' updates have stand-ins for them."""
 
 
 class StepResult(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -63,6 +65,8 @@ class StepResult(msgspec.Struct, frozen=True, omit_defaults=True):
     """The running hash of the rates up to this step. 0 if no worker knew it."""
     carried_rates: int = 0
     """The step's `carried_hash`."""
+    without_gradient: tuple[str, ...] = ()
+    """As in `StepStats`, for the whole model."""
 
     @property
     def rates_from(self) -> Literal["table", "votes"]:
@@ -124,6 +128,7 @@ def combine_step_stats(
         data=data_hash({batch: hashed for stats in all_stats for batch, hashed in stats.batches}.values()),
         rates=from_table or carried,
         carried_rates=carried,
+        without_gradient=tuple(sorted({name for stats in all_stats for name in stats.without_gradient})),
     )
 
 

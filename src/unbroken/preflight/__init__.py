@@ -2,9 +2,8 @@
 
 Before step 1, agent/preflight_runner calls these modules in this order, mostly in short-lived processes:
     1. profiling/probe.py       times, measures and hashes one layer at a time, with profiling/passes.py, and applies
-                                checks/layers.py, checks/optimizers.py, checks/optimizer_resume.py and
-                                checks/lr_schedules.py to the layer; checks/whole_optimizer.py then compares all layers'
-                                optimizers with one for the whole model
+                                checks/layers.py to the layer; checks/whole_model.py then finds out whether a layer's
+                                optimizer needs stand-ins for the other layers
     2. checks/dataset.py        hashes a sample of the examples, and reads them again in another order
     3. checks/plain_loop.py     runs the layers as one plain PyTorch loop, with checks/hooks.py and
                                 checks/shared_storage.py, and again in isolation; checks/comparison.py compares the two

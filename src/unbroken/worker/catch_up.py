@@ -88,7 +88,7 @@ def become_learner(command: m.Learn, replica: Replica, transport: Transport) -> 
     replica.attempt, replica.state_hashes = None, m.StateHashes()
     model.keep(replica.profile.layer_states(command.layers))  # Their state is outdated, but they need no rebuilding.
     if any(state.has_own_optimizer for state in model.layer_states.values()):
-        model.keep(())  # A snapshot lacks the attributes that no update has changed, but a discarded one may have.
+        model.keep(())  # A snapshot lacks what no update has changed, but a discarded one may have changed it.
     for index in command.layers:
         if index not in model.layers:
             with model.device.lasting_memory(), ties_as_built(model.layer_states.values()):

@@ -141,7 +141,7 @@ class LayoutLoader:
         with closing(reader.read(self._agreed.step, constants, self._hand_over.serve)) as states:
             for name, state in states:
                 self._hand_over.serve()
-                layer_states[name].load(state, self._agreed.step)
+                layer_states[name].load(state)
                 state.clear()  # Frees the tensors before the next ones are read.
                 self._replica.accept(name, self._agreed)
                 self._replica.model.device.release_memory(self._replica.profile.state_bytes([name]))

@@ -39,14 +39,12 @@ from unbroken.device.host import memory_of
 from unbroken.device.interface import get_device
 from unbroken.numerics.digests import keyed
 from unbroken.numerics.names import describe_state, layer_name
-from unbroken.numerics.optimizer_state import is_stock
 from unbroken.numerics.samples import Named, PassSample, Sample, Sampler, UpdateSample, chosen_micro_batch
 from unbroken.numerics.step import Step
 from unbroken.numerics.step_result import StepResult
 from unbroken.plan.layout import Layout
 from unbroken.preflight.profile import JobProfile
 from unbroken.worker.replica import Replica
-from unbroken.worker.swaps import Swaps
 
 _PERIOD = CHECK_PERIOD
 """Steps between two checks of a worker's layer on another host, and between two checks of an update."""
@@ -104,7 +102,6 @@ class SpotChecks:
         self._ids = itertools.count()
         self._checks: dict[int, _Check] = {}
         self._update_checks: dict[int, _UpdateCheck] = {}
-        self._swaps = Swaps()
         self._finding: Finding | None = None
         self._witnessed: _Witnessed | None = None
         self._passed_on: Finding | None = None
@@ -190,11 +187,9 @@ class SpotChecks:
         """Wraps an update. In some steps it samples the state from before it, for the checker to update again."""
         self.settle_updates(kept=True)  # This step would not have committed if the last one's hashes had differed.
         is_due = step.number % _PERIOD == _PERIOD // 2 or step.number == self._profile.steps - 1
-        only = set() if is_due else self._take_swapped()
-        copies = self._copy_states(replica, spare_memory // 2, only) if is_due or only else {}
+        copies = self._copy_states(replica, spare_memory // 2) if is_due else {}
         before = replica.state_hashes.digests
-        with self._swaps.watching(replica.model.layer_states):
-            yield
+        yield
         samples = [_update_sample(step, replica, result, name, copies[name], before[name].state) for name in copies]
         if samples and not self._given_up:
             self._update_checks[number := next(self._ids)] = _UpdateCheck()
@@ -242,25 +237,17 @@ class SpotChecks:
                 if kept:
                     self._tell_agent(UpdateKept(number))
 
-    def _take_swapped(self) -> set[str]:
-        """They wait while many samples of updates are pending, so that frequent swaps cannot fill the memory."""
-        if sum(check.size for check in list(self._checks.values()) if check.request.of_update) > _PENDING_BYTES:
-            return set()
-        names, self._swaps.unchecked = self._swaps.unchecked, set()
-        return names
-
-    def _copy_states(self, replica: Replica, memory: int, only: Collection[str] = ()) -> dict[str, Named]:
+    def _copy_states(self, replica: Replica, memory: int) -> dict[str, Named]:
         """Copies the layer states whose updates are to be checked, smallest first, as far as `memory` bytes allow.
 
         PyTorch's own optimizers have no hidden state, so one layer state is enough to check the learning rate. Only
         the first with an optimizer of the user's may take more than `_PENDING_BYTES`.
         """
         trained = [state for state in replica.model.layer_states.values() if state.optimizer is not None]
-        trained = [state for state in trained if state.name in only] if only else trained
         trained.sort(key=lambda state: self._profile.state_bytes([state.name]))
         first_own, size = next((state for state in trained if state.has_own_optimizer), None), 0
         copies: dict[str, Named] = {}
-        for state in (state for state in trained if state is trained[0] or not is_stock(state.optimizer)):
+        for state in (state for state in trained if state is trained[0] or state.has_own_optimizer):
             size += 2 * self._profile.state_bytes([state.name])
             if size <= memory and (size <= _PENDING_BYTES or (state is first_own and _host_can_check(size))):
                 copies[state.name] = {name: tensor.clone() for name, tensor in state.state().items()}

@@ -72,3 +72,7 @@ def train_step(
     # Record what this worker saw, for `unbroken verify`.
     after, generation = replica.state_hashes.digests, decision.voted_seq.generation
     writer.record_evidence(Evidence(stage.worker, number, generation, before, after, step.examples, step.losses))
+
+    # One replica of each layer state shows it to the job's `after_update`.
+    first_in = [group for group in stage.gradient_groups if group.workers[0] == stage.worker]
+    replica.model.report_update(number, [name for group in first_in for name in group.layer_states])

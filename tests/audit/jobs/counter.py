@@ -16,6 +16,7 @@ from itertools import groupby, pairwise
 
 import psutil
 import torch
+from inside_updates import around_updates
 from torch import Tensor, nn
 from torch.nn.functional import cross_entropy, normalize
 
@@ -137,13 +138,13 @@ def optimizer(named: Iterable[tuple[str, nn.Parameter]]) -> torch.optim.Optimize
     }  # With these, an update subtracts the gradient exactly.
     made = torch.optim.AdamW([{"params": weights}, {"params": counters, **subtracts}], lr=1e-3)
 
-    def before(*_: object) -> None:
+    def before() -> None:
         trap("update")
         for p in counters:
             if p.grad is not None:  # Undo the division and the clipping, which leaves minus the number of uses.
                 p.grad.copy_((normalize(p.grad, p=1, dim=0) * BATCH).round())
 
-    def after(*_: object) -> None:
+    def after() -> None:
         if weights and errs("update"):
             weights[0].detach().numpy().view("int32").reshape(-1)[0] ^= 1 << 18
         for layer, members in groupby(named, lambda item: item[0].split(".")[0]):
@@ -155,9 +156,7 @@ def optimizer(named: Iterable[tuple[str, nn.Parameter]]) -> torch.optim.Optimize
                 f"{','.join(map(digest, moments))}"
             )
 
-    made.register_step_pre_hook(before)
-    made.register_step_post_hook(after)
-    return made
+    return around_updates(made, before, after)
 
 
 def job(steps: int = 100, width: int = 64) -> Job:

@@ -11,6 +11,7 @@ import zlib
 from pathlib import Path
 
 import torch
+from inside_updates import around_updates
 from torch import Tensor, nn
 
 OUT = Path(os.environ["AUDIT_OUT"]) if "AUDIT_OUT" in os.environ else None
@@ -73,11 +74,9 @@ def watch(optimizer: torch.optim.Optimizer, named: list[tuple[str, nn.Parameter]
     """Notes checksums after each update. The optimizer must count steps and keep `exp_avg`, as Adam's family does."""
     layer, largest = int(named[0][0].split(".")[0]), max((parameter for _, parameter in named), key=Tensor.numel)
 
-    def after_update(*_: object) -> None:
+    def after_update() -> None:
         if OUT and requested(f"wrong-update-{layer}"):
             largest.detach()[0] += 1e-3
-        if any(".twin." in name for name, _ in named):
-            return  # A trial of the preflight's, with made-up parameters that no real update would overwrite.
         states = {name: dict(sorted(optimizer.state.get(parameter, {}).items())) for name, parameter in named}
         moment = optimizer.state.get(largest, {}).get("exp_avg", largest)
         note(
@@ -89,5 +88,4 @@ def watch(optimizer: torch.optim.Optimizer, named: list[tuple[str, nn.Parameter]
             addresses={"weight": largest.data_ptr(), "moment": moment.data_ptr()},  # Where `bit_flip` may strike.
         )
 
-    optimizer.register_step_post_hook(after_update)  # Always, since a hook is part of the job that Unbroken hashes.
-    return optimizer
+    return around_updates(optimizer, before=int, after=after_update)

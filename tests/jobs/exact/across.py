@@ -59,7 +59,6 @@ def add(optimizer: Any, named: Named) -> None:
 
 
 def by_tally(act: Callable[[Any, Named], object], optimizer: Any, named: Named) -> None:
-    """No trial moves a text ahead."""
     optimizer.tally = getattr(optimizer, "tally", "") + "|"
     if len(optimizer.tally) == 120:
         act(optimizer, named)
@@ -81,7 +80,7 @@ def watch(_: Any, named: Named) -> None:
 
 
 class Ruled(SGD):
-    """Passes each gradient through a function, which it swaps at update `at`, or after a gradient that no trial has."""
+    """Passes each gradient through a function, which it swaps at update `at`, or after a certain gradient."""
 
     def __init__(self, named: Named, at: int, is_touchy: bool = False) -> None:
         super().__init__([{"params": [p for _, p in named], "rule": torch.clone, "updates": 0}], 0.05)
@@ -166,7 +165,7 @@ def thawing(named: Named, at: int, frozen: str = "01", has_one_count: bool = Fal
 
 
 def reporting(make: Callable[..., Optimizer], named: Named, at: int) -> Optimizer:
-    """Its hook fails in a confined process."""
+    """Its hook opens a socket."""
     (optimizer := make(named, at=at)).register_step_post_hook(lambda *_: socket.socket().close())
     return optimizer
 
@@ -232,11 +231,11 @@ def orthogonal(named: Named, at: int) -> Optimizer:
 
 
 class Acting(LRScheduler):
-    """Acts every `at` steps. Its iterator makes each restore step it through all earlier steps."""
+    """Acts every `at` steps. With `iterates` it also takes factors from an iterator."""
 
-    def __init__(self, act: Callable[[Any], object], optimizer: Any, at: int, is_replayed: bool = False) -> None:
+    def __init__(self, act: Callable[[Any], object], optimizer: Any, at: int, iterates: bool = False) -> None:
         self.act, self.at, self.factor, self.norms = act, at, 1.0, [0.0]
-        self.factors = itertools.cycle([1.0, 0.5, 0.7]) if is_replayed else None
+        self.factors = itertools.cycle([1.0, 0.5, 0.7]) if iterates else None
         super().__init__(optimizer)
 
     def get_lr(self) -> list[float]:
@@ -327,7 +326,6 @@ OPTIMIZERS: dict[str, Callable[..., Optimizer]] = {
     "clips large ones": partial(hooked, partial(clip, least=50)),
     "clips each layer": partial(hooked, clip_each_layer),
     "logs": partial(hooked, log),
-    "logs, and trains the head": partial(hooked, log, first="2."),
     "adds": partial(hooked, add, first="2.", once=True),
     "adds by a tally": partial(hooked, partial(by_tally, add), first="2."),
     "clips by a tally": partial(hooked, partial(by_tally, clip)),
@@ -345,7 +343,6 @@ OPTIMIZERS: dict[str, Callable[..., Optimizer]] = {
     "thaws half of a group": partial(thawing, frozen="0"),
     "thaws a group, with one count": partial(thawing, has_one_count=True),
     "thaws into another group": partial(thawing, moves=True),
-    "adds, and reports": partial(reporting, partial(hooked, add, first="2.", once=True)),
     "counts if used, and reports": partial(reporting, Counting),
     "accumulates": Accumulating,
     "accumulates late": partial(Accumulating, first=100),
@@ -366,11 +363,11 @@ SCHEDULERS: dict[str, Callable[..., LRScheduler]] = {
     "logs": partial(Acting, note_norm),
     "by norm": partial(Acting, lambda scheduler: setattr(scheduler, "factor", 1 / norm(members(scheduler.optimizer)))),
     "adds": partial(Acting, lambda scheduler: add(scheduler.optimizer, scheduler.optimizer.named)),
-    "resets": partial(Acting, reset, is_replayed=True),
+    "resets": partial(Acting, reset),
     "bounds": partial(Acting, lambda scheduler: setattr(scheduler.optimizer, "bound", 0.01)),
-    "adds biases": partial(Acting, add_biases, is_replayed=True),
+    "adds biases": partial(Acting, add_biases),
     "swaps": partial(Acting, swap),
-    "swaps, and is replayed": partial(Acting, swap, is_replayed=True),
+    "iterates": partial(Acting, swap, iterates=True),
     "prunes": partial(Acting, partial(hook_members, prune)),
     "watches": partial(Acting, partial(hook_members, watch)),
     "by size": by_size,
@@ -396,6 +393,14 @@ def loss(output: Tensor, target: Tensor, count: str) -> tuple[Tensor, Any]:
     return ((output - target).square().sum(1) * weights).sum(), counts[count]
 
 
+def write_norms(file: str, step: int, named: Named) -> None:
+    """It also spoils what it is given."""
+    with open(file, "a") as lines:
+        lines.write("".join(f"{step} {name} {norm([parameter])}\n" for name, parameter in named))
+    for _, parameter in named:
+        parameter.detach().zero_()
+
+
 def job(
     optimizer: str = "plain",
     scheduler: str = "",
@@ -405,6 +410,7 @@ def job(
     idle_steps: tuple[int, ...] = (),
     count: str = "",
     global_hook: str = "",
+    log: str = "",
 ) -> Job:
     if global_hook:
         register_optimizer_step_post_hook(look_ahead if global_hook == "look-ahead" else lambda *_: None)
@@ -416,6 +422,7 @@ def job(
         dataset=[(x, x.flip(0)) for x in inputs.flatten(0, 1)],
         optimizer=partial(OPTIMIZERS[optimizer], at=at),
         lr_scheduler=partial(SCHEDULERS[scheduler], at=at) if scheduler else None,
+        after_update=partial(write_norms, log) if log else None,
         global_batch=4,
         micro_batch=4,
         steps=steps,

@@ -52,6 +52,7 @@ def job(forms: str, steps: int = 4) -> Job:
         dataset=[(torch.randn(3), torch.randn(3)) for _ in range(8)],
         loss=lambda output, target: ((output - target).square().sum(), len(target)),
         optimizer=partial(Fading, lr=0.01),
+        per_layer=True,
         global_batch=4,
         micro_batch=2,
         steps=steps,

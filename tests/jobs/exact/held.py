@@ -1,4 +1,4 @@
-"""Optimizers whose updates change something that they only hold. It acts at step 120, after the preflight's trials."""
+"""Optimizers whose updates change something that they only hold. It acts at step 120."""
 
 import dataclasses
 from collections.abc import Callable

@@ -64,5 +64,6 @@ def job(steps: int = 20, only: str = "") -> Job:
         steps=steps,
         clip_norm=1.0,
         tied=[[(0, "table.weight"), (2, "table.weight")]] if only else [],
+        per_layer=not only,
         shuffle=False,
     )

@@ -17,9 +17,7 @@ from torch.utils.weak import WeakIdKeyDictionary
 from unbroken import Job
 
 Named = list[tuple[str, nn.Parameter]]
-LOG: list[int] = []
 PERIOD = 128
-"""Longer than any trial of the preflight's."""
 
 
 def unnamed(named: Named, picks: Callable[[str], bool] = lambda _: True) -> list[nn.Parameter]:
@@ -84,7 +82,7 @@ class Dithering(optim.SGD):
 
 
 class Profiled(optim.SGD):
-    """Begins to time itself only after the preflight's trials have ended."""
+    """Begins to time itself only late."""
 
     updates = 0
 
@@ -219,16 +217,13 @@ class Shrinking(optim.SGD):
 
     def __init__(self, named: Named, where: str) -> None:
         super().__init__(named, lr=0.01)
-        self.where, self.count, self.timer, self.log = where, 0, Timer(), LOG
-        self.views, self.generator = [p.detach() for _, p in named], torch.Generator()
+        self.where, self.count, self.timer = where, 0, Timer()
+        self.views, self.generator = [p.detach() for _, p in named], torch.Generator() if where == "generator" else None
 
     def step(self) -> None:
         super().step()
         owner = self.timer if self.where == "helper" else self
         owner.count += 1
-        if self.where == "beside what cannot be saved":
-            self.time = time.perf_counter()
-            self.log.extend([owner.count] * (owner.count > PERIOD // 2))
         for view in self.views if owner.count % PERIOD == 0 else ():
             view.mul_(torch.rand((), generator=self.generator) if self.where == "generator" else 0.9)
 
@@ -272,7 +267,7 @@ Phase = enum.Enum("Phase", "SLOW FAST")
 
 
 class LateContainers(optim.SGD):
-    """Begins to keep them only after the preflight's trials have ended."""
+    """Begins to keep them only late."""
 
     def step(self) -> None:
         self.state["updates"] = self.state.get("updates", 0) + 1
@@ -298,7 +293,7 @@ def holds_scheduler(named: Named) -> optim.Optimizer:
 
 
 class LowRank(optim.SGD):
-    """Keeps a basis for matrices that are larger than the preflight's miniatures."""
+    """Keeps a basis for matrices that are larger than 4 by 4."""
 
     def __init__(self, named: Named, keep: Callable[[], Any] = dict) -> None:
         super().__init__(named, lr=0.01)
@@ -419,7 +414,6 @@ OPTIMIZERS: dict[str, Callable[[Named], optim.Optimizer]] = {
     "a random block": RandomBlock,
     "a count": partial(Shrinking, where="attribute"),
     "a count in a helper": partial(Shrinking, where="helper"),
-    "a count beside what cannot be saved": partial(Shrinking, where="beside what cannot be saved"),
     "a count in a hook": counting_hook,
     "a generator": partial(Shrinking, where="generator"),
     "containers": Containers,

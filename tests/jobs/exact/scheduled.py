@@ -191,6 +191,7 @@ def job(
     steps: int = 12,
     at: int = 2,
     table: int = 0,
+    per_layer: bool = False,
 ) -> Job:
     if table:
         all_rates._MAX_STEPS = table
@@ -202,6 +203,7 @@ def job(
         optimizer=OPTIMIZERS[optimizer],
         learning_rate=(lambda _: 0.01) if learning_rate else None,
         lr_scheduler=(SOUND | FAULTY | late(at)).get(scheduler),
+        per_layer=per_layer,
         global_batch=4,
         micro_batch=2,
         steps=steps,

@@ -1,7 +1,5 @@
 """A job whose optimizer saves its weights after each update from the third on, in one of several ways."""
 
-import os
-import tempfile
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -20,20 +18,6 @@ def save(weights: dict[str, torch.Tensor], way: str, file: Path) -> None:
         assert torch.load(file).keys() == weights.keys()
     elif way == "safetensors":
         safetensors.torch.save_file(weights, file)
-    elif way == "replace":
-        with tempfile.NamedTemporaryFile(dir=file.parent, delete=False) as draft:
-            torch.save(weights, draft)
-        os.replace(draft.name, file)
-    elif way == "verify":
-        safetensors.torch.save_file(weights, file)
-        with safetensors.safe_open(file, "pt") as saved:
-            assert set(saved.keys()) == weights.keys()
-    elif way == "link":
-        (link := file.with_suffix(".draft")).symlink_to(file.with_suffix(".old"))
-        link.replace(file)
-    elif way == "rotate":
-        os.rename(file, file.with_suffix(".old"))
-        file.write_text(str(weights))
     elif way == "delete":
         file.unlink(missing_ok=True)
 
@@ -45,7 +29,7 @@ def job(way: str, folder: str) -> Job:
 
         def hook(*_: object) -> None:
             made.updates += 1
-            if made.updates > 2 or way == "verify":
+            if made.updates > 2:
                 save({name: parameter.detach() for name, parameter in named}, way, Path(folder, way))
 
         made.register_step_post_hook(hook)

@@ -11,7 +11,6 @@ import shutil
 import stat
 import sys
 from collections.abc import Callable
-from concurrent.futures import Future
 from contextlib import nullcontext, suppress
 from functools import cache, partial
 from pathlib import Path
@@ -20,14 +19,12 @@ from typing import Any
 import torch
 
 from unbroken.agent.linux import deny_system_calls, map_privately
-from unbroken.agent.preflight_runner.subprocesses import ANSWER_PIPES
 
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 _OPENING = {2: 1, 257: 2}
 """The x86-64 numbers of open and openat, each with the position of its flags."""
 _CHANGING = (62, 76, 82, 83, 84, 85, 86, 87, 88, 258, 263, 264, 265, 266, 316, 437)
 """Those of kill, truncate, rename, mkdir, rmdir, creat, link, unlink and symlink, and of their variants."""
-_SOCKET = 41
 _COPIED_BYTES = 64 << 20
 _EVENTS = {f"os.{name}" for name in ("kill", "killpg", "link", "mkdir", "remove", "rename", "rmdir", "truncate")}
 _EVENTS |= {"os.symlink", "os.system", "os.posix_spawn", "subprocess.Popen"}
@@ -99,40 +96,6 @@ def _detach_mappings() -> None:
                 if soft != resource.RLIM_INFINITY:  # Unlike a shared mapping, a private one counts.
                     resource.setrlimit(resource.RLIMIT_DATA, (soft + end - start, hard))
                 map_privately(start, end - start, file.fileno(), int(offset, 16))
-
-
-def disconnect() -> None:
-    """For trials that need no data. A hook could upload a miniature, or tell a helper of a step that has not come."""
-    if queues := sys.modules.get("multiprocessing.queues"):  # Only the job loads it: we neither make nor read a queue.
-        for kind in (queues.Queue, queues.JoinableQueue):  # Nobody would free the place that an item takes.
-            kind.put = lambda *_, **__: None
-    if pools := sys.modules.get("concurrent.futures.process"):  # A hook would wait for their results in vain.
-        pools.ProcessPoolExecutor.submit = _submit
-    null = os.open(os.devnull, os.O_RDWR)
-    for descriptor in map(int, os.listdir("/proc/self/fd")):
-        with suppress(OSError):
-            mode = os.fstat(descriptor).st_mode
-            if stat.S_ISSOCK(mode) or (stat.S_ISFIFO(mode) and descriptor not in ANSWER_PIPES):
-                os.dup2(null, descriptor)
-    if platform.machine() == "x86_64":
-        with suppress(OSError):  # If not, `confine` lets no socket be opened.
-            deny_system_calls([_SOCKET], {}, 0)
-
-
-class _OnDemand(Future[Any]):
-    """Makes its call in this process, but only if something asks for the result."""
-
-    def __init__(self, call: Callable[[], Any]) -> None:
-        super().__init__()
-        self._call = cache(call)
-        self.set_result(None)  # So that nothing waits for it.
-
-    def result(self, timeout: float | None = None) -> Any:
-        return self._call()
-
-
-def _submit(_: object, function: Callable[..., Any], /, *arguments: Any, **options: Any) -> Future[Any]:
-    return _OnDemand(partial(function, *arguments, **options))
 
 
 def _deny_changes(event: str, _: object) -> None:

@@ -6,18 +6,18 @@ than they do. plain_loop_check.py then checks that the layers compute in isolati
 
 import gc
 import resource
+import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, closing, nullcontext, suppress
 from functools import partial
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 import psutil
 
 from unbroken.agent.preflight_runner.code_pages import BLOCK, Block, map_code, resident_code
 from unbroken.agent.preflight_runner.confinement import confine
-from unbroken.agent.preflight_runner.late_trials import LateTrials
 from unbroken.agent.preflight_runner.plain_loop_check import PlainLoopCheck
 from unbroken.agent.preflight_runner.same_data import check_same_data
 from unbroken.agent.preflight_runner.subprocesses import CallLog, NoAnswer, in_child, limit_growth
@@ -30,20 +30,19 @@ from unbroken.numerics.batches import held_out
 from unbroken.numerics.calls import open_job
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, empty_model
-from unbroken.numerics.names import STARTING
-from unbroken.numerics.optimizer_plan import OptimizerPlan, ParameterSpec
+from unbroken.numerics.names import STARTING, layer_name
+from unbroken.numerics.optimizer_plan import OptimizerPlan
 from unbroken.numerics.planned_optimizer import plan_of, with_plan
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.preflight.checks import all_rates
 from unbroken.preflight.checks.comparison import allowed_uses, compare_with_probes, layer_groups
-from unbroken.preflight.checks.counters import check_counters, check_optimizer_counters
+from unbroken.preflight.checks.counters import check_counters, describe_changes
 from unbroken.preflight.checks.dataset import SAMPLING_SECONDS, check_examples, first_batch_hashes, sample_examples
 from unbroken.preflight.checks.held_out import check_held_out
 from unbroken.preflight.checks.layers import check_no_modes
-from unbroken.preflight.checks.lr_schedules import check_learning_rate, check_rate_after_passes, learning_rates
-from unbroken.preflight.checks.whole_optimizer import check_whole_optimizer
+from unbroken.preflight.checks.lr_schedules import learning_rates
+from unbroken.preflight.checks.whole_model import plan_optimizers
 from unbroken.preflight.fingerprint import PreflightResult, bits_differences, job_differences
-from unbroken.preflight.overwrites import spare_files_in
 from unbroken.preflight.profile import CallTimes
 from unbroken.preflight.profiling.assembly import assemble, source_digest
 from unbroken.preflight.profiling.probe import LayerProbe, builder_signature, probe_layer
@@ -69,29 +68,23 @@ def preflight(
     memory: int,
     saved_step: int = 0,
     while_loading: AbstractContextManager[None] | None = None,
-    earlier_step: Callable[[], int] = int,
 ) -> PreflightResult:
-    """Profiles and checks a job. `call_timeout` is in seconds, and `memory` is one worker's limit in bytes.
-
-    `earlier_step` gives the step that the run resumes from if its checkpoint `lacks_held_state`, or else 0.
-    """
+    """Profiles and checks a job. `call_timeout` is in seconds, and `memory` is one worker's limit in bytes."""
     with while_loading or nullcontext():
         began, job = time.monotonic(), open_job(file, threads=False)
     loading = {STARTING: CallTimes(0.0, time.monotonic() - began)}
-    result = _preflight(job, file, call_timeout, memory, saved_step, earlier_step)
+    result = _preflight(job, file, call_timeout, memory, saved_step)
     first_batch = _hash_first_batch(job, file.arithmetic.threads, call_timeout)
     return msgspec.structs.replace(result, call_times=result.call_times | loading, first_batch=first_batch)
 
 
-def _preflight(
-    job: Job, file: JobFile, call_timeout: float, memory: int, saved_step: int, earlier_step: Callable[[], int]
-) -> PreflightResult:
+def _preflight(job: Job, file: JobFile, call_timeout: float, memory: int, saved_step: int) -> PreflightResult:
     log, threads = CallLog(), file.arithmetic.threads
     model = empty_model(job, log.announce)
     model.saved_step = saved_step
     check_no_modes()
     loaded = psutil.Process().memory_info()
-    loop_check = PlainLoopCheck(empty_model(job, spare_files_in), threads, call_timeout, 2 * memory + _RESERVED_BYTES)
+    loop_check = PlainLoopCheck(empty_model(job), threads, call_timeout, 2 * memory + _RESERVED_BYTES)
     room = (memory - max(loaded.rss, _reserved(memory, loaded.data, loaded.vms))) // _WINDOW_DIVISOR
     probes: list[LayerProbe] = []
     counting: dict[int, _Probed | None] = {}  # The layers that count, each with the probe that has its inputs.
@@ -100,7 +93,7 @@ def _preflight(
         similar = partial(_probe_similar, model, probes, last, memory)
         try:
             for probed in in_child(lambda: f"layer {len(probes)}", similar, _Probed, threads, call_timeout, log):
-                if probed.probe.counts or probed.probe.has_own_optimizer:
+                if probed.probe.counts:
                     counting[len(probes)] = last
                 last = probed
                 probes.append(last.probe)
@@ -111,45 +104,39 @@ def _preflight(
                 *others, final = layer_groups(model.job, probes, room)  # The layer that failed has no size yet.
                 loop_check.compare([*others, [*final, len(probes)]])
             raise
-    whole_model = plan_of(job).whole_model or _check_whole_optimizer(job, probes, threads, call_timeout)
-    if whole_model != plan_of(job).whole_model:  # The probes had other optimizers than the run will have.
+    plan = plan_of(job) if plan_of(job).whole_model else _plan_optimizers(job, probes, threads, call_timeout)
+    if plan.changes_settings and plan != plan_of(job):  # The probes had other optimizers than the run will have.
         log.close()
-        planned = with_plan(job, OptimizerPlan(whole_model))
-        return _preflight(planned, file, call_timeout, memory, saved_step, earlier_step)
+        return _preflight(with_plan(job, plan), file, call_timeout, memory, saved_step)
     (kernels,) = in_child(lambda: "PyTorch", lambda: [model.device.probe_kernels()], Any, threads, call_timeout, log)
     examples = _hash_examples(model, threads, log)
     plain = loop_check.compare(layer_groups(model.job, probes, room))
     compare_with_probes(model.job, probes, plain)
-    plan = OptimizerPlan(whole_model, probes[-1].unsaved_attributes)
-    for index, before in counting.items():
-        _try_counters(with_plan(job, plan), probes[: index + 1], before, threads, memory)
-    late = LateTrials(with_plan(job, plan), probes, threads, 2 * memory + _RESERVED_BYTES, saved_step)
-    plan = late.check_optimizers(earlier_step)
+    changing = {index: _try_counters(job, probes[: index + 1], one, threads, memory) for index, one in counting.items()}
     compared = {index for result in plain for index in result.kinds}
     _try_held_out(job, compared, threads, call_timeout, memory)
-    check_learning_rate(model, rates := learning_rates(model))
-    check_rate_after_passes(rates, [record.rate for record in plain])
+    rates = learning_rates(model)
     resident = loaded.rss - loaded.shared + _RUNTIME_BYTES + libraries + (len(code) - most_code) * BLOCK
     footprint = max(resident, _reserved(memory, loaded.data, loaded.vms))
     profiled = assemble(model, file, probes, kernels, examples, rates, footprint)
     profile = msgspec.structs.replace(profiled.profile, allowed_uses=allowed_uses(probes, plain))
     hashes = _hash_rates(model, probes, threads)
-    if (suspect := late.suspect_step(hashes)) > saved_step:  # A table that goes so far will tell.
-        log.close()
-        return _preflight(job, file, call_timeout, memory, suspect + 1, earlier_step)
+    if warning := describe_changes({layer_name(i, probes[i].profile.kind): names for i, names in changing.items()}):
+        print(warning, file=sys.stderr, flush=True)
     return msgspec.structs.replace(
         profiled, profile=profile, code=code, call_times=log.close(), rates=hashes, optimizers=plan
     )
 
 
-def _check_whole_optimizer(
-    job: Job, probes: list[LayerProbe], threads: int, call_timeout: float
-) -> tuple[ParameterSpec, ...]:
+def _plan_optimizers(job: Job, probes: list[LayerProbe], threads: int, call_timeout: float) -> OptimizerPlan:
+    specs = tuple({spec.name: spec for probe in probes for spec in probe.parameters}.values())
     with closing(CallLog()) as log:  # A log of its own, since these calls are unlike a step's.
-        check = partial(check_whole_optimizer, empty_model(job, log.announce), [probe.parameters for probe in probes])
-        kind, timeout = tuple[ParameterSpec, ...], call_timeout * len(probes)
-        (whole_model,) = in_child(lambda: "the whole model's optimizer", lambda: [check()], kind, threads, timeout, log)
-    return tuple(whole_model)
+        model, timeout = empty_model(job, log.announce), call_timeout * len(probes)
+        find = partial(plan_optimizers, model, specs, any(probe.runs_job_code for probe in probes))
+        (plan,) = in_child(
+            lambda: "the whole model's optimizer", lambda: [find()], OptimizerPlan, threads, timeout, log
+        )
+    return cast(OptimizerPlan, plan)
 
 
 def _probe_similar(model: Model, probes: list[LayerProbe], before: _Probed | None, memory: int) -> Iterator[_Probed]:
@@ -176,24 +163,24 @@ def _probe_similar(model: Model, probes: list[LayerProbe], before: _Probed | Non
         probes.append(probe)
 
 
-def _try_counters(job: Job, probes: list[LayerProbe], before: _Probed | None, threads: int, memory: int) -> None:
-    """Checks the last of `probes`. A hang or a crash changes no result, so it is left for training to deal with."""
+def _try_counters(job: Job, probes: list[LayerProbe], before: _Probed | None, threads: int, memory: int) -> list[str]:
+    """Checks the last of `probes`, and names what its passes change. A hang or a crash is left for training."""
 
-    def check() -> Iterator[None]:
+    def check() -> Iterator[list[str]]:
         limit_growth(2 * memory + _RESERVED_BYTES)
         model = empty_model(job, log.announce)
         model.sparse_dims = probes[-1].sparse_dims
         inputs = frames.unpack(*before.samples[0], model.device.torch_device) if before else ()
-        if probes[-1].has_own_optimizer:
-            check_optimizer_counters(model, len(probes) - 1, confine)
-            model.keep(())
-        if probes[-1].counts:
-            check_counters(model, len(probes) - 1, inputs, confine)
-        yield None
+        yield check_counters(model, len(probes) - 1, inputs, confine)
 
     timeout = _COUNTER_SECONDS + _COUNTER_PASSES * probes[-1].profile.seconds
     with closing(CallLog()) as log, suppress(JobFailed):
-        list(in_child(lambda: f"layer {len(probes) - 1}", check, Any, threads, timeout, log))
+        return [
+            name
+            for names in in_child(lambda: f"layer {len(probes) - 1}", check, list[str], threads, timeout, log)
+            for name in names
+        ]
+    return []
 
 
 def _try_held_out(job: Job, layers: set[int], threads: int, call_timeout: float, memory: int) -> None:

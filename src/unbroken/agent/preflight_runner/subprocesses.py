@@ -20,11 +20,7 @@ from unbroken.agent.fork_client import Answer
 from unbroken.agent.job_processes import unshare_file_offsets
 from unbroken.agent.linux import die_with_parent, read_whole
 from unbroken.errors import JobFailed, Refused, UnbrokenError
-from unbroken.preflight.overwrites import spare_files_in
 from unbroken.preflight.profile import CallTimes
-
-ANSWER_PIPES: set[int] = set()
-"""In a process that `in_child` has made, the descriptors that carry its results."""
 
 
 class CallLog:
@@ -41,7 +37,6 @@ class CallLog:
         if self._name:
             os.write(self._file, msgspec.json.encode((self._name, now - self._began)) + b"\n")
         self._name, self._began = name, now
-        spare_files_in(name)
 
     def wait(self, pipe: Connection, timeout: float) -> bool:
         """Waits for a message while calls keep finishing. False if none has finished for `timeout` seconds."""
@@ -96,7 +91,6 @@ def in_child(
         die_with_parent(parent)
         signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent decides how to stop.
         unshare_file_offsets()
-        ANSWER_PIPES.add(theirs.fileno())
         torch.set_num_threads(threads)
         _produce(describe, produce, theirs)
     theirs.close()

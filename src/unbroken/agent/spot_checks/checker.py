@@ -14,7 +14,6 @@ import torch
 
 from unbroken.agent.job_processes import ignore_sigterm
 from unbroken.agent.linux import adopt_orphans, die_with_parent
-from unbroken.agent.spot_checks.confined import ConfinedTrials
 from unbroken.comm import frames
 from unbroken.comm.sample_files import read_samples
 from unbroken.comm.sockets import encode
@@ -53,7 +52,7 @@ def check_samples(load: Callable[[], Job], profile: JobProfile, memory: int, hos
                 except UnbrokenError as error:
                     host.send(encode(Unchecked(f"the job cannot be loaded again. {error}"[:2000])))
                     return
-                recomputer, loading = Recomputer(model, profile, memory, ConfinedTrials()), _unqueued_seconds() - began
+                recomputer, loading = Recomputer(model, profile, memory), _unqueued_seconds() - began
             known = set(recomputer.side_effects)
             answer = _check(recomputer, file, model.device.torch_device)
             if recomputer.omission:

@@ -223,7 +223,7 @@ def _write_once(store: Store, path: str, proposed: T, first_step: int = 0) -> T:
 
 
 def _explained(differences: list[str], preflight: PreflightResult) -> list[str]:
-    if not (differences and preflight.optimizers.whole_model):
+    if not (differences and preflight.optimizers.changes_settings):
         return differences
     return [
         *differences[:4],

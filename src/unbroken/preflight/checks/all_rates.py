@@ -7,14 +7,13 @@ from contextlib import contextmanager, suppress
 
 import numpy
 
-from unbroken.errors import JobFailed, Refused
+from unbroken.errors import JobFailed
 from unbroken.numerics.layer_state import LayerState
-from unbroken.numerics.miniatures import twins_differ
+from unbroken.numerics.miniatures import miniature, scheduled_groups
 from unbroken.numerics.model import Model
 from unbroken.numerics.planned_optimizer import plan_of
-from unbroken.numerics.rate_hashes import RateHashes, scheduled_settings, settings_hash
+from unbroken.numerics.rate_hashes import RateHashes, settings_hash
 from unbroken.preflight.checks.backward import next_draws
-from unbroken.preflight.checks.optimizers import miniature
 
 SECONDS = 10.0
 _MAX_STEPS = 1 << 20
@@ -42,7 +41,7 @@ def learning_rate_hashes(model: Model) -> Iterator[bytes]:
 def _learning_rates(model: Model, steps: range) -> list[float]:
     assert model.job.learning_rate is not None
     rates: list[float] = []
-    with _block(model, "learning_rate"):
+    with model.calling_learning_rate(), _block(model, "learning_rate"):
         for step in steps:
             if model.has_random_rates:
                 model.calls.reseed("rate", step + 1)
@@ -62,8 +61,8 @@ def _block(model: Model, name: str) -> Iterator[None]:
 
 def scheduled_kinds(model: Model, states: Iterable[LayerState], known: Collection[str]) -> dict[str, LayerState]:
     """One layer state for each kind of scheduled optimizer that is not `known` yet."""
-    same_groups = bool(plan_of(model.job).whole_model)  # Then all layers' optimizers are cut out of one.
-    kinds = {"" if same_groups else _kind(state): state for state in states if state.scheduler}
+    same_groups = plan_of(model.job).changes_settings  # Then all layers' optimizers are cut out of one.
+    kinds = {"" if same_groups else _kind(state): state for state in states if state.update and model.job.lr_scheduler}
     return {kind: state for kind, state in kinds.items() if kind not in known}
 
 
@@ -83,57 +82,33 @@ def running_hashes(
 
 def _kind(state: LayerState) -> str:
     """Tells optimizers apart by what their scheduler may go by: which groups have parameters, and their labels."""
-    assert state.optimizer is not None
-    groups = state.optimizer.param_groups
+    assert state.update is not None
+    groups = scheduled_groups(state.update)
     return repr([(bool(group["params"]), sorted(v for v in group.values() if isinstance(v, str))) for group in groups])
 
 
 def scheduler_hashes(model: Model, state: LayerState) -> bytes:
-    """The hash of each step's settings.
-
-    A second scheduler is stepped beside the first, as another layer's would be, and is resumed now and then.
-    """
-    trial, hashes = miniature(model, state, scheduled=True), list[int]()
-    if trial.optimizer is None or trial.scheduler is None:
+    """The hash of each step's settings."""
+    trial, hashes = miniature(model, state), list[int]()
+    if trial is None:
         return b""
-    twin = miniature(model, state, scheduled=True) if trial.scheduler.runs_job_code else None
-    was_random, done, differing = model.has_random_rates, 0, list[int]()
-    resume_at = _BLOCK // 2
+    was_random, done = model.has_random_rates, 0
     for steps in _blocks(model):
         # PyTorch warns that no update was made.
         with warnings.catch_warnings(action="ignore"), _block(model, "the trial of lr_scheduler"):
             for step in steps:
-                hashes.append(settings_hash(trial.optimizer.param_groups))
-                if twin and twin.optimizer and _differ(twin.optimizer.param_groups, trial.optimizer.param_groups):
-                    differing.append(step)
-                for scheduler in filter(None, (trial.scheduler, twin.scheduler if twin else None)):
-                    if was_random:
-                        model.calls.reseed("scheduler", step + 1)
-                    scheduler.step()
+                hashes.append(settings_hash(scheduled_groups(trial)))
+                if was_random:
+                    model.calls.reseed("scheduler", step + 1)
+                trial.advance_schedulers()
                 done += 1
+        with trial.naming(f"by step {done}, "):
+            trial.check_frozen()
         if model.has_random_rates != was_random:
             return scheduler_hashes(model, state)
-        if differing:
-            raise Refused(twins_differ(state.name, differing[0]))
         if done < steps.stop:
             break
-        if twin and (done >= resume_at or done < model.job.steps <= done + _BLOCK):
-            twin, resume_at = _resumed(model, state, twin), 2 * done
     return numpy.array(hashes, _HASH).tobytes()
-
-
-def _resumed(model: Model, state: LayerState, trial: LayerState) -> LayerState:
-    """A new miniature with the trial's state, unless a restore would have to step it through all earlier steps."""
-    with suppress(JobFailed):
-        if trial.scheduler and not trial.scheduler.has_hidden_changes:
-            (new := miniature(model, state, scheduled=True)).load(trial.state())
-            return new
-    return trial
-
-
-def _differ(*groups: list[dict[str, object]]) -> bool:
-    ours, theirs = map(scheduled_settings, groups)
-    return ours != theirs and repr(ours) != repr(theirs)  # As text, NaN equals itself.
 
 
 def _blocks(model: Model) -> Iterator[range]:

@@ -1,10 +1,9 @@
-"""Refuses a layer or optimizer that acts on a count of its calls, without waiting for the call on which it would.
+"""Refuses a layer that acts on a count of its calls, without waiting for the call on which it would.
 
 Each process has its own count, which starts again at a resume. So a pass is run with other values of every number that
 a pass changes. A count that is only kept, or that decides when to log, changes no result and is allowed.
 """
 
-import inspect
 import itertools
 import math
 import sys
@@ -22,12 +21,8 @@ import torch
 from torch import Tensor
 
 from unbroken.errors import JobFailed, Refused
-from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.model import Model
-from unbroken.numerics.optimizer_owners import within
-from unbroken.numerics.optimizer_state import optimizers_within
 from unbroken.numerics.tensors import Tensors
-from unbroken.preflight.checks import optimizers as trials
 from unbroken.preflight.profiling.passes import LayerRunner, build_layer
 from unbroken.preflight.spot_checks.side_effects import is_library_name, items_of, reachable_state
 from unbroken.torch_private import backward_hooks, has_compiled
@@ -157,15 +152,19 @@ def changed(before: dict[tuple[int, object], _Number], after: dict[tuple[int, ob
     return [key for key, number in after.items() if key in before and abs(number.value - before[key].value) > 0]
 
 
-def check_counters(model: Model, index: int, inputs: Tensors, confine: Callable[[], None]) -> None:
-    """Takes an empty model. Run it in a process of its own, since it leaves the counters changed.
+def check_counters(model: Model, index: int, inputs: Tensors, confine: Callable[[], None]) -> list[str]:
+    """Takes an empty model, and returns the names of what a pass changes.
 
-    `confine` is called before the first false count, at which a layer might overwrite a file with its initial weights.
+    Run it in a process of its own, since it leaves the counters changed. `confine` is called before the first false
+    count, at which a layer might overwrite a file with its initial weights.
     """
     build_layer(model, index)
     runner = LayerRunner(model, index, inputs)
     runner.update(runner.first().step)  # A gate that starts at zero could hide the effect.
     model.calls.retries_loads = False
+    before = numbers(model, index)
+    runner.again()
+    names = sorted({before[key].name for key in changed(before, numbers(model, index))})
     if acting := _acting_counter(partial(numbers, model, index), lambda: runner.again().digest, confine):
         raise _acts_on(model, index, *acting)
     for start in start_times(numbers(model, index))[:_MOST_COUNTERS]:
@@ -176,41 +175,17 @@ def check_counters(model: Model, index: int, inputs: Tensors, confine: Callable[
                 f"{model.name(index)} cannot be made exact: {start.name} holds a time, and when that is longer ago the "
                 "layer, or the data set or loss next to it, gives other results. Decide by the input, not by the clock."
             )
+    return names
 
 
-def check_optimizer_counters(model: Model, index: int, confine: Callable[[], None]) -> None:
-    """The same for the counts that a layer's updates change, and that no checkpoint has, such as a global."""
-    build_layer(model, index)
-    for state in [state for state in model.layer_states.values() if state.has_own_optimizer]:
-        for sparse in trials.kinds_of_gradient(state):
-            with suppress(JobFailed):
-                if acting := _acting_on_updates(model, trials.miniature(model, state), sparse, confine):
-                    raise Refused(
-                        f"{trials.cannot_be_exact(state)}: each update changes {acting[0]}, which a checkpoint would "
-                        f"lose, and when that is {acting[1]} the update is another. Count in `state` or `param_groups`."
-                    )
-
-
-def _acting_on_updates(
-    model: Model, trial: LayerState, sparse: bool, confine: Callable[[], None]
-) -> tuple[str, float] | None:
-    def update() -> object:
-        trial.load(saved)  # This overwrites every count that is saved.
-        trials.trial_update(model, trial, 1, sparse)
-        return trial.digests()
-
-    def unsaved_numbers() -> dict[tuple[int, object], _Number]:
-        """A load fills a saved container in place, and so would not undo the lie about its length."""
-        attributes = trial.optimizer_state and trial.optimizer_state.attributes
-        held = attributes.saved_values() if attributes else []
-        lengths = {(id(one), len) for one in within(held, objects=False)}
-        return {key: number for key, number in _numbers_within(roots).items() if key not in lengths}
-
-    trials.trial_update(model, trial, 0, sparse)
-    saved = {name: tensor.clone() for name, tensor in trial.state().items()}
-    optimizers = optimizers_within(trial.optimizer)
-    roots: list[object] = [*(inspect.unwrap(type(one).step) for one in optimizers), *optimizers]
-    return _acting_counter(unsaved_numbers, update, confine)
+def describe_changes(by_layer: dict[str, list[str]]) -> str:
+    """A warning that names what `check_counters` returned for each layer. Empty if nothing changes."""
+    first_layers = {", ".join(names): layer for layer, names in reversed(by_layer.items()) if names}
+    places = "; ".join(f"{names} in {layer}" for names, layer in reversed(first_layers.items()))
+    return places and (
+        f"Warning: each pass changes {places}. No checkpoint holds that, and each worker has its own. It changed no "
+        "result in the preflight, but if a layer, the data set or the loss ever acts on it, the run is not exact."
+    )
 
 
 def _acting_counter(
@@ -255,15 +230,7 @@ def _telling_values(counter: _Number, increment: float, run: Callable[[], object
     return [type(counter.value)(value) for value in dict.fromkeys(values) if math.isfinite(value)]
 
 
-def telling_counts(run: Callable[[Callable[[int], Any]], object], last: int) -> list[int]:
-    """The counts up to `last` at which the job's code may act. `run` calls it, with each count through the function."""
-    operands: set[float] = set()
-    in_reach = _integers_in_reach(partial(run, partial(_spy, operands=operands)), last)
-    compared = {math.ceil(one) for one in operands if 2 < one <= last}
-    return sorted([*sorted(compared, reverse=True), *sorted(in_reach - compared, reverse=True)][: 2 * _MOST_OPERANDS])
-
-
-def _integers_in_reach(run: Callable[[], object], most: int = _ROUND - 1) -> set[int]:
+def _integers_in_reach(run: Callable[[], object]) -> set[int]:
     """The whole numbers in the job's code that `run` calls, and in the variables of that code."""
     roots: list[object] = []
 
@@ -284,7 +251,7 @@ def _integers_in_reach(run: Callable[[], object], most: int = _ROUND - 1) -> set
         for holder in (roots, *reachable_state(roots, filled=True)):
             found += holder if holder is roots else itertools.chain.from_iterable(items_of(holder))
     found += [item for one in found if type(one) in (tuple, frozenset) for item in cast(Any, one)]
-    return {one for one in found if type(one) is int and 2 < one <= most}
+    return {one for one in found if type(one) is int and 2 < one < _ROUND}
 
 
 def _spy(value: float, operands: set[float]) -> float:

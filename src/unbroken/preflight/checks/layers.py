@@ -12,10 +12,10 @@ from torch import Tensor, nn
 from unbroken.device.host import tensor_digest
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.batches import data_order, load_batch
+from unbroken.numerics.digests import NOTES
 from unbroken.numerics.model import Model
-from unbroken.numerics.optimizer_attributes import FAR
 from unbroken.numerics.outputs import checked_loss
-from unbroken.numerics.state import EXTRA, hashing
+from unbroken.numerics.state import EXTRA, State, hashing
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight.profiling.passes import build_layer, forward_second_micro_batch
 from unbroken.torch_private import active_modes, tracks_statistics, tree_leaves, tree_map_only
@@ -29,10 +29,13 @@ _COUNT_IS_CONSTANT = (
 
 
 def state_hashes(model: Model) -> dict[str, str]:
-    """They are part of the fingerprint, so they leave out what an earlier version did not save."""
-    states = [state.state(notes=False) for state in model.layer_states.values()]
+    hashes = tensor_hashes([state.state() for state in model.layer_states.values()])
+    return {name: hashed for name, hashed in hashes.items() if not name.startswith(NOTES)}
+
+
+def tensor_hashes(states: list[State]) -> dict[str, str]:
     with hashing(states):
-        return {name: tensor_digest(tensor) for state in states for name, tensor in state.items() if FAR not in name}
+        return {name: tensor_digest(tensor) for state in states for name, tensor in state.items()}
 
 
 def check_rebuild(model: Model, index: int, second_inputs: Tensors) -> str:

@@ -34,8 +34,8 @@ from unbroken.numerics.tensors import Tensors, dense
 from unbroken.preflight.checks import single_graph
 from unbroken.preflight.checks.backward import next_draws
 from unbroken.preflight.checks.hooks import check_hooks
-from unbroken.preflight.checks.lr_schedules import check_against_one_optimizer, rate_at
-from unbroken.preflight.checks.optimizers import describe_optimizer, rehearse_update
+from unbroken.preflight.checks.lr_schedules import rate_at
+from unbroken.preflight.checks.optimizer_settings import describe_optimizer
 from unbroken.preflight.checks.plain_batch import plain_batch
 from unbroken.preflight.checks.plain_model import PlainModel
 from unbroken.preflight.checks.shared_storage import StorageWatcher
@@ -77,8 +77,6 @@ class GroupResult(msgspec.Struct):
     `run_isolated` can tell which inputs were read, since two inputs may be one tensor in the plain loop."""
     bypassing: list[str] = []
     """The parameters of earlier groups that would get a gradient which does not pass through the layers' outputs."""
-    rate: float | None = None
-    """What `learning_rate(0)` gave between the iterations."""
     failure: tuple[int, str] | None = None
     """The layer that raised, and the message."""
 
@@ -108,22 +106,27 @@ def run_plain_loop(
         model.build_together(group)
         loop = _PlainLoop(model, group, variant, earlier)
         activations[0] = loop.run(0, activations[0])
-        loop.result.rate = rate_at(model, 0)
+        _check_nothing_is_left_for_updates(model)
         with _updated(model, watcher.aliases(model)):
             activations[1] = loop.run(1, activations[1])
         result, inputs = loop.finish(), loop.inputs
         del loop
         if not variant.rounding:
             check_hooks(model)
-            check_against_one_optimizer(model)
         yield result, inputs
+
+
+def _check_nothing_is_left_for_updates(model: Model) -> None:
+    """In a run, the layer or the loss that changes a global may be on another worker than the update that reads it."""
+    rate_at(model, 0)
+    for update in (state.update for state in model.layer_states.values() if state.update):
+        with update.naming("after a micro-batch, "):
+            update.check_frozen()
 
 
 @contextmanager
 def _updated(model: Model, aliases: Sequence[Tensor]) -> Iterator[None]:
     """Changes the weights as `run_isolated` does, and also whatever else an update changes in the plain loop."""
-    for state in model.layer_states.values():
-        rehearse_update(model, state)
     for name, parameter in _trained(model).items():
         fake_update(name, parameter)
     originals = [alias.data for alias in aliases]

@@ -7,7 +7,6 @@ from pathlib import Path
 import msgspec
 
 from unbroken.device.arithmetic import REVISION
-from unbroken.errors import Refused
 from unbroken.job import Job
 from unbroken.numerics.batches import data_order, held_out
 from unbroken.numerics.digests import digest
@@ -39,8 +38,6 @@ def assemble(
         rates = summed_rates([probe.scheduled_rates for probe in probes])
     else:
         check_one_rate([(f"{g} of {name}", rate) for name, p in by_name.items() for g, rate in p.initial_rates.items()])
-        for reason in (reason for probe in probes for reason in probe.unreached_by_rate):
-            raise Refused(reason)
     aliases = {alias: name for probe in probes for alias, name in probe.aliases.items()}
     layers, ties, held = layer_profiles(probes, job.layers), _ties(job, probes), held_out(job)
     profile = JobProfile(layers, ties, data_order(job), job.steps, job.clip_norm, aliases, footprint, held)
@@ -56,6 +53,7 @@ def _settings(job: Job, probes: Sequence[LayerProbe]) -> dict[str, str]:
         "the number of layers": str(len(probes)),
         "clip_norm": str(job.clip_norm and float(job.clip_norm)),
         "tied": str(sorted(tie_names(job).items())),
+        "per_layer": str(job.per_layer),
     }
     for index, probe in enumerate(probes):
         settings[f"layer {index}"] = probe.profile.kind

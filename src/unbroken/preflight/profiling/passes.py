@@ -18,7 +18,6 @@ from unbroken.numerics.step_result import StepResult
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight.checks.single_graph import copies, first_uses, ties_of
 from unbroken.preflight.checks.sketches import outputs_digest
-from unbroken.preflight.overwrites import unspared
 
 _NO_DERIVATIVE = re.compile(r"derivative for .* is not implemented|NotImplementedError")
 _MIN_SECONDS = 1e-6
@@ -81,7 +80,6 @@ class LayerRunner:
         except JobFailed:
             return None
 
-    @unspared()
     def update(self, step: Step) -> None:
         """Steps the optimizers with the gradients of the latest pass, whose `step` this is."""
         model = self._model
@@ -94,7 +92,7 @@ class LayerRunner:
                     continue
                 # This use of a tied weight may give a sparse gradient, or none, where all uses together give a dense
                 # one. Try that with a new optimizer, since the old one may have kept some of the failed update.
-                state.use_optimizer(model.make_optimizer(name, list(state.parameters.items())))
+                state.update = model.new_update(name, state.parameters, state.parameters)
                 for view in step.views_of(name):
                     view.sum.add(torch.zeros_like(view.trainable.parameter), self._index, 0)
             step.apply(_UNCLIPPED, only=[name])

@@ -16,6 +16,7 @@ from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.miniatures import corner_values
 from unbroken.numerics.model import Model
 from unbroken.numerics.optimizer_plan import ParameterSpec
+from unbroken.numerics.planned_optimizer import plan_of
 from unbroken.numerics.state import SCALARS
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight import model_library
@@ -24,19 +25,10 @@ from unbroken.preflight.checks import layers as checks
 from unbroken.preflight.checks.all_rates import scheduled_kinds, scheduler_hashes
 from unbroken.preflight.checks.backward import check_no_injected_gradient, check_overlap
 from unbroken.preflight.checks.evaluation import check_evaluation
-from unbroken.preflight.checks.lr_schedules import (
-    check_scheduler,
-    initial_rates,
-    scheduled_rates,
-    summed_rates,
-    unreached_by_rate,
-)
+from unbroken.preflight.checks.lr_schedules import initial_rates, scheduled_rates, summed_rates
 from unbroken.preflight.checks.mean_loss import check_loss_is_a_sum
-from unbroken.preflight.checks.optimizer_resume import check_miniature_resume, check_real_resume
-from unbroken.preflight.checks.optimizers import check_optimizer, describe_optimizer
+from unbroken.preflight.checks.optimizer_settings import describe_optimizer, describe_schedulers, parameter_specs
 from unbroken.preflight.checks.sketches import outputs_digest
-from unbroken.preflight.checks.unsaved_state import check_unsaved_effect, check_unsaved_state
-from unbroken.preflight.checks.whole_optimizer import parameter_specs
 from unbroken.preflight.profile import Cost, LayerProfile
 from unbroken.preflight.profiling.passes import LayerRunner, PassMeasurement, build_layer, forward_second_micro_batch
 
@@ -75,11 +67,7 @@ class LayerProbe(msgspec.Struct, frozen=True):
     """The learning rate that each parameter group starts with."""
     scheduled_rates: dict[int, float]
     """Samples of `lr_scheduler` by step, summed over the layer's parameter groups."""
-    unreached_by_rate: list[str]
-    """Reasons to refuse `learning_rate`, unless the groups' different rates are a plainer one."""
     parameters: list[ParameterSpec]
-    unsaved_attributes: frozenset[str]
-    """As in `OptimizerPlan`, for this layer and all before it."""
     schedules: dict[str, bytes] = {}
     """The `scheduler_hashes` of each kind of optimizer that no earlier layer had."""
     schedule_owners: dict[str, tuple[bytes, ...]] = {}
@@ -90,8 +78,8 @@ class LayerProbe(msgspec.Struct, frozen=True):
     """`JobProfile.sparse_dims`, for this layer and all earlier ones."""
     counts: bool = False
     """Whether a pass changes a number that it can reach, or it keeps a time. If so, `check_counters` must be run."""
-    has_own_optimizer: bool = False
-    """Whether `check_optimizer_counters` must be run."""
+    runs_job_code: bool = False
+    """Whether an update lets any of the job's code see a parameter."""
 
 
 def probe_layer(
@@ -101,7 +89,7 @@ def probe_layer(
 
     If enough `earlier` layers had the same signature, this layer gets only the pass and the update that its hash needs.
     """
-    model.unsaved_attributes |= earlier[-1].unsaved_attributes if earlier else set()
+    model.is_planning = not plan_of(model.job).whole_model
     model.sparse_dims = earlier[-1].sparse_dims if earlier else {}
     while True:
         try:
@@ -112,12 +100,8 @@ def probe_layer(
                 raise
             model.sparse_dims = {**model.sparse_dims, found.parameter: found.sparse_dim}
         model.keep(())
-    if sum(p.signature == probe.signature for p in earlier) < FULL_PROBES:
-        check_unsaved_state(model, index)
-        check_real_resume(model, index)
-        check_unsaved_effect(model, index, inputs[0])
-        if model.job.eval_dataset is not None:
-            check_evaluation(model, index, *inputs)
+    if model.job.eval_dataset is not None and sum(p.signature == probe.signature for p in earlier) < FULL_PROBES:
+        check_evaluation(model, index, *inputs)
     return probe, outputs
 
 
@@ -132,18 +116,16 @@ def _probe(
     typical = alike[len(alike) // 2] if len(alike) >= FULL_PROBES else None
     if not typical:
         fresh_digest = checks.check_rebuild(model, index, second_inputs)
-        for state in list(model.layer_states.values()):
-            check_optimizer(model, state)
-            check_miniature_resume(model, state)
-            check_scheduler(model, state)
     states = list(model.layer_states.values())
-    optimizer, initial = describe_optimizer(states), checks.state_hashes(model)
+    optimizer, parameters = describe_optimizer(states), parameter_specs(model, index)
+    fingerprints = [state.fingerprinter() for state in states]
+    initial = checks.tensor_hashes([fingerprint(False) for fingerprint in fingerprints])
+    before = checks.state_hashes(model) if any(state.has_own_optimizer for state in states) else initial
     rates = {group: rate for state in states for group, rate in initial_rates(state).items()}
-    unreached = [] if typical else [reason for state in states if (reason := unreached_by_rate(model, state))]
 
     runner = LayerRunner(model, index, inputs)
     passes = [first := runner.first()]
-    checks.check_state_unchanged(model, index, initial)
+    checks.check_state_unchanged(model, index, before)
     # Later layers can take any second input, and this one's is already the output of a layer with the same signature.
     if typical and earlier[-1].signature == signature and _types(first.outputs) == _types(inputs):
         second_outputs, second_digest = second_inputs, ""
@@ -171,9 +153,9 @@ def _probe(
         deferrable=statistics.median(p.deferrable for p in alike) if typical else _deferrable(split, passes),
         largest=first.largest_bytes,
     )
-    hashes = {"initial": combine(initial), "pass": first.digest, "next": combine(checks.state_hashes(model))}
+    updated = checks.tensor_hashes([fingerprint(True) for fingerprint in fingerprints])
+    hashes = {"initial": combine(initial), "pass": first.digest, "next": combine(updated)}
     scheduled = scheduled_kinds(model, states, known={kind for probe in earlier for kind in probe.schedules})
-    # Before the samples of the rates, which would use up whatever the schedulers share.
     schedules = {kind: scheduler_hashes(model, state) for kind, state in scheduled.items()}
     probe = LayerProbe(
         profile=profile,
@@ -185,18 +167,16 @@ def _probe(
         ties={state.name: _cost(state) for state in states if state.name != str(index)},
         aliases=_aliases(model, index),
         optimizer=optimizer,
-        scheduler="; ".join(state.scheduler.describe() for state in states if state.scheduler),
+        scheduler=describe_schedulers(states),
         initial_rates=rates,
         scheduled_rates=summed_rates([scheduled_rates(model, state) for state in states]),
-        unreached_by_rate=unreached,
-        parameters=parameter_specs(model, index),
-        unsaved_attributes=frozenset(model.unsaved_attributes),
+        parameters=parameters,
         schedules=schedules,
         schedule_owners={state.name: corner_values(state) for state in scheduled.values()},
         has_random_rates=model.has_random_rates,
         model_record=model_record,
         sparse_dims=dict(model.sparse_dims),
-        has_own_optimizer=not typical and any(state.has_own_optimizer for state in states),
+        runs_job_code=any(state.update and state.update.runs_job_code for state in states),
     )
     if not typical:
         probe = msgspec.structs.replace(probe, counts=_check_updated(model, index, runner, (inputs, second_inputs)))

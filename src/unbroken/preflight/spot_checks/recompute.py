@@ -4,21 +4,15 @@ A sample may also trigger the more costly tests in chain_check.py and side_effec
 """
 
 import time
-from collections.abc import Callable, Collection
-from contextlib import suppress
-from copy import deepcopy
+from collections.abc import Collection
 from functools import partial
-from operator import call
 
-import torch
-from torch import nn
-
-from unbroken.errors import JobFailed, UnbrokenError
+from unbroken.errors import UnbrokenError
 from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.digests import combine
 from unbroken.numerics.evaluation import Evaluation
 from unbroken.numerics.layer_state import LayerState, ties_as_built
-from unbroken.numerics.model import Model, describe_state, tie_names
+from unbroken.numerics.model import Model, describe_state
 from unbroken.numerics.samples import Named, PassSample, Sample, Sampler, UpdateSample, tensors_of
 from unbroken.numerics.state import State
 from unbroken.numerics.step import Step
@@ -35,8 +29,6 @@ _CHAIN_SHARE, _FREE_CHAIN_SECONDS = 8, 2.0
 """Chain checks may take this many times the processor time of the samples themselves, plus this many seconds."""
 _CHAIN_MEMORY = 3
 """A chain check may briefly use this many times the memory that is allowed for cached layers."""
-_SMALL_LAYER_BYTES = 16 << 20
-"""An update is tried beside a larger layer than its own only if that has no more than this."""
 
 
 class CorruptSample(UnbrokenError):
@@ -50,20 +42,15 @@ class Inexact(UnbrokenError):
 class Recomputer:
     """Checks one sample after another. `difference` is the entry point."""
 
-    def __init__(
-        self, model: Model, profile: JobProfile, memory: int, confined: Callable[[Callable[[], bool]], bool] = call
-    ) -> None:
-        """`model` starts empty. It caches layers for later samples, as long as they take less than `memory` bytes.
-
-        `confined` runs a trial with false weights, which the job's hooks must not be able to save or send.
-        """
+    def __init__(self, model: Model, profile: JobProfile, memory: int) -> None:
+        """`model` starts empty. It caches layers for later samples, as long as they take less than `memory` bytes."""
         self.setup_seconds = 0.0
         """The processor time of all layers' first samples, which build a layer and may compile it."""
         self.side_effects: set[str] = set()
         """The kinds of write to shared state that forward passes have made so far."""
         self.omission = ""
         """Why a chain check was left out or cut short, if one was."""
-        self._model, self._profile, self._memory, self._confined = model, profile, memory, confined
+        self._model, self._profile, self._memory = model, profile, memory
         # Use the libraries' own seeding, so that the workers' faster seeding is checked too.
         model.calls.seed_generators = model.device.seed
         model.sparse_dims = profile.sparse_dims
@@ -215,96 +202,25 @@ class Recomputer:
         return f"{what} in {model.name(index)}{neighbours}, {when}"
 
     def _recompute_update(self, sample: UpdateSample, tensors: Named) -> str:
-        layer_state = self._apply_update(sample, tensors)
-        kind = type(layer_state.optimizer).__name__
-        what = f"the update of {describe_state(sample.layer_state)} by the optimizer {kind}"
-        if layer_state.digests().state != sample.after:
-            return f"{what} and its learning rate, at step {sample.result.step}"
-        is_own, scheduler = layer_state.has_own_optimizer, layer_state.scheduler
-        updates = 2 if scheduler and not scheduler.is_stock else int(is_own)  # A new rate shows in the next update.
-        updates *= not (scheduler and scheduler.is_slow_to_restore)
-        del layer_state, scheduler
-        if (is_own and self._depends_on_a_twin(sample, tensors)) or self._depends_on_a_layer(sample, tensors, updates):
-            raise Inexact(
-                f"{what} depends on other parameters, at step {sample.result.step}. Those may be on other "
-                "workers. Use a per-parameter optimizer, clip_norm for clipping, and rates that go only by the step."
-            )
-        return ""
-
-    def _depends_on_a_twin(self, sample: UpdateSample, tensors: Named) -> bool:
-        with suppress(JobFailed):  # An optimizer need not cope with a parameter that is added behind its back.
-            return len({_weights_hash(self._apply_update(sample, tensors, twin)) for twin in (1.0, -30.0)}) > 1
-        return False
-
-    def _depends_on_a_layer(self, sample: UpdateSample, tensors: Named, updates: int) -> bool:
-        """Gives `optimizer` the layer that is closest in size too, as the plain loop does, and varies only that."""
-
-        def weights_beside(other: int, gradient: float, factor: float) -> tuple[int, str]:
-            """How many updates ended well, and the weights. A hook that saves them fails when it is confined."""
-            model, state = self._new_state(sample)
-            built, ties = model.new_module(other).named_parameters(), tie_names(model.job)
-            others = [(f"{other}.{name}", p) for name, p in built if p.requires_grad and (other, name) not in ties]
-            own = [(trainable.name, trainable.parameter) for trainable in state.trainables]
-            state.use_optimizer(model.make_optimizer(state.name, own + others))
-            state.scheduler = model.make_scheduler(state.name, state.optimizer)
-            state.load(_state(tensors))
-            for _, parameter in others:
-                parameter.detach().mul_(factor)
-            step = self._with_gradients(model, sample, tensors)
-            for done in range(updates):
-                for _, parameter in others:
-                    parameter.grad = torch.full_like(parameter, gradient / parameter.numel() ** 0.5)
-                try:
-                    step.apply(sample.result, only=[state.name])
-                except JobFailed:
-                    return done, _weights_hash(state)
-            return updates, _weights_hash(state)
-
-        def differs(other: int) -> bool:
-            (done, weights), (done_too, others) = weights_beside(other, 1e-3, 0.01), weights_beside(other, -100.0, 2.0)
-            return done == done_too and weights != others
-
-        sizes = {index: layer.cost.gradient for index, layer in enumerate(self._profile.layers) if layer.cost.gradient}
-        size = sizes.pop(int(sample.layer_state.partition(".")[0]), 0)
-        fitting = [index for index in sizes if sizes[index] <= max(size, _SMALL_LAYER_BYTES)]
-        if not (updates and fitting):
-            return False
-        other = min(fitting, key=lambda index: abs(sizes[index] - size))
-        with suppress(Exception):  # The state of one layer need not fit an optimizer for two.
-            return self._confined(partial(differs, other))
-        return False
-
-    def _new_state(self, sample: UpdateSample) -> tuple[Model, LayerState]:
+        """Repeats the update in a model of its own, so that the optimizer is as new as after a resume."""
         model = Model(self._model.job, self._model.calls, self._model.device)
         model.sparse_dims = self._profile.sparse_dims
         model.build(int(sample.layer_state.partition(".")[0]), at_start=False)
-        return model, model.layer_states[sample.layer_state]
-
-    def _with_gradients(self, model: Model, sample: UpdateSample, tensors: Named) -> Step:
-        bucket = Bucket([model.layer_states[sample.layer_state]], self._profile.order.micro_batches, model.device)
+        layer_state = model.layer_states[sample.layer_state]
+        layer_state.load(_state({name: tensor for name, tensor in tensors.items() if not name.startswith("sum ")}))
+        if layer_state.digests().state != sample.before:
+            raise CorruptSample
+        bucket = Bucket([layer_state], self._profile.order.micro_batches, model.device)
         step = Step(model, [bucket], sample.result.step)
         for view, totals, scale in zip(bucket.views, tensors_of("sum", tensors), sample.scales, strict=True):
             assert totals is not None
             view.adopt(totals, *scale)
-        return step
-
-    def _apply_update(self, sample: UpdateSample, tensors: Named, twin: float = 0.0) -> LayerState:
-        """Repeats the sample's update in a model of its own, so that the optimizer is as new as after a resume.
-
-        With `twin`, each parameter group also gets a copy of a parameter, whose gradient has that value everywhere.
-        """
-        model, layer_state = self._new_state(sample)
-        layer_state.load(_state(tensors))
-        if layer_state.digests().state != sample.before:
-            raise CorruptSample
-        for group in layer_state.optimizer.param_groups if twin and layer_state.optimizer else ():
-            for original in group["params"][:1]:
-                assert layer_state.optimizer is not None
-                group["params"].append(copy := nn.Parameter(original.detach().clone()))
-                layer_state.optimizer.state[copy] = deepcopy(layer_state.optimizer.state.get(original, {}))
-                copy.grad = torch.full_like(copy, twin)
-        self._with_gradients(model, sample, tensors).apply(sample.result, only=[sample.layer_state])
-        return layer_state
+        step.apply(sample.result, only=[sample.layer_state])
+        if layer_state.digests().state == sample.after:
+            return ""
+        kind = type(layer_state.optimizer).__name__
+        what = f"the update of {describe_state(sample.layer_state)} by the optimizer {kind}"
+        return f"{what} and its learning rate, at step {sample.result.step}"
 
     def _build(self, index: int, beside: Collection[int] = ()) -> None:
         """Builds a layer anew. If the cache is full, it drops all other layers except those listed in `beside`."""

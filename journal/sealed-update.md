@@ -1,0 +1,61 @@
+# The sealed update
+
+## The problem
+
+Each layer has an optimizer of its own, and a checkpoint must hold all of its state. For any Python that a job might bring, 11de66a
+tried to show both by trials: updates on miniatures, resumes at telling counts, twins, confined forks. That took 3,600 lines
+([one optimizer per layer](one-optimizer-per-layer.md) has their story), and still left 14 known issues. Whether code will ever do harm is
+undecidable, so each new trial only moved the edge.
+
+## The choice
+
+Refuse the *effect*, at every real update, harmless or not. `src/unbroken/numerics/update/` has two rules.
+
+1. Each layer runs the whole model's optimizer. Other layers' parameters and gradients are on the meta device, and a dispatch mode refuses any
+   operator that would bring their values into a real tensor or into Python. A decision lists the parameters without a gradient, so that the stand-ins have none either.
+2. One walk finds all that the update's code can reach. What the builders made is saved, as a difference from the build. The rest is compared before and after each update.
+
+Audited classes skip rule 1. They are made from one layer's parameters if that gives the same groups, state, hooks and scheduler as
+within the whole model, which is compared on stand-ins, without an update. Otherwise they are cut out of the whole model's optimizer.
+
+## What else was considered
+
+| option | why not |
+|---|---|
+| Stand-ins without gradients, as before | Global clipping then sees only one layer, and passes. `real.mul_(meta)` silently does nothing. |
+| Tracing the update | An independent prototype failed on both Adafactors with `make_fx`, and on AdamW with `fullgraph`. |
+| Stand-ins as a tensor subclass that reports the real device | Real operators would run without the mode. But `torch.zeros(p.shape, device=p.device)` would then allocate for every other layer, and mix with stand-ins. Not built. |
+| Finding files and sockets with an audit hook | It cannot be removed, runs for every `id()`, and sees no clock. Not built. |
+| Following every attribute and method | Any configuration with a path in it, and any helper with a `save` method, would be refused. Code gets at an attribute by naming it, so the walk follows only those that reachable code names, or all if that code computes names. |
+| Saving every object that the builders made | A constant of 200 MB would be hashed three times a step, and a fork could not change a setting. |
+| Finding writes by `_version`, or in the dispatch mode | The first misses `.data`, and `per_layer` has no mode. Instead a large storage is marked copy-on-write with a clone that is dropped at once. PyTorch takes the mark off at any request to write, and only then is the memory hashed. |
+
+## Wrong guesses
+
+- **Stand-ins show all that `optimizer` does.** `nn.init.orthogonal_` returns at once for a meta tensor. A job that scaled its last matrix looked
+  harmless, was built layer by layer, and differed from the plain loop. The table test found it. Now the build on real parameters is under the guard too, and what it writes or draws counts.
+- **A module's attributes can be filtered by all names in the code.** `time.sleep(0)` names `time`, and so seemed to use `time.time`. Only attribute names count now.
+- **A set comes back as it was.** Refilled, it iterates in another order, and looked changed. bitsandbytes showed that.
+- **PyTorch's optimizers all had the plain record.** Adafactor and Muon give `torch.optim` as their module, so 11de66a took them for the job's own. They keep that record.
+- **A far owner of format 2 can be found by its attributes' names.** Two optimizers in a dictionary have the same names. The reader now numbers the owners as format 2 did.
+
+## Runs of format 2
+
+PyTorch's optimizers keep their record, byte for byte. For the job's own code `format2.py` reads the old record, and the layer state shows that
+record, with its hash, until its next update. Such a checkpoint has no state for other layers' parameters, such as their counts of steps.
+Code may read those, so it would be unsafe to start them from nothing. The run therefore goes on with one optimizer for each layer, as it began. Rule 2 holds for it, but rule 1 is only checked on its first update, in the preflight.
+
+The fingerprint of such a job still has format 2's form, so that a resume can compare it. Where that cannot be reproduced, the resume is refused, and a fork takes the state.
+
+## Results
+
+`tests/numerics/test_sealed_update.py` runs every optimizer and scheduler of the deleted tests, and 20 usual recipes, against the plain loop, bit for
+bit and through six loads. None is wrong. Of 27 optimizers from PyPI (pytorch_optimizer, lion, schedulefree, Prodigy, torchao, bitsandbytes), 24 are exact unedited,
+Prodigy and AdamP are exact with `per_layer`, and SophiaH needs second derivatives.
+
+## What remains
+
+- Code that chooses parameters by their device, or by `is_meta`, leaves the stand-ins out, and so acts on one layer unnoticed.
+- A stand-in's gradient is always dense. SparseAdam is not shown those gradients, and the job's own code takes its dense branch for them.
+- Under a dispatch mode, a few of PyTorch's composite operators choose another algorithm. That is the same on every worker, but might differ from 11de66a's bits. None of the recipes tried does.
+- The environment and PyTorch's settings are trusted. A count that is kept there is left to the spot checks.

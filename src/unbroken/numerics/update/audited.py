@@ -1,0 +1,98 @@
+"""The optimizers and schedulers that are known to treat each parameter, or each group, by itself.
+
+They need no stand-ins during an update, so they cost nothing extra.
+"""
+
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+from torch import Tensor, optim
+from torch.optim import Optimizer, swa_utils
+from torch.optim.lr_scheduler import LRScheduler
+
+from unbroken.numerics.update.reach import Reach, patched_step
+from unbroken.torch_private import has_step_hooks, is_wrapped_by_scheduler
+
+_STOCK = (
+    *(optim.ASGD, optim.Adadelta, optim.Adagrad, optim.Adam, optim.AdamW, optim.Adamax, optim.NAdam, optim.RAdam),
+    *(optim.RMSprop, optim.Rprop, optim.SGD, optim.SparseAdam),
+)
+"""stock_state.py saves these. Stored runs have such records of no other class."""
+_OF_PYTORCH = (*_STOCK, optim.Adafactor, optim.Muon)
+_OF_OTHER_PACKAGES = ("transformers.optimization.Adafactor", "torchao.optim.adam.", "bitsandbytes.optim.")
+"""How the full names of their classes begin."""
+_MOST_KEPT_GROUPS = 64
+"""With more groups than this, a layer drops those that it has no parameter in, since every step hashes them."""
+
+
+def is_stock(optimizer: Optimizer) -> bool:
+    """Whether it is one of `_STOCK` and unchanged, and so keeps everything in `state` and `param_groups`."""
+    return type(optimizer) in _STOCK and _is_unchanged(optimizer)
+
+
+def is_stock_scheduler(scheduler: LRScheduler) -> bool:
+    is_known = type(scheduler).__module__ == LRScheduler.__module__ or type(scheduler) is swa_utils.SWALR
+    is_known = is_known and not patched_step(type(scheduler))
+    return is_known and not any(callable(getattr(type(scheduler), name, None)) for name in vars(scheduler))
+
+
+def is_audited(optimizers: Sequence[Optimizer], schedulers: Sequence[LRScheduler], functions: Reach) -> bool:
+    """`functions` is the reach of `functions_of`. One that computes a factor from the step cannot see a parameter."""
+    for optimizer in optimizers:
+        name = f"{type(optimizer).__module__}.{type(optimizer).__name__}"
+        if not ((type(optimizer) in _OF_PYTORCH or name.startswith(_OF_OTHER_PACKAGES)) and _is_unchanged(optimizer)):
+            return False
+    holders = {id(one) for optimizer in optimizers for one in _holders(optimizer)} | set(map(id, schedulers))
+    return all(map(is_stock_scheduler, schedulers)) and holders.isdisjoint(functions.things)
+
+
+def functions_of(schedulers: Sequence[LRScheduler]) -> dict[str, Any]:
+    """The functions that PyTorch's schedulers were given, by label."""
+    return {
+        f"{type(scheduler).__name__}{'#' * place}.{name}": tuple(value) if isinstance(value, list) else value
+        for place, scheduler in enumerate(schedulers)
+        for name, value in vars(scheduler).items()
+        if any(map(callable, value if isinstance(value, list) else [value]))
+    }
+
+
+def drop_stand_ins(optimizers: Sequence[Optimizer], schedulers: Sequence[LRScheduler]) -> None:
+    """Cuts one layer's part out of the whole model's optimizers and their schedulers."""
+    for optimizer in optimizers:
+        for key in [key for key in optimizer.state if isinstance(key, Tensor) and key.is_meta]:
+            del optimizer.state[key]
+        for group in optimizer.param_groups:
+            is_own = [not parameter.is_meta for parameter in group["params"]]
+            for name in group.keys() & {"params", "param_names"}:
+                _keep(group[name], is_own)
+    if max(len(optimizer.param_groups) for optimizer in optimizers) > _MOST_KEPT_GROUPS:
+        first = {id(group) for one in optimizers for group in one.param_groups[:1]}  # It may hold a count of updates.
+        for optimizer in optimizers:
+            is_kept = [bool(group["params"]) or id(group) in first for group in optimizer.param_groups]
+            _keep(optimizer.param_groups, is_kept)
+            for scheduler in (one for one in schedulers if one.optimizer is optimizer):
+                for values in lists_by_group(scheduler, len(is_kept)).values():
+                    _keep(values, is_kept)
+
+
+def lists_by_group(scheduler: LRScheduler, groups: int) -> dict[str, list[Any]]:
+    """A scheduler's lists that have an item for each parameter group."""
+    lists = {name: value for name, value in vars(scheduler).items() if isinstance(value, list) and len(value) == groups}
+    return {name: lists[name] for name in lists.keys() - {"_schedulers", "_milestones", "_schedule_phases"}}
+
+
+def _keep(items: list[Any], is_kept: list[bool]) -> None:
+    if len(items) == len(is_kept):  # If not, two holders share the list, and it has been cut.
+        items[:] = [item for item, keep in zip(items, is_kept, strict=True) if keep]
+
+
+def _is_unchanged(optimizer: Optimizer) -> bool:
+    replaced = [name for name in vars(optimizer) if callable(getattr(type(optimizer), name, None))]
+    is_only_wrapped = replaced == ["step"] and is_wrapped_by_scheduler(optimizer)
+    return (not replaced or is_only_wrapped) and not has_step_hooks(optimizer) and not patched_step(type(optimizer))
+
+
+def _holders(optimizer: Optimizer) -> Iterator[object]:
+    yield from (optimizer, optimizer.state, *optimizer.state.values())
+    for group in optimizer.param_groups:
+        yield from (group, *group["params"])

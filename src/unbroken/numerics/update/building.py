@@ -1,0 +1,136 @@
+"""Calls the job's `optimizer` and `lr_scheduler`, and checks what they return."""
+
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from typing import Any, NamedTuple, TypeVar
+
+import numpy
+from torch import Tensor, nn
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+
+from unbroken.errors import Refused
+from unbroken.job import Job
+from unbroken.numerics.calls import Calls
+from unbroken.numerics.names import BUILDING, describe_state
+from unbroken.numerics.update.audited import is_stock
+from unbroken.numerics.update.guard import Guard, guarded
+from unbroken.numerics.update.reach import Unsealed
+from unbroken.torch_private import hook_numbers, memory_id
+
+Named = list[tuple[str, nn.Parameter]]
+NO_PARAMETERS = "empty parameter list"
+"""What PyTorch's ValueError says if an optimizer is given no parameter."""
+_T = TypeVar("_T")
+
+
+class Built(NamedTuple):
+    optimizers: list[Optimizer]
+    schedulers: list[LRScheduler]
+    """One for each optimizer, or none."""
+    has_stock_optimizers: bool
+    """Whether they were PyTorch's own and unchanged before `lr_scheduler` got them."""
+    rewritten: set[nn.Parameter]
+    """The parameters that the job's functions have given other values."""
+    hooked: set[nn.Parameter]
+    """Those on which they have registered a gradient hook."""
+    has_used_stand_ins: bool
+    """Whether they computed anything that would depend on a stand-in's values."""
+
+    def all_optimizers(self) -> list[Optimizer]:
+        """Includes those that an optimizer holds, as when Muon takes the matrices and AdamW the rest."""
+        return _nested(self.optimizers, Optimizer)
+
+    def all_schedulers(self) -> list[LRScheduler]:
+        """Includes those that a scheduler holds, as SequentialLR does."""
+        return _nested(self.schedulers, LRScheduler)
+
+    def groups(self) -> list[dict[str, Any]]:
+        return list({id(group): group for one in self.all_optimizers() for group in one.param_groups}.values())
+
+    def make_numbers_plain(self) -> None:
+        """A NumPy number would come back from a checkpoint as a Python number, which computes differently."""
+        for scheduler in self.all_schedulers():
+            for values in (*scheduler.optimizer.param_groups, vars(scheduler)):
+                for key, value in values.items():
+                    if isinstance(value, numpy.generic):
+                        values[key] = value.item()
+                    elif isinstance(value, list) and any(isinstance(item, numpy.generic) for item in value):
+                        values[key] = [item.item() if isinstance(item, numpy.generic) else item for item in value]
+
+
+def build(job: Job, calls: Calls, name: str, named: Named) -> Built:
+    """`name` is the layer state's. Unless the job is `per_layer`, its functions can neither read stand-ins nor draw."""
+    subject, guards = describe_state(name), list[Guard]()
+    memories = {parameter: (parameter.untyped_storage(), memory_id(parameter)) for _, parameter in named}
+    hooks = {parameter: hook_numbers(parameter) for _, parameter in named}
+
+    @contextmanager
+    def calling(function: str, *key: str, allows_draws: bool = False) -> Iterator[None]:
+        with calls(f"{BUILDING} the {function} for {subject}", "at set-up", *key), ExitStack() as stack:
+            if not job.per_layer:
+                guards.append(stack.enter_context(guarded(allows_draws, notes_writes=True)))
+            yield
+
+    with calling("optimizer", "optimizer", name):
+        made = job.optimizer(list(named))
+    optimizers, schedulers = _checked_optimizers(made), []
+    has_stock_optimizers = all(map(is_stock, optimizers))
+    if job.lr_scheduler:
+        for group in (group for optimizer in optimizers for group in optimizer.param_groups):
+            if isinstance(group.get("lr"), Tensor):  # A scheduler changes it in place, and other layers may share it.
+                group["lr"] = group["lr"].clone()
+        # The seed is the same for all layer states, whose schedulers stand for one scheduler of the whole model.
+        with calling("lr_scheduler", "scheduler", allows_draws=True):
+            schedulers = [_checked_scheduler(job.lr_scheduler(optimizer)) for optimizer in optimizers]
+    written = {memory for guard in guards for memory in guard.written}
+    rewritten = {p for p, (_, memory) in memories.items() if memory in written or memory != memory_id(p)}
+    hooked = {parameter for parameter, before in hooks.items() if hook_numbers(parameter) != before}
+    has_computed = any(guard.has_computed for guard in guards)
+    built = Built(optimizers, schedulers, has_stock_optimizers, rewritten, hooked, has_computed)
+    built.make_numbers_plain()
+    return built
+
+
+@contextmanager
+def naming(subject: str) -> Iterator[None]:
+    """Says whose update has broken a rule."""
+    try:
+        yield
+    except Unsealed as error:
+        raise error.of(subject) from None
+
+
+def _checked_optimizers(made: object) -> list[Optimizer]:
+    optimizers: list[Any] = list(made) if isinstance(made, list | tuple) and made else [made]
+    for optimizer in optimizers:
+        kind = type(optimizer).__name__
+        if not isinstance(optimizer, Optimizer):
+            raise Refused(f"optimizer must return a torch.optim.Optimizer or a list of them, not {kind}.")
+        if not (hasattr(optimizer, "state") and hasattr(optimizer, "param_groups")):
+            raise Refused(f"The optimizer {kind} has no `state` and `param_groups` to save.")
+    return optimizers
+
+
+def _checked_scheduler(scheduler: object) -> LRScheduler:
+    if not isinstance(scheduler, LRScheduler):
+        raise Refused(
+            f"lr_scheduler must return one scheduler of torch.optim.lr_scheduler, not {type(scheduler).__name__}. "
+            "Combine several with SequentialLR or ChainedScheduler."
+        )
+    if isinstance(scheduler, ReduceLROnPlateau):
+        raise Refused(
+            "lr_scheduler cannot be ReduceLROnPlateau, whose `step` needs a metric: it is called with no "
+            "arguments after each update. Use a scheduler that depends only on the step."
+        )
+    return scheduler
+
+
+def _nested(outermost: Sequence[_T], kind: type[_T]) -> list[_T]:
+    """These, and all others of their `kind` that they hold in an attribute, or in a list there."""
+    found = list(outermost)
+    for outer in found:
+        for value in vars(outer).values():
+            held = value if isinstance(value, list | tuple) else [value]
+            found += [inner for inner in held if isinstance(inner, kind) and inner not in found]
+    return found

@@ -1,0 +1,304 @@
+"""One layer state's optimizers and schedulers: how they are made, stepped, saved and restored."""
+
+import inspect
+import math
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.optim import Optimizer, SparseAdam
+
+from unbroken.job import Job
+from unbroken.numerics.calls import Calls
+from unbroken.numerics.digests import NOTES
+from unbroken.numerics.names import describe_state
+from unbroken.numerics.planned_optimizer import optimizer_function, plain_names, plan_of, stand_in
+from unbroken.numerics.state import EXTRA, State, read_json, write_json
+from unbroken.numerics.update import audited, libraries
+from unbroken.numerics.update.building import build
+from unbroken.numerics.update.frozen import Frozen
+from unbroken.numerics.update.graph import Graph
+from unbroken.numerics.update.guard import PER_LAYER, READS, guarded
+from unbroken.numerics.update.reach import Reach, Unsealed
+from unbroken.numerics.update.stock_state import StockState, other_optimizer
+from unbroken.torch_private import global_step_hooks, gradient_hooks, hook_numbers, is_compiled, remove_hooks
+
+_SCHEDULER = "lr_scheduler"
+"""How the labels of the objects begin that only a scheduler leads to."""
+
+
+class SealedUpdate:
+    def __init__(
+        self,
+        job: Job,
+        calls: Calls,
+        name: str,
+        own: Mapping[str, nn.Parameter],
+        weights: Mapping[str, Tensor],
+        is_guarded: bool = True,
+    ) -> None:
+        """`name` is the layer state's, `own` has its trainable parameters, and `weights` all that it saves itself.
+
+        Without `is_guarded`, the job's own code gets no stand-ins in an update either. That is for tables of rates.
+        """
+        self.name, self.own = name, own
+        self._job, self._calls, self._weights, self._plan = job, calls, weights, plan_of(job)
+        self._as_given = {p: (dict(vars(p)), hook_numbers(p), p.requires_grad) for p in own.values()}
+        self._subject = f"The optimizer of {describe_state(name)}"
+        with self.naming():
+            self._build(with_stand_ins=is_guarded or not self._plan.is_alike)
+            self._seal(is_guarded)
+
+    @property
+    def optimizers(self) -> list[Optimizer]:
+        return self.built.optimizers
+
+    @property
+    def has_parameters(self) -> bool:
+        """Whether it can ever change a parameter of this layer state."""
+        return self.is_guarded or any(group["params"] for group in self.groups())
+
+    @property
+    def is_guarded(self) -> bool:
+        return bool(self._stand_ins)
+
+    def groups(self) -> list[dict[str, Any]]:
+        return self.built.groups()
+
+    def marks_of(self, parameter: nn.Parameter) -> dict[str, object]:
+        """The attributes that its builder gave it."""
+        return self._as_given[parameter][0]
+
+    def step(self, number: int, rate: float | None, without_gradient: Collection[str]) -> None:
+        """The update of one step. Call it once the own gradients are set. `without_gradient` is for the whole model."""
+        with self.naming(f"at step {number}, "):
+            self.check_frozen()
+            hooks = self._hook_numbers()
+            for name, parameter in self._stand_ins.items():
+                parameter.grad = None if name in without_gradient else _gradient_like(parameter)
+            with self._calls(
+                f"the update of {describe_state(self.name)}", f"at step {number}", "update", number, self.name
+            ):
+                if rate is not None:
+                    self._set_rate(rate)
+                with self._guard(), self._hiding_sparse_stand_ins() if self._stand_ins else nullcontext():
+                    for optimizer in self.optimizers:
+                        optimizer.step()
+            self.step_schedulers(number)
+            if self.runs_job_code:
+                self._clear_gradients(number)
+                self._check_rate(rate)
+            if self._hook_numbers() != hooks:
+                raise Unsealed(
+                    "it adds or removes a gradient hook, which no checkpoint can hold. Change `.grad` instead."
+                )
+            self.check_frozen()
+            if self.graph:
+                self.graph.note_changes()
+
+    def step_schedulers(self, number: int) -> None:
+        """Call it after the update of this step."""
+        if self.built.schedulers:
+            call = f"the lr_scheduler of {describe_state(self.name)}"
+            with self._calls(call, f"at step {number}", "scheduler", number):
+                self.advance_schedulers()
+
+    def advance_schedulers(self) -> None:
+        """The same, for a caller that seeds the generators itself."""
+        with self._guard(allows_draws=True):
+            for scheduler in self.built.schedulers:
+                scheduler.step()
+        self.built.make_numbers_plain()
+
+    def check_frozen(self) -> None:
+        self._frozen.check()
+        if not self.runs_job_code and any(global_step_hooks()):
+            raise Unsealed("a hook for all optimizers was registered during training. Register it in the job's file.")
+
+    @contextmanager
+    def naming(self, when: str = "") -> Iterator[None]:
+        """Makes an `Unsealed` error into a refusal that names this layer state."""
+        try:
+            yield
+        except Unsealed as error:
+            raise error.of(self._subject, when) from None
+
+    def record(self, tensors: State) -> dict[str, Any]:
+        """The state as JSON, with its tensors moved into `tensors`."""
+        if self.graph is None:
+            return self.stock_state.record(tensors)
+        with self.naming():
+            record, orders = self.graph.record(tensors)
+        tensors[NOTES + self.name] = write_json(orders)
+        return {"update": record, "guarded": self.is_guarded}
+
+    def restore(self, record: Mapping[str, Any], tensors: State, with_schedulers: bool) -> None:
+        """Call it once the weights are loaded."""
+        if ("update" in record) != (self.graph is not None) or record.get("guarded", False) != self.is_guarded:
+            raise other_optimizer(self.name)
+        if self.graph is None:
+            return self.stock_state.restore(record, tensors, with_schedulers)
+        with self.naming():
+            orders = read_json(tensors[NOTES + self.name])
+            return self.graph.restore(record["update"], orders, tensors, None if with_schedulers else _SCHEDULER)
+
+    def drop_guard(self) -> None:
+        """For a run that format 2 began, whose checkpoints lack what the job's code keeps for other layers.
+
+        Call it before the first update or load.
+        """
+        with self.naming():
+            if self._plan.is_alike:
+                for parameter, (attributes, hooks, requires_grad) in self._as_given.items():
+                    remove_hooks(parameter, hook_numbers(parameter) - hooks)
+                    parameter.requires_grad_(requires_grad).__dict__ = dict(attributes)
+                self._build(with_stand_ins=False)
+            self._seal(is_guarded=False)
+
+    # Making it.
+
+    def _build(self, with_stand_ins: bool) -> None:
+        names = plain_names(self._job)
+        own = {names.get(name, name): parameter for name, parameter in self.own.items()}
+        specs = self._plan.whole_model if with_stand_ins else ()
+        self._stand_ins = {spec.name: stand_in(spec) for spec in specs if spec.name not in own}
+        """By their names in the whole model."""
+        whole = {spec.name: self._stand_ins.get(spec.name) for spec in specs} | own
+        self._marks = tuple(value for one in whole.values() for value in vars(one).values())
+        """What the builders have put on the parameters. Several layers may have the same objects there."""
+        self.built = build(self._job, self._calls, self.name, list(whole.items()))  # type: ignore[arg-type]
+        self._subject = f"The optimizer {type(self.optimizers[0]).__name__} of {describe_state(self.name)}"
+        for optimizer in self.optimizers:
+            closure = inspect.signature(optimizer.step).parameters.get("closure")
+            if closure is not None and closure.default is inspect.Parameter.empty:
+                raise Unsealed("it needs a closure over the whole model. Use a per-parameter optimizer.")
+        given = {*self._weights.values(), *self._stand_ins.values()}
+        if any(
+            p.requires_grad and p not in given for one in self.optimizers for g in one.param_groups for p in g["params"]
+        ):
+            raise Unsealed(
+                "it trains a parameter that it was not given, which no checkpoint or other worker would have. Make "
+                "that parameter part of a layer, such as the last."
+            )
+
+    def _seal(self, is_guarded: bool) -> None:
+        optimizers, schedulers = self.built.all_optimizers(), self.built.all_schedulers()
+        functions = Reach(audited.functions_of(schedulers))
+        self.runs_job_code = not audited.is_audited(optimizers, schedulers, functions)
+        """Whether any of the job's code can see a parameter."""
+        if self._stand_ins:
+            if not (self.runs_job_code and is_guarded):
+                audited.drop_stand_ins(optimizers, schedulers)
+                self._stand_ins = {}
+            self._refuse_foreign_values()
+        self.stock_state = StockState(self.name, self.own, optimizers, schedulers)
+        self._first_rates = {id(group): group.get("lr") for group in self.groups()}
+        self.graph: Graph | None = None
+        if self.built.has_stock_optimizers and not self.runs_job_code:
+            functions.refuse_what_is_outside()
+            self._frozen = Frozen(functions)
+        else:
+            self._seal_graph()
+
+    def _seal_graph(self) -> None:
+        job, built, hooks = self._job, self.built, {"the hooks of all optimizers": global_step_hooks()}
+        roots = {**self._weights, **self._stand_ins, **hooks}
+        roots |= {"optimizer" + "#" * place: one for place, one in enumerate(built.optimizers)}
+        roots |= {_SCHEDULER + "#" * place: one for place, one in enumerate(built.schedulers)}
+        self.reach = reach = Reach(roots)
+        reach.refuse_what_is_outside()
+        if self._stand_ins and ("compile" in reach.names or any(map(is_compiled, reach.things.values()))):
+            raise Unsealed(f"it uses compiled code, which cannot be watched for reads of other layers. {PER_LAYER}")
+        outside = Reach(
+            {"job": (optimizer_function(job), job.lr_scheduler, self._marks), **hooks}, with_constructors=True
+        )
+        made = reach.held_by([root for label, root in roots.items() if label not in hooks], outside.things)
+        self.graph = graph = Graph(reach, made, self._weights, f"{EXTRA}{self.name}.")
+        self._frozen = Frozen(reach, [thing for key, thing in reach.things.items() if key not in graph.saved])
+
+    def _refuse_foreign_values(self) -> None:
+        """The guard is off in a pass, and in an update by audited classes. So those must find no stand-in."""
+        seen: list[object] = [(*gradient_hooks(p), *vars(p).values()) for p in self.own.values()]
+        if not self.runs_job_code:
+            seen += [*self.groups(), *(optimizer.state for optimizer in self.optimizers)]
+            seen += [
+                value for one in self.built.all_schedulers() for value in vars(one).values() if type(value) is list
+            ]
+        found = Reach({"": tuple(seen)}).things.values()
+        if any(type(thing) is Tensor and thing.is_meta for thing in found):
+            raise Unsealed(f"it gives this layer a setting or a hook with values of other layers. {READS} {PER_LAYER}")
+
+    # An update.
+
+    def _guard(self, allows_draws: bool = False) -> AbstractContextManager[object]:
+        return guarded(allows_draws) if self._stand_ins else nullcontext()
+
+    def _set_rate(self, rate: float) -> None:
+        for optimizer in self.optimizers:
+            for group in optimizer.param_groups:
+                if libraries.package_of(optimizer).startswith("torchao"):  # It compiles its step, and needs a tensor.
+                    group["lr"].fill_(rate)
+                else:
+                    group["lr"] = rate
+
+    @contextmanager
+    def _hiding_sparse_stand_ins(self) -> Iterator[None]:
+        """SparseAdam would refuse a stand-in's gradient, which is dense. It is audited, so it need not see any."""
+        hidden: dict[Tensor, Tensor | None] = {}
+
+        def hide(optimizer: Optimizer, *_: object) -> None:
+            for parameter in (p for group in optimizer.param_groups for p in group["params"] if p.is_meta):
+                hidden[parameter], parameter.grad = parameter.grad, None
+
+        def show(*_: object) -> None:
+            for parameter in list(hidden):
+                parameter.grad = hidden.pop(parameter)
+
+        with ExitStack() as stack:
+            for optimizer in (one for one in self.built.all_optimizers() if type(one) is SparseAdam):
+                stack.enter_context(optimizer.register_step_pre_hook(hide))
+                stack.enter_context(optimizer.register_step_post_hook(show))
+            yield
+
+    def _clear_gradients(self, number: int) -> None:
+        """PyTorch's `zero_grad` only drops the gradients, as the step does. The job's own may do more."""
+        own_ways = [one.zero_grad for one in self.optimizers if not libraries.is_trusted(_function_of(one.zero_grad))]
+        if own_ways:
+            call = f"the update of {describe_state(self.name)}"
+            with self._calls(call, f"at step {number}", "zero_grad", number, self.name), self._guard():
+                for zero_grad in own_ways:
+                    zero_grad()
+            for name, parameter in self.own.items():
+                if parameter.grad is not None and parameter.grad.to_dense().any():
+                    raise Unsealed(
+                        f"its zero_grad keeps the gradient of {name}, and each step starts with none. To accumulate, "
+                        "raise `global_batch`. Freeze a parameter that it does not train in the layer's builder."
+                    )
+        for parameter in self._stand_ins.values():
+            parameter.grad = None
+
+    def _check_rate(self, rate: float | None) -> None:
+        """The plain loop would make the same mistake, but nobody means it."""
+        reached = {id(group) for optimizer in self.optimizers for group in optimizer.param_groups}
+        for group in (group for group in self.groups() if rate is not None and id(group) not in reached):
+            now = group.get("lr")
+            is_stale = isinstance(now, float) and now == self._first_rates.get(id(group))
+            names = [name for name, parameter in self.own.items() if any(parameter is p for p in group["params"])]
+            if is_stale and names and not math.isclose(now, rate, rel_tol=1e-6):  # type: ignore[arg-type]
+                raise Unsealed(
+                    f"learning_rate sets the rates in its `param_groups`, but it leaves {names[0]} to an optimizer "
+                    "with other groups, whose rate would never change. Let `optimizer` return a list of them."
+                )
+
+    def _hook_numbers(self) -> list[set[int]]:
+        return [hook_numbers(parameter) for parameter in self.own.values()] if self.runs_job_code else []
+
+
+def _gradient_like(parameter: Tensor) -> Tensor:
+    return torch.empty_strided(parameter.shape, parameter.stride(), dtype=parameter.dtype, device="meta")
+
+
+def _function_of(method: object) -> object:
+    return getattr(method, "__func__", method)

@@ -1,0 +1,73 @@
+"""Describes a layer's optimizers, schedulers and parameters as plain data. Stored fingerprints have these texts."""
+
+from collections.abc import Sequence
+
+from torch import Tensor
+
+from unbroken.numerics.layer_state import LayerState
+from unbroken.numerics.marks import class_name, describe_attributes
+from unbroken.numerics.model import Model
+from unbroken.numerics.optimizer_plan import ParameterSpec
+from unbroken.numerics.planned_optimizer import plain_names
+from unbroken.numerics.update.building import Built
+
+
+def describe_optimizer(states: Sequence[LayerState]) -> str:
+    """The class and the hyperparameters of each parameter group."""
+    return "; ".join(
+        f"{type(optimizer).__name__}({', '.join(f'{k}={v}' for k, v in group.items() if _is_plain(v))})"
+        for state in states
+        for optimizer in (state.update.optimizers if state.update else ())
+        for group in optimizer.param_groups
+        if not all(parameter.is_meta for parameter in group["params"])
+    )
+
+
+def describe_schedulers(states: Sequence[LayerState]) -> str:
+    """The class of each, and its attributes as it was built."""
+    return "; ".join(
+        f"{type(scheduler).__name__}({', '.join(f'{k}={v}' for k, v in built.items() if not k.startswith('_'))})"
+        for update in (state.update for state in states if state.update)
+        for scheduler, built in zip(update.built.all_schedulers(), update.stock_state.as_built, strict=True)
+    )
+
+
+def parameter_specs(model: Model, index: int) -> list[ParameterSpec]:
+    """A layer's trainable parameters, tied ones included, in the order of `named_parameters`. Call it when built."""
+    held = {t.parameter: (state, t) for state in model.layer_states.values() for t in state.trainables}
+    settings = {state.name: settings_by_parameter(state.update.built) for state, _ in held.values() if state.update}
+    names, specs = plain_names(model.job), []
+    for parameter in (parameter for parameter in model.layers[index].parameters() if parameter in held):
+        state, trainable = held[parameter]
+        spec = ParameterSpec(
+            name=names.get(trainable.name, trainable.name),
+            layer_state=state.name,
+            shape=tuple(parameter.shape),
+            dtype=str(parameter.dtype).removeprefix("torch."),
+            kind=class_name(parameter),
+            attributes=describe_attributes(state.update.marks_of(parameter) if state.update else vars(parameter)),
+            settings=settings.get(state.name, {}).get(parameter, ""),
+        )
+        specs.append(spec)
+    return specs
+
+
+def settings_by_parameter(built: Built) -> dict[Tensor, str]:
+    """The class of each optimizer that has the parameter, the numbers in its group there, and what was done to it."""
+    found: dict[Tensor, str] = {}
+    for optimizer in built.all_optimizers():
+        is_read = built.schedulers or not built.has_stock_optimizers  # If not, any other key is only a label.
+        for group in optimizer.param_groups:
+            keys = [key for key in group if key in getattr(optimizer, "defaults", ()) or is_read]
+            values = {key: tuple(group[key]) if key == "betas" else group[key] for key in sorted(keys, key=str)}
+            numbers = [f"{key}={value}" for key, value in values.items() if _is_plain(value) and type(value) is not str]
+            for parameter in group["params"]:
+                found[parameter] = f"{found.get(parameter, '')}{type(optimizer).__name__}({', '.join(numbers)}) "
+    return {
+        parameter: f"{text}{parameter.requires_grad} {parameter in built.hooked} {parameter in built.rewritten}"
+        for parameter, text in found.items()
+    }
+
+
+def _is_plain(value: object) -> bool:
+    return all(map(_is_plain, value)) if isinstance(value, tuple) else isinstance(value, int | float | str)

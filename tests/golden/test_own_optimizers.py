@@ -1,0 +1,29 @@
+"""A run of commit 11de66a with the job's own optimizer resumes with its bits, unless its checkpoint may lack state."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from tests.device.test_arithmetic import needs_avx2
+from tests.golden.record_own_optimizers import ARCHIVE, CASES, last_hashes, train
+from tests.golden.test_golden import extracted
+from tests.support.harness import unbroken
+
+pytestmark = needs_avx2
+INCOMPLETE = "hook-of-a-scheduler"
+
+
+@pytest.mark.parametrize("case", [case for case in CASES if case != INCOMPLETE])
+def test_it_resumes_twice(case: str, tmp_path: Path) -> None:
+    directory = extracted(ARCHIVE, case, tmp_path)
+    first, second = (train("run", case, directory, "--workers", 1, more=more) for more in (2, 7))
+    assert last_hashes(first) + last_hashes(second) == json.loads((tmp_path / f"{case}.json").read_text())
+    unbroken("verify", directory)
+
+
+def test_a_checkpoint_that_may_lack_state_is_refused_and_can_be_forked(tmp_path: Path) -> None:
+    directory = extracted(ARCHIVE, INCOMPLETE, tmp_path)
+    refused = train("run", INCOMPLETE, directory, "--workers", 1, status=2)
+    assert "--init-from" in refused.errors and not refused.all("step")
+    unbroken("export", directory, tmp_path / "weights")

@@ -1,0 +1,171 @@
+"""What the sealed update refuses before it can do harm, what it leaves alone, and how it works in a real run."""
+
+import argparse
+import functools
+import logging
+import math
+import re
+import time
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+from unittest.mock import Mock
+
+import pytest
+import torch
+from torch import Tensor
+from torch.optim import SGD
+
+from tests.checkpoint.test_optimizer_state import hashes
+from tests.numerics.test_meaning import assert_plain
+from tests.support.harness import sets, unbroken
+from tests.support.inprocess import load, path, planned, train
+from tests.support.preflight import outcomes
+from tests.support.updates import is_exact
+from unbroken.errors import Refused
+from unbroken.numerics import reference
+from unbroken.numerics.model import empty_model
+from unbroken.numerics.planned_optimizer import plan_of
+from unbroken.numerics.update import frozen
+
+LOSSES: list[float] = []
+TABLE = torch.ones(100_000)
+
+
+def hooked(hook: Any) -> Any:
+    def optimizer(named: Any) -> SGD:
+        (made := SGD(named, 0.01)).register_step_post_hook(lambda made, *_: hook(made.param_groups[0]["params"]))
+        return made
+
+    return replace(load("recipes"), optimizer=optimizer)
+
+
+@pytest.mark.parametrize("recipe", ["groups", "fused", "one cycle", "lambda", "LoRA", "Adafactor"])
+def test_an_ordinary_optimizer_needs_no_stand_ins(recipe: str) -> None:
+    assert not plan_of(planned(load("usual", recipe=recipe, tied=True))).whole_model
+
+
+@pytest.mark.parametrize("recipe", ["layer-wise decay", "a list"])
+def test_an_audited_optimizer_drops_its_stand_ins_before_the_first_update(recipe: str) -> None:
+    reference.build_whole(model := empty_model(planned(load("usual", recipe=recipe))))
+    groups = [group for state in model.layer_states.values() for group in state.update.groups()]
+    assert not any(parameter.is_meta for group in groups for parameter in group["params"])
+
+
+def test_a_hook_that_uses_files_is_refused_before_it_touches_one(tmp_path: Path) -> None:
+    ways = ["torch", "safetensors", "delete"]
+    for way in ways:
+        (tmp_path / way).write_bytes(b"saved")
+    found = outcomes(path("snapshots"), {way: {"way": way, "folder": str(tmp_path)} for way in ways})
+    assert all(status == 2 and re.search("of layer 0 .* use `after_update`", text) for status, text in found.values())
+    assert {file.name: file.read_bytes() for file in tmp_path.iterdir()} == dict.fromkeys(ways, b"saved")
+
+
+def test_a_hook_may_print_log_and_sleep() -> None:
+    def report(parameters: list[Tensor]) -> None:
+        print(len(parameters))
+        logging.getLogger("job").debug("%s", parameters[0].shape)
+        time.sleep(0)
+
+    assert is_exact(lambda: hooked(report), 3)
+
+
+def test_an_update_does_not_read_a_large_constant(monkeypatch: pytest.MonkeyPatch) -> None:
+    for job in (
+        load("held", optimizer="constant"),
+        hooked(lambda weights: [w.detach().mul_(TABLE[5]) for w in weights] and None),
+    ):
+        hashes(model := empty_model(planned(job)), 0, 2)
+        monkeypatch.setattr(frozen, "digest", hashed := Mock(wraps=frozen.digest))
+        hashes(model, 2, 3)
+        assert not hashed.called
+
+
+@pytest.mark.parametrize("write", [lambda table: table.data[7].add_(1), lambda table: table.numpy().fill(2)])
+def test_a_write_to_a_large_shared_tensor_is_refused_however_it_is_made(write: Any) -> None:
+    table = torch.ones(100_000)
+    with pytest.raises(Refused, match=r"at step 1, .*table` has changed"):
+        train(hooked(lambda _: write(table) is None and None))
+
+
+@pytest.mark.parametrize(
+    ("rate", "message"),
+    [
+        (lambda step: time.time() * 0 + 0.01, r"uses time\.time"),
+        (lambda step: Path("rate").stat().st_size, r"uses pathlib\.Path"),
+        (lambda step: LOSSES.append(0) or 0.01, "`LOSSES` has changed"),
+    ],
+)
+def test_learning_rate_is_sealed_too(rate: Any, message: str) -> None:
+    with pytest.raises(Refused, match=f"learning_rate cannot be made exact: .*{message}"):
+        train(replace(load("recipes"), learning_rate=rate))
+
+
+def test_learning_rate_may_read_a_configuration_that_also_holds_what_it_may_not() -> None:
+    @functools.cache
+    def decay(step: int) -> float:
+        return math.cos(step / 10)
+
+    def loss(output: Tensor, target: Tensor) -> tuple[Tensor, int]:
+        config.calls += 1
+        return (output - target).square().sum(), len(target)
+
+    config = argparse.Namespace(rate=0.01, folder=Path("data"), rows=iter(range(9)), calls=0)
+    assert_plain(replace(load("recipes"), loss=loss, learning_rate=lambda step: config.rate * decay(step)))
+
+
+def test_compiled_code_needs_per_layer() -> None:
+    shrink = torch.compile(lambda weight: weight.mul_(0.99), backend="eager")
+    job = hooked(lambda weights: [shrink(weight.detach()) for weight in weights] and None)
+    with pytest.raises(Refused, match=r"compiled code.*per_layer=True"):
+        planned(job)
+    assert is_exact(lambda: replace(job, per_layer=True), 3)
+
+
+def test_a_class_whose_step_the_job_has_replaced_is_not_audited(monkeypatch: pytest.MonkeyPatch) -> None:
+    def clipping_step(optimizer: SGD, step: Any = SGD.step) -> None:
+        torch.nn.utils.clip_grad_norm_(optimizer.param_groups[0]["params"], 0.1)
+        step(optimizer)
+
+    monkeypatch.setattr(SGD, "step", clipping_step)
+    with pytest.raises(Refused, match="values of other layers"):
+        planned(load("recipes"))
+
+
+def test_per_layer_refuses_a_layer_that_would_never_be_trained() -> None:
+    with pytest.raises(Refused, match=r"0\.weight would never be trained"):
+        planned(replace(load("recipes", optimizer="two optimizers"), per_layer=True))
+
+
+@pytest.mark.parametrize("optimizer", ["anchored", "hooks, and constants", "a mask from the values"])
+def test_a_tied_weight_s_optimizer_is_the_same_on_every_stage(optimizer: str) -> None:
+    reference.build_whole(whole := empty_model(job := planned(load("recipes", optimizer=optimizer, tied=True))))
+    (stage := empty_model(job)).build(0, at_start=False)
+    for model in (whole, stage):
+        model.layers[0].weight.sum().backward()
+        model.layer_states["3.weight"].apply(1, None, ())
+    assert whole.layer_states["3.weight"].digests() == stage.layer_states["3.weight"].digests()
+
+
+def test_a_real_run_knows_which_parameters_had_a_gradient_and_reports_each_update_once(tmp_path: Path) -> None:
+    """The groups count only the steps in which some parameter had a gradient, and layer 0 has none in two."""
+
+    def train_to(steps: int, command: str, name: str, *flags: object) -> dict[int, Any]:
+        job = path("across"), *sets(**arguments, steps=steps, log=str(tmp_path / f"{name}.log"))
+        return unbroken(command, *job, "--dir", tmp_path / name, "--json", *flags).bits()
+
+    arguments = {"optimizer": "counts if used", "idle": "weight and bias", "idle_steps": (3, 4)}
+    assert_plain(load("across", **arguments, steps=8))
+    bits = train_to(4, "run", "run", "--workers", 3, "--stages", 2) | train_to(18, "run", "run", "--workers", 2)
+    assert bits == train_to(18, "reference", "reference")
+    losses = [loss for loss, *_ in train(load("across", **arguments, steps=18))[0]]
+    assert [bits[step][0] for step in sorted(bits)] == pytest.approx(losses, rel=1e-5)
+    logs = [sorted((tmp_path / f"{name}.log").read_text().splitlines()) for name in ("run", "reference")]
+    assert logs[0] == logs[1] and len(logs[0]) == 18 * 6
+    unbroken("replay", tmp_path / "run", "--step", 2, "--from-save", 0)
+    assert len((tmp_path / "run.log").read_text().splitlines()) == 18 * 6
+
+
+def test_the_preflight_names_what_a_pass_changes(capfd: pytest.CaptureFixture[str]) -> None:
+    assert outcomes(path("subtle"), {"": {"case": "a hash of a count"}}) == {"": (0, "")}
+    assert re.search(r"Warning: each pass changes calls in layer \d", capfd.readouterr().err)
