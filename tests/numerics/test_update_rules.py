@@ -45,7 +45,7 @@ def test_an_ordinary_optimizer_needs_no_stand_ins(recipe: str) -> None:
     assert not plan_of(planned(load("usual", recipe=recipe, tied=True))).whole_model
 
 
-@pytest.mark.parametrize("recipe", ["layer-wise decay", "a list"])
+@pytest.mark.parametrize("recipe", ["layer-wise decay", "a list", "own scheduler"])
 def test_an_audited_optimizer_drops_its_stand_ins_before_the_first_update(recipe: str) -> None:
     reference.build_whole(model := empty_model(planned(load("usual", recipe=recipe))))
     groups = [group for state in model.layer_states.values() for group in state.update.groups()]

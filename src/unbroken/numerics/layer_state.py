@@ -200,7 +200,7 @@ class LayerState:
         record, update, self._as_loaded = read_json(state[self._json_name]), self.update, {}
         if update and "update" not in record and not for_fork:
             format2.refuse_if_incomplete(update, state)
-        if update and update.is_guarded and not record.get("guarded"):
+        if update and update.is_whole and not record.get("whole"):
             update.drop_guard()
         self.load_weights(state)
         for trainable, value in zip(self.trainables, record[_SCALES], strict=True):

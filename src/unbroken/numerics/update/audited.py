@@ -21,6 +21,8 @@ _STOCK = (
 _OF_PYTORCH = (*_STOCK, optim.Adafactor, optim.Muon)
 _OF_OTHER_PACKAGES = ("transformers.optimization.Adafactor", "torchao.optim.adam.", "bitsandbytes.optim.")
 """How the full names of their classes begin."""
+_WAYS_TO_PARAMETERS = {"state", "state_dict", "add_param_group", "items", "values"}
+"""The attributes of an optimizer or a group that lead to its parameters, apart from the key "params"."""
 _MOST_KEPT_GROUPS = 64
 """With more groups than this, a layer drops those that it has no parameter in, since every step hashes them."""
 
@@ -38,12 +40,21 @@ def is_stock_scheduler(scheduler: LRScheduler) -> bool:
 
 def is_audited(optimizers: Sequence[Optimizer], schedulers: Sequence[LRScheduler], functions: Reach) -> bool:
     """`functions` is the reach of `functions_of`. One that computes a factor from the step cannot see a parameter."""
-    for optimizer in optimizers:
-        name = f"{type(optimizer).__module__}.{type(optimizer).__name__}"
-        if not ((type(optimizer) in _OF_PYTORCH or name.startswith(_OF_OTHER_PACKAGES)) and _is_unchanged(optimizer)):
-            return False
-    holders = {id(one) for optimizer in optimizers for one in _holders(optimizer)} | set(map(id, schedulers))
-    return all(map(is_stock_scheduler, schedulers)) and holders.isdisjoint(functions.things)
+    return all(map(is_stock_scheduler, schedulers)) and _is_kept_from_parameters(optimizers, schedulers, functions)
+
+
+def only_schedules(optimizers: Sequence[Optimizer], schedulers: Sequence[LRScheduler]) -> bool:
+    """Whether the only code of the job's is in schedulers that never look at a parameter, as most do not."""
+    held = [
+        item
+        for scheduler in schedulers
+        for value in (type(scheduler), *vars(scheduler).values())
+        for item in (value if isinstance(value, list) else [value])
+        if not any(item is one for one in (*optimizers, *schedulers))
+    ]
+    code = Reach({"": tuple(held)})
+    may_look = code.computes_names or "params" in code.texts or not _WAYS_TO_PARAMETERS.isdisjoint(code.names)
+    return not may_look and _is_kept_from_parameters(optimizers, schedulers, code)
 
 
 def functions_of(schedulers: Sequence[LRScheduler]) -> dict[str, Any]:
@@ -65,7 +76,8 @@ def drop_stand_ins(optimizers: Sequence[Optimizer], schedulers: Sequence[LRSched
             is_own = [not parameter.is_meta for parameter in group["params"]]
             for name in group.keys() & {"params", "param_names"}:
                 _keep(group[name], is_own)
-    if max(len(optimizer.param_groups) for optimizer in optimizers) > _MOST_KEPT_GROUPS:
+    has_many_groups = max(len(optimizer.param_groups) for optimizer in optimizers) > _MOST_KEPT_GROUPS
+    if has_many_groups and all(map(is_stock_scheduler, schedulers)):
         first = {id(group) for one in optimizers for group in one.param_groups[:1]}  # It may hold a count of updates.
         for optimizer in optimizers:
             is_kept = [bool(group["params"]) or id(group) in first for group in optimizer.param_groups]
@@ -84,6 +96,17 @@ def lists_by_group(scheduler: LRScheduler, groups: int) -> dict[str, list[Any]]:
 def _keep(items: list[Any], is_kept: list[bool]) -> None:
     if len(items) == len(is_kept):  # If not, two holders share the list, and it has been cut.
         items[:] = [item for item, keep in zip(items, is_kept, strict=True) if keep]
+
+
+def _is_kept_from_parameters(optimizers: Sequence[Optimizer], schedulers: Sequence[LRScheduler], code: Reach) -> bool:
+    """Whether the optimizers are audited, and `code` holds nothing of theirs, nor a stand-in."""
+    for optimizer in optimizers:
+        name = f"{type(optimizer).__module__}.{type(optimizer).__name__}"
+        if not ((type(optimizer) in _OF_PYTORCH or name.startswith(_OF_OTHER_PACKAGES)) and _is_unchanged(optimizer)):
+            return False
+    holders = {id(one) for optimizer in optimizers for one in _holders(optimizer)} | set(map(id, schedulers))
+    has_weight = any(isinstance(one, Tensor) and (one.is_meta or one.requires_grad) for one in code.things.values())
+    return holders.isdisjoint(code.things) and not has_weight
 
 
 def _is_unchanged(optimizer: Optimizer) -> bool:

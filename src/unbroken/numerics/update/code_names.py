@@ -1,6 +1,7 @@
 """The names that a function's code can look up, whichever branch it takes."""
 
 import dis
+from collections.abc import Iterable
 from functools import cache
 from types import CodeType
 from typing import NamedTuple
@@ -15,6 +16,7 @@ class CodeNames(NamedTuple):
     globals: frozenset[str]
     imports: frozenset[str]
     attributes: frozenset[str]
+    texts: frozenset[str]
     computes_names: bool
     """Whether it can get at attributes that it does not name."""
 
@@ -32,6 +34,7 @@ def names_in(code: CodeType) -> CodeNames:
         frozenset(one.argval for one in instructions if "GLOBAL" in one.opname or one.opname == "LOAD_NAME"),
         frozenset(one.argval for one in instructions if one.opname == "IMPORT_NAME"),
         frozenset([*(one.argval for one in instructions if one.opname.endswith(_ATTRIBUTE)), *filter(None, looked_up)]),
+        frozenset(one for one in _constants(code.co_consts) if isinstance(one, str)),
         None in looked_up or not _REFLECTION.isdisjoint(code.co_names),
     )
     parts = [own, *(names_in(inner) for inner in code.co_consts if isinstance(inner, CodeType))]
@@ -39,8 +42,13 @@ def names_in(code: CodeType) -> CodeNames:
         frozenset().union(*(part.globals for part in parts)),
         frozenset().union(*(part.imports for part in parts)),
         frozenset().union(*(part.attributes for part in parts)),
+        frozenset().union(*(part.texts for part in parts)),
         any(part.computes_names for part in parts),
     )
+
+
+def _constants(values: Iterable[object]) -> list[object]:
+    return [one for value in values for one in (_constants(value) if isinstance(value, tuple | frozenset) else [value])]
 
 
 def _constant_argument(arguments: list[dis.Instruction]) -> str | None:

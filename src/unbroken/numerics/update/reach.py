@@ -76,11 +76,13 @@ class Reach:
         """By `id`: the way to each object, which is the same in every process."""
         self.names = {"step", "zero_grad", "cell_contents", "default_factory"}
         """The attributes that the code names."""
+        self.texts: set[str] = set()
+        """The constant strings in the code."""
         self._roots, self._with_constructors = roots, with_constructors
-        self._all_attributes, self._computes_names, self._globals = all_attributes, False, set[str]()
+        self._all_attributes, self.computes_names, self._globals = all_attributes, False, set[str]()
         self._outside: list[tuple[str, str]] = []
         known = None
-        while known != (known := (len(self.names), len(self._globals), self._computes_names)):
+        while known != (known := (len(self.names), len(self._globals), self.computes_names)):
             self._walk()
 
     def refuse_what_is_outside(self) -> None:
@@ -134,7 +136,7 @@ class Reach:
         found = attributes_of(thing)
         if not found or _has_library_code(type(thing)):
             return found
-        if self._computes_names or self._all_attributes:
+        if self.computes_names or self._all_attributes:
             return {name: value for name, value in found.items() if not name.startswith("_dynamo")}
         return {name: value for name, value in found.items() if name in self.names}
 
@@ -176,7 +178,8 @@ class Reach:
             found = names_in(function.__code__)
             self.names |= found.attributes
             self._globals |= found.globals
-            self._computes_names |= found.computes_names
+            self.texts |= found.texts
+            self.computes_names |= found.computes_names
             for module in sorted(found.imports):  # Whether it has been imported yet may differ between processes.
                 if not libraries.is_trusted_package(module):
                     self._outside.append((function.__qualname__, f"an import of {module or 'its package'}"))
@@ -236,7 +239,7 @@ class Reach:
         if name.startswith(("__", "_abc_")):
             return isinstance(value, FunctionType) and name != "__repr__"
         is_override = any(name in vars(base) for base in kind.__mro__ if libraries.is_trusted(base))
-        return name in self.names or self._computes_names or is_override
+        return name in self.names or self.computes_names or is_override
 
 
 def patched_step(kind: type) -> Any:

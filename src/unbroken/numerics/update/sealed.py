@@ -132,11 +132,11 @@ class SealedUpdate:
         with self.naming():
             record, orders = self.graph.record(tensors)
         tensors[NOTES + self.name] = write_json(orders)
-        return {"update": record, "guarded": self.is_guarded}
+        return {"update": record, "whole": self.is_whole}
 
     def restore(self, record: Mapping[str, Any], tensors: State, with_schedulers: bool) -> None:
         """Call it once the weights are loaded."""
-        if ("update" in record) != (self.graph is not None) or record.get("guarded", False) != self.is_guarded:
+        if ("update" in record) != (self.graph is not None) or record.get("whole", False) != self.is_whole:
             raise other_optimizer(self.name)
         if self.graph is None:
             return self.stock_state.restore(record, tensors, with_schedulers)
@@ -188,8 +188,10 @@ class SealedUpdate:
         functions = Reach(audited.functions_of(schedulers))
         self.runs_job_code = not audited.is_audited(optimizers, schedulers, functions)
         """Whether any of the job's code can see a parameter."""
+        self.is_whole = bool(self._stand_ins) and self.runs_job_code and is_guarded
+        """Whether that code has the whole model's optimizer. A record fits only an update that agrees on this."""
         if self._stand_ins:
-            if not (self.runs_job_code and is_guarded):
+            if not self.is_whole or audited.only_schedules(optimizers, schedulers):
                 audited.drop_stand_ins(optimizers, schedulers)
                 self._stand_ins = {}
             self._refuse_foreign_values()
@@ -221,7 +223,7 @@ class SealedUpdate:
     def _refuse_foreign_values(self) -> None:
         """The guard is off in a pass, and in an update by audited classes. So those must find no stand-in."""
         seen: list[object] = [(*gradient_hooks(p), *vars(p).values()) for p in self.own.values()]
-        if not self.runs_job_code:
+        if not self.runs_job_code or (self.is_whole and not self.is_guarded):
             seen += [*self.groups(), *(optimizer.state for optimizer in self.optimizers)]
             seen += [
                 value for one in self.built.all_schedulers() for value in vars(one).values() if type(value) is list
