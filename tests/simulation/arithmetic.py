@@ -68,7 +68,7 @@ class LayerState:
     def constants(self) -> State:
         return {}
 
-    def load(self, state: State, step: int = 0) -> None:
+    def load(self, state: State) -> None:
         self.weights, self.moment = state[f"{self.name}.weights"].item(), state[f"{self.name}.moment"].item()
 
     def digests(self) -> Digests:
@@ -107,6 +107,12 @@ class Model:
         self.layers = {index: used for index, used in self.layers.items() if str(index) in names}
         needed = set(names).union(*self.layers.values())
         self.layer_states = {name: layer_state for name, layer_state in self.layer_states.items() if name in needed}
+
+    def in_graphs(self) -> tuple[str, ...]:
+        return ()
+
+    def report_update(self, step: int, names: Collection[str]) -> None:
+        """No simulated job has an `after_update`."""
 
     def through(self, layer: int, value: int) -> int:
         """Mixes a value with a layer's weights."""

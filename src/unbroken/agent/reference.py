@@ -121,7 +121,8 @@ def reference(
             if not warned and (warning := step.beyond_range()):
                 report(events.Warned(now, warning))
                 warned = True
-            evidence.append(Evidence("reference", result.step, generation, before, after, step.examples, step.losses))
+            seen = before, after, step.examples, step.losses, model.in_graphs()
+            evidence.append(Evidence("reference", result.step, generation, *seen))
             figures = result.loss, result.grad_norm, result.count, model_hash(after), now - began
             inputs = result.data, result.rates, 0, result.rates_from
             report(events.Stepped(now, result.step, *figures, result.examples, None, *inputs))

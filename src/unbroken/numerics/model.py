@@ -95,6 +95,10 @@ class Model:
     def digests(self) -> dict[str, Digests]:
         return dict(zip(self.layer_states, hash_states(self.layer_states.values(), self.device), strict=True))
 
+    def in_graphs(self) -> tuple[str, ...]:
+        """For `Evidence.in_graphs`."""
+        return tuple(name for name, layer_state in self.layer_states.items() if layer_state.has_own_optimizer)
+
     def build(self, index: int, at_start: bool) -> None:
         """Adds a layer as it is before step 1. A tied weight that is already held is reset only if `at_start`."""
         module = self.new_module(index)

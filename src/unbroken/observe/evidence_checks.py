@@ -48,6 +48,8 @@ class EvidenceCheck:
         self.comparisons = 0  # How often a layer state's hashes were compared with a peer replica's.
         self._run, self._steps = run, steps
         self._before: dict[tuple[int, str, Digests], str] = {}
+        self._in_graphs: dict[int, dict[str, Digests]] = defaultdict(dict)  # Like `after`: see `Evidence.in_graphs`.
+        self._of_format_2: set[tuple[int, str, Digests]] = set()  # Hashes of the same states, which those replaced.
         self._losses: dict[int, dict[int, tuple[float, float]]] = defaultdict(dict)
         self._loaded: dict[int, set[int]] = defaultdict(set)
         layouts = [event for event in events if isinstance(event, LaidOut)]
@@ -70,6 +72,7 @@ class EvidenceCheck:
             elif (record.worker, record.generation) in self._outvoted:
                 rejected.append(record)
             yield from self._take_update(record)
+        yield from self._merge_formats()
         yield from self._check_unused(rejected)
         yield from self._check_chain()
         for step in sorted(self._steps):
@@ -84,12 +87,21 @@ class EvidenceCheck:
         )
 
     def _take_hashes(self, record: Evidence) -> Iterator[Finding]:
-        agreed = self.after[record.step]
         for name, digests in record.after.items():
+            agreed = (self._in_graphs if name in record.in_graphs else self.after)[record.step]
             self.comparisons += name in agreed
             if agreed.setdefault(name, digests) != digests:
                 problem = f"{record.worker} differs from another replica of layer state {name}"
                 yield Promise.REPLICAS, f"after step {record.step}, {problem}"
+
+    def _merge_formats(self) -> Iterator[Finding]:
+        """After an upgrade, a run repeats the steps since its last checkpoint. Only the weights' hashes stay alike."""
+        for step, states in self._in_graphs.items():
+            for name, digests in states.items():
+                if (earlier := self.after[step].get(name, digests)).weights != digests.weights:
+                    yield Promise.REPLICAS, f"step {step} was computed twice, with other weights in layer state {name}"
+                self._of_format_2.update([(step, name, earlier)] if earlier != digests else [])
+                self.after[step][name] = digests
 
     def _take_update(self, record: Evidence) -> Iterator[Finding]:
         self.updates += 1
@@ -123,7 +135,8 @@ class EvidenceCheck:
     def _check_chain(self) -> Iterator[Finding]:
         """Each update must start from the state that the previous step left, not a stale or half-updated one."""
         for (step, name, digests), worker in self._before.items():
-            if self.after[step - 1].setdefault(name, digests) != digests:
+            is_known = self.after[step - 1].setdefault(name, digests) == digests
+            if not is_known and (step - 1, name, digests) not in self._of_format_2:
                 yield Promise.MEMBERSHIP, f"at step {step}, {worker} updated a stale copy of layer state {name}"
 
     def _check_report(self, report: Stepped) -> Iterator[Finding]:

@@ -71,7 +71,8 @@ def train_step(
 
     # Record what this worker saw, for `unbroken verify`.
     after, generation = replica.state_hashes.digests, decision.voted_seq.generation
-    writer.record_evidence(Evidence(stage.worker, number, generation, before, after, step.examples, step.losses))
+    seen = before, after, step.examples, step.losses, replica.model.in_graphs()
+    writer.record_evidence(Evidence(stage.worker, number, generation, *seen))
 
     # One replica of each layer state shows it to the job's `after_update`.
     first_in = [group for group in stage.gradient_groups if group.workers[0] == stage.worker]

@@ -45,6 +45,8 @@ class Evidence(msgspec.Struct, frozen=True):
     """The hashes of the worker's layer states before and after the update."""
     examples: dict[int, tuple[int, ...]]  # By micro-batch: the indices that the worker loaded.
     losses: dict[int, tuple[float, float]]  # By micro-batch: the summed loss and the count.
+    in_graphs: tuple[str, ...] = ()
+    """The layer states that numerics/update/graph.py saves. Format 2 gave the same state another hash."""
 
 
 class Log:
