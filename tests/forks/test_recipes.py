@@ -31,8 +31,20 @@ def test_a_fork_that_changes_nothing_has_its_parent_s_bits(forks: Forks, tmp_pat
         ({"schedule": "function", "rate": 0.01}, LOWER, LOWER),
         ({"schedule": "lambda"}, LOWER | {"schedule": "lambda"}, LOWER),
         ({"schedule": "lambda"}, LOWER, LOWER),
+        ({"schedule": "switch"}, LOWER | {"schedule": "lambda"}, LOWER),
+        ({"schedule": "switch"}, LOWER | {"schedule": "switch"}, LOWER),
+        ({}, LOWER | {"schedule": "switch"}, LOWER),
     ],
-    ids=["settings", "new learning_rate", "no more learning_rate", "only the lambda", "no more scheduler"],
+    ids=[
+        "settings",
+        "new learning_rate",
+        "no more learning_rate",
+        "only the lambda",
+        "no more scheduler",
+        "from an own scheduler",
+        "an own scheduler's attribute",
+        "to an own scheduler",
+    ],
 )
 def test_a_fork_has_the_bits_of_a_run_that_made_the_change_itself(
     forks: Forks, tmp_path: Path, optimizer: str, parent: Arguments, fork: Arguments, control: Arguments

@@ -11,8 +11,8 @@ from functools import partial
 import msgspec
 
 from unbroken.agent.host import retry_until_available
-from unbroken.agent.init_from import parts, recipe
-from unbroken.agent.init_from.adopting import RecipeChange, adopt
+from unbroken.agent.init_from import parts, recipe, saved_record
+from unbroken.agent.init_from.adopting import adopt
 from unbroken.agent.init_from.parent import Parent, Pruned, find_parent, reading, refusal, refuse_if_in_doubt
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.manifest import damaged, folder
@@ -124,13 +124,13 @@ class _Copy:
         self.model.keep(())
         self.model.build(layer, at_start=True)
         known_as = layer_name(layer, self.preflight.profile.layers[layer].kind)
-        change = RecipeChange(
+        change = recipe.RecipeChange(
             recipe.OptimizerSettings.of(parent.run.job, layer),
             recipe.OptimizerSettings.of(self.preflight.job, layer),
             begins_alike=parent_s_layers.get(known_as) == self.preflight.bits.layers[known_as],
         )
         layer_state = self.model.layer_states[name]
-        adopt(self.model, layer_state, saved, parent.step, change)
+        adopt(layer_state, saved_record.flattened(self.model, layer_state, saved), parent.step, change)
         if (hashes := layer_state.digests()).weights != parent.manifest.layer_states[name].weights:
             raise damaged(parent.manifest.path, f"lists a hash that {describe_state(name)} does not have")
         return layer_state.state(), hashes

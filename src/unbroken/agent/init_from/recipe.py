@@ -26,7 +26,8 @@ class OptimizerSettings:
     """For each setting that is a number, a string or a tuple of them: its value in each parameter group, as text."""
     scheduler: str
     """Empty if the job has no `lr_scheduler`."""
-    has_learning_rate: bool
+    rates: dict[int, float]
+    """As in `JobIdentity`."""
     frozen: set[str]
     """The layer's weights that need no gradient."""
 
@@ -40,7 +41,34 @@ class OptimizerSettings:
         scheduler = job.settings.get(f"the lr_scheduler of layer {layer}")
         weights = job.settings[f"the list of weights of layer {layer}"].split(", ")
         frozen = {name for name in weights if job.settings.get(f"the weight {name}", "").endswith(_FROZEN)}
-        return cls(classes, values, scheduler or "", scheduler is None and bool(job.rates), frozen)
+        return cls(classes, values, scheduler or "", job.rates, frozen)
+
+    @property
+    def has_learning_rate(self) -> bool:
+        return bool(self.rates) and not self.scheduler
+
+
+@dataclass(frozen=True)
+class RecipeChange:
+    """How the parent's job and the fork's set up one layer's optimizers."""
+
+    parent: OptimizerSettings
+    fork: OptimizerSettings
+    begins_alike: bool
+    """Whether the layer has the same fingerprint in both, which covers settings of any type."""
+
+    @property
+    def has_same_schedule(self) -> bool:
+        """As far as the fingerprints show."""
+        parent, fork = self.parent, self.fork
+        has_same_samples = all(fork.rates.get(step, rate) == rate for step, rate in parent.rates.items())
+        return has_same_samples and (parent.scheduler, bool(parent.rates)) == (fork.scheduler, bool(fork.rates))
+
+    def may_have_changed(self, key: str) -> bool:
+        """Whether the two jobs may begin with different values of this setting."""
+        if key in self.parent.values or key in self.fork.values:
+            return self.parent.values.get(key) != self.fork.values.get(key)
+        return not self.begins_alike
 
 
 def obstacles(parent: JobIdentity, fork: JobIdentity) -> Iterator[str]:
