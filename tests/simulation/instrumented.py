@@ -305,8 +305,8 @@ class _Device:
 class _LayerState(arithmetic.LayerState):
     worker: "Worker"
 
-    def load(self, state: Any, step: int = 0) -> None:
-        super().load(state, step)
+    def load(self, state: Any) -> None:
+        super().load(state)
         task, profile = self.worker.trainer.task, self.worker.run.profile
         if isinstance(task, CatchUp) and self.name == profile.layer_states(task.command.layers)[-1]:
             self.worker.trainer.learner_received()
