@@ -9,15 +9,11 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 
 | bug | status |
 |---|---|
-| [A copy that lacks nothing yet can still join the original, or take it back](fresh-copy-of-a-live-run.md) | **open** |
 | [A firewall that rejects connections for a moment costs the unsaved steps](brief-reject-loses-a-live-holder.md) | **open** |
-| [A hook can still delete or add files in the preflight's trials](trials-delete-a-hook-s-files.md) | **open** |
 | [A run that a cut has paused is not saved if its coordinator's host is stopped first](paused-coordinator-stops-first.md) | **open** |
-| [A spot check that fails on a host that was long silent may find no checkpoint to go back to](finding-of-a-long-silent-host.md) | **open** |
 | [A stop saves nothing if one optimizer update outlasts --stop-timeout](stop-in-a-long-update-saves-nothing.md) | **open** |
 | [A stop that comes during a checkpoint needs time for two](stop-during-a-checkpoint.md) | **open** |
 | [A stop that has gone back to a long load misses a mount that returns late](stop-goes-back-to-a-long-load.md) | **open** |
-| [New hosts that do not fit keep the run if they have more workers than it had](larger-newcomer-takes-the-run.md) | **open** |
 | [--from-save was obeyed again at each restart, also after the run had finished](from-save-obeyed-again.md) | fixed |
 | [A --forget-run that was left on the line acted again](spent-forget-run-acts-again.md) | fixed |
 | [A `qint8` or `complex32` buffer crashed every worker at the first checkpoint](quantised-buffer-crashes-the-first-checkpoint.md) | fixed |
@@ -27,11 +23,15 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A coordinator of fae5830 that wakes alone prunes a later timeline's checkpoints](older-coordinator-prunes-a-timeline.md) | fixed |
 | [A copy of a run's directory that used the same etcd took the live original down](copy-takes-the-original-down.md) | fixed |
 | [A copy that had slipped in trained along for a minute, and ended the original](copy-gets-in-for-a-minute.md) | fixed |
+| [A copy that lacks nothing yet can still join the original, or take it back](fresh-copy-of-a-live-run.md) | fixed |
 | [A copy that was mounted at the original's path took the live original down](copy-at-the-same-path.md) | fixed |
 | [A cut evicted a stalling worker that held the last copy of its layers](stuttering-holder-is-evicted.md) | fixed |
 | [A frozen coordinator could commit or prune checkpoints after --from-save](old-coordinator-commits-after-from-save.md) | fixed |
 | [A frozen host that is stopped as it wakes is dismissed with the last copy of its layers](woken-holder-is-dismissed.md) | fixed |
+| [A full etcd stopped the run in silence](full-etcd-stops-the-run.md) | fixed |
+| [A hook can still delete or add files in the preflight's trials](trials-delete-a-hook-s-files.md) | fixed |
 | [A host of fae5830 that was frozen during the upgrade undid --from-save](older-host-undoes-from-save.md) | fixed |
+| [A job that fails loses the steps since its last checkpoint](failed-job-loses-its-good-steps.md) | fixed |
 | [A job whose `collate` padded in `torch.empty` could never be resumed](uninitialised-padding-blocks-a-resume.md) | fixed |
 | [A late write and a stale listing together hid the newest checkpoint](late-hint-and-a-stale-listing.md) | fixed |
 | [A manifest that arrived after its checkpoint was pruned took the place of the old checkpoint](late-manifest-displaces-the-safe-save.md) | fixed |
@@ -50,6 +50,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A spent --retract was obeyed again after a refused going back](spent-retract-acts-again.md) | fixed |
 | [A spot check overwrote the weights that a hook had saved](spot-check-overwrites-saved-weights.md) | fixed |
 | [A spot check that failed late left no checkpoint to go back to, or named one that was in doubt](late-finding-has-no-checkpoint.md) | fixed |
+| [A spot check that fails on a host that was long silent may find no checkpoint to go back to](finding-of-a-long-silent-host.md) | fixed |
 | [A stop saved nothing if one forward or backward pass outlasted --stop-timeout](stop-in-a-long-pass-saves-nothing.md) | fixed |
 | [A stop saved nothing if the coordinator was gone and etcd was away](stop-with-no-coordinator-saves-nothing.md) | fixed |
 | [A stop saved nothing if the step under way outlasted --stop-timeout](stop-in-a-long-step-saves-nothing.md) | fixed |
@@ -65,6 +66,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [After going back, a woken process could replace a manifest with the abandoned one](stale-manifest-replaces-a-later-timelines.md) | fixed |
 | [An earlier run stopped if its hook kept an average of the weights that it only logged](logged-copy-stops-an-earlier-run.md) | fixed |
 | [An earlier run with a hook that only logs could not be resumed](logging-hook-ends-an-earlier-run.md) | fixed |
+| [New hosts that do not fit keep the run if they have more workers than it had](larger-newcomer-takes-the-run.md) | fixed |
 | [No checkpoint could be resumed if the optimizer's state held a named tuple](named-tuple-cannot-be-resumed.md) | fixed |
 | [Nothing was saved if the coordinator's host lost its mount, and the other host had the same name](one-host-name-stops-all-checkpoints.md) | fixed |
 | [One host that is alone in its stage and loses the store stops all checkpoints, or a restore](stage-without-the-store.md) | fixed |
@@ -94,33 +96,19 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 
 | bug | status |
 |---|---|
-| [A `zero_grad` that first keeps gradients after 53 updates is ignored](zero-grad-that-acts-late.md) | **open** |
-| [A barred host trains alone if all who knew of its bar are gone](bar-dies-with-all-who-knew.md) | **open** |
-| [A frozen host can undo a backup that needed no --forget-run](backup-that-nobody-recognises.md) | **open** |
-| [A global or scheduler's step hook loses state that first acts beyond the trials](unsaved-state-of-a-global-hook.md) | **open** |
-| [A random mask in `optimizer` can hide a factor that is meant for one layer](random-mask-hides-a-factor.md) | **open** |
-| [A resume loses an optimizer's tensors in a global](optimizer-state-in-a-global.md) | **open** |
-| [A scheduler may first go wrong beyond the steps that are tried](scheduler-beyond-its-trials.md) | **open** |
-| [A wrong update is kept if everyone who saw the replicas' hashes differ dies before the store has that](tie-dies-with-all-who-knew.md) | **open** |
 | [A wrong update that all workers of a stage share is not noticed](group-on-one-host-shares-a-mistake.md) | **open** |
-| [An earlier version's checkpoint resumes without what its optimizer had frozen, or kept in a small helper](earlier-checkpoint-lacks-state.md) | **open** |
-| [An edit of a large data set goes unnoticed on a host that trains alone](large-data-set-on-a-host-alone.md) | **open** |
-| [An optimizer or scheduler that acts across layers at isolated steps that no count names is accepted](rare-effect-across-layers.md) | **open** |
-| [An optimizer that swaps a function on a rare gradient can resume with other bits](function-swapped-by-a-gradient.md) | **open** |
-| [Another constant is accepted if the job raises with the run's, or if its object cannot be copied](constant-that-only-its-host-can-use.md) | **open** |
-| [Extra state that a checkpoint cannot hold was assumed constant, even if the optimizer changed it](extra-state-that-cannot-be-saved.md) | **open** |
-| [In a large model, an `optimizer` that reads weights and rewrites the wide ones is not compared](large-model-s-optimizer-is-not-compared.md) | **open** |
 | [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | **open** |
-| [Two clusters that start at once both train in one directory](two-clusters-start-at-once.md) | **open** |
 | [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | cannot be fixed |
 | [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | cannot be fixed |
 | [A layer that acts on the clock or on a changing file, rarely or only later, is not exact and may go unnoticed](layer-reads-the-clock.md) | cannot be fixed |
-| [An optimizer's count that the preflight cannot set is left to spot checks](optimizer-counts-out-of-reach.md) | cannot be fixed |
 | [A `--from-save` that is refused still ends a tie](refused-going-back-ends-a-tie.md) | fixed |
 | [A `join` with another etcd trains in a live run's directory](second-cluster-in-a-live-dir.md) | fixed |
+| [A `zero_grad` that first keeps gradients after 53 updates is ignored](zero-grad-that-acts-late.md) | fixed |
 | [A backbone that was thawed into another group trained unlike the plain loop](thaw-into-a-counted-group.md) | fixed |
+| [A barred host trains alone if all who knew of its bar are gone](bar-dies-with-all-who-knew.md) | fixed |
 | [A barred host's restarted worker never hears of the bar, and trains alone after a failover](restarted-worker-misses-its-bar.md) | fixed |
 | [A batch lost its `requires_grad`, so layers with reentrant checkpointing were never trained](batch-loses-requires-grad.md) | fixed |
+| [A causal model's unshifted labels trained in silence](labels-shifted-never-or-twice.md) | fixed |
 | [A checkpoint's own `lm_head` was replaced by the embedding if its configuration tied the two](huggingface-head-discarded.md) | fixed |
 | [A cluster that was restarted within 30 s did not check its data](quick-restart-skips-the-data-check.md) | fixed |
 | [A constant in a host's batches was taken for a mark, although the model used it](other-constant-taken-for-a-mark.md) | fixed |
@@ -129,6 +117,8 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A failed spot check that was marked after --from-save was ignored, even if the run still built on its steps](finding-after-going-back-is-ignored.md) | fixed |
 | [A failed spot check was thrown away if its worker had died](finding-dies-with-the-worker.md) | fixed |
 | [A faulty host that is restarted during a tie confirms its own wrong update](restarted-host-confirms-itself.md) | fixed |
+| [A frozen host can undo a backup that needed no --forget-run](backup-that-nobody-recognises.md) | fixed |
+| [A global or scheduler's step hook loses state that first acts beyond the trials](unsaved-state-of-a-global-hook.md) | fixed |
 | [A group's count of steps fell behind in a layer that some batches did not use](group-count-with-skipped-layer.md) | fixed |
 | [A hash that is reported in a quiesce is lost with its worker, and the wrong update is kept](hash-in-a-quiesce-is-lost.md) | fixed |
 | [A hash that shows a wrong update is ignored if its worker is lost before the others report](reported-hash-is-lost-with-its-worker.md) | fixed |
@@ -149,10 +139,12 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A layer was never trained if `optimizer` told its parameters by a dictionary attribute or by their class](marked-layer-never-trained.md) | fixed |
 | [A loss's count that had a gradient was detached in silence](count-with-a-gradient.md) | fixed |
 | [A model with `is_causal: false` was trained with causal attention](huggingface-is-causal-ignored.md) | fixed |
+| [A random mask in `optimizer` can hide a factor that is meant for one layer](random-mask-hides-a-factor.md) | fixed |
 | [A rebuilt read-only mapping lost its attributes or its class](read-only-mapping-loses-its-class.md) | fixed |
 | [A repaired group stays on one machine while a learner builds](learner-keeps-a-group-on-one-machine.md) | fixed |
 | [A restarted side of a tie computes the steps before it alone](restarted-side-trains-alone.md) | fixed |
 | [A restore lost a scheduler's attributes that could not be flattened](scheduler-state-dropped-in-silence.md) | fixed |
+| [A resume loses an optimizer's tensors in a global](optimizer-state-in-a-global.md) | fixed |
 | [A resume lost an optimizer's own tensors, and those of a hook that is a method or an object](own-attributes-left-out.md) | fixed |
 | [A resume lost the state of a held optimizer, or of a helper from another file](held-state-lost-at-resume.md) | fixed |
 | [A resume lost what an optimizer kept in plain attributes](optimizer-attributes-lost.md) | fixed |
@@ -163,11 +155,13 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A run of revision 1 went on with a weakened auxiliary loss, or with held-out losses that depend on the layout](older-run-goes-on-with-a-warning.md) | fixed |
 | [A run that fails in a tie forgets it, and the faulty side then finishes alone](failure-forgets-an-open-tie.md) | fixed |
 | [A run whose directory was moved away saved into a new run at that path, which then loaded its weights](old-run-writes-into-a-new-run.md) | fixed |
+| [A scheduler may first go wrong beyond the steps that are tried](scheduler-beyond-its-trials.md) | fixed |
 | [A scheduler that read the weights or the gradients gave each layer another rate](scheduler-reads-weights.md) | fixed |
 | [A scheduler that swapped the optimizer's function or hooked a parameter resumed with other bits](scheduler-swaps-a-function.md) | fixed |
 | [A scheduler that went by its groups' positions after step 256 trained otherwise than the plain loop](scheduler-goes-by-position-late.md) | fixed |
 | [A scheduler that went by the model's size got each layer's size](scheduler-by-model-size.md) | fixed |
 | [A second host on a side's machine confirms its wrong update, if the first still runs](second-host-confirms-its-machine.md) | fixed |
+| [A server that ignores If-None-Match was accepted](store-that-creates-twice.md) | fixed |
 | [A short pause of the only other host lets a host with two workers keep its wrong update](hiccup-lets-one-host-keep-its-wrong-update.md) | fixed |
 | [A smaller host that slept through a restart with other flags led the run for a while](sleeper-takes-a-restarted-run.md) | fixed |
 | [A sparse gradient that came from no `nn.Embedding` reached the optimizer dense, or as whole rows](sparse-gradient-made-dense.md) | fixed |
@@ -179,6 +173,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A tied weight reached `optimizer` under another name than in the plain loop](tied-weight-has-another-name.md) | fixed |
 | [A weight that an update has laid out anew comes back in the builder's layout](weight-s-strides-are-not-saved.md) | fixed |
 | [A write through `.data` to a hook's huge tensor was not saved](huge-tensor-in-a-hook-not-saved.md) | fixed |
+| [A wrong update is kept if everyone who saw the replicas' hashes differ dies before the store has that](tie-dies-with-all-who-knew.md) | fixed |
 | [After a flipped bit in the store, `history` prints a wrong number](flipped-bit-in-the-history.md) | fixed |
 | [After a restore under the same coordinator, recomputed steps were not compared with what it had reported](own-steps-do-not-bind.md) | fixed |
 | [After a tie, its faulty side can compute the steps since the checkpoint alone](side-of-a-tie-alone-before-the-tie.md) | fixed |
@@ -187,18 +182,26 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [An `optimizer` that froze, hooked or scaled parameters by the whole model was applied layer by layer](whole-model-optimizer-missed.md) | fixed |
 | [An auxiliary loss that an autograd function injects was divided by the batch's count](injected-auxiliary-loss.md) | fixed |
 | [An earlier run could not be resumed if its scheduler had no `last_epoch`](earlier-scheduler-without-last-epoch.md) | fixed |
+| [An earlier version's checkpoint resumes without what its optimizer had frozen, or kept in a small helper](earlier-checkpoint-lacks-state.md) | fixed |
+| [An edit of a large data set goes unnoticed on a host that trains alone](large-data-set-on-a-host-alone.md) | fixed |
 | [An evaluation depended on which micro-batches a worker had seen](evaluation-depends-on-the-layout.md) | fixed |
+| [An optimizer or scheduler that acts across layers at isolated steps that no count names is accepted](rare-effect-across-layers.md) | fixed |
 | [An optimizer that goes by signs could accumulate through `zero_grad` unnoticed](sign-hides-a-zero-grad.md) | fixed |
 | [An optimizer that keeps gradients in its own `zero_grad` trains unlike the plain loop](zero-grad-is-never-called.md) | fixed |
 | [An optimizer that looked across layers only after a warm-up was accepted](late-coupling-accepted.md) | fixed |
+| [An optimizer that swaps a function on a rare gradient can resume with other bits](function-swapped-by-a-gradient.md) | fixed |
+| [An optimizer's count that the preflight cannot set is left to spot checks](optimizer-counts-out-of-reach.md) | fixed |
 | [An outvoted host with most of the workers was never doubted, and later trained alone](outvoted-host-clears-itself.md) | fixed |
 | [An update that swapped a function or hooked a parameter resumed with other bits](update-swaps-a-function.md) | fixed |
+| [Another constant is accepted if the job raises with the run's, or if its object cannot be copied](constant-that-only-its-host-can-use.md) | fixed |
 | [Another constant went unnoticed within a read-only mapping](constant-in-a-read-only-mapping.md) | fixed |
 | [Beyond the table of rates, `learning_rate` was asked for earlier steps just before an update](rate-asked-out-of-order.md) | fixed |
 | [Beyond the table of rates, a resume compared only samples of the rates](rates-beyond-the-table.md) | fixed |
 | [Beyond the table of rates, hosts with different schedules can still take turns unnoticed](schedules-take-turns-beyond-the-table.md) | fixed |
+| [Extra state that a checkpoint cannot hold was assumed constant, even if the optimizer changed it](extra-state-that-cannot-be-saved.md) | fixed |
 | [Gradients of float64 parameters near 1e-316 became 0](tiny-float64-gradients-become-0.md) | fixed |
 | [Hosts with different schedules could each train a part of one run](hosts-with-different-schedules-take-turns.md) | fixed |
+| [In a large model, an `optimizer` that reads weights and rewrites the wide ones is not compared](large-model-s-optimizer-is-not-compared.md) | fixed |
 | [In a tie between two hosts on one machine, a restarted host confirms its own wrong update](restart-in-a-tie-on-one-machine.md) | fixed |
 | [Layer-wise decay gave every layer the full rate](layer-wise-decay-flat.md) | fixed |
 | [Layers that `add_param_group` added late were never trained](late-unfreezing-never-happens.md) | fixed |
@@ -215,6 +218,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [The last evaluation used a cached copy of the weights of the step before](last-evaluation-used-stale-weights.md) | fixed |
 | [The layers' schedulers took milestones out of one list](schedulers-share-their-milestones.md) | fixed |
 | [The preflight missed a fault in the fourth of like layers, and a gradient between two ranges of layers](preflight-skips-layers-and-ranges.md) | fixed |
+| [Two clusters that start at once both train in one directory](two-clusters-start-at-once.md) | fixed |
 | [Two hosts of one faulty machine outvote another machine](two-joins-outvote-another-machine.md) | fixed |
 | [Two hosts with different schedules trained one model together](hosts-with-other-rates.md) | fixed |
 | [Two new hosts on a side's machine confirm its wrong update](two-joins-confirm-their-machine.md) | fixed |
@@ -222,6 +226,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [Whole layers were never trained if one share of their parameters was empty](layers-never-trained.md) | fixed |
 | [With many compiled layers, a run's bits depended on its layout](compiler-limit-changes-the-bits.md) | fixed |
 | [`--set shuffle=false` meant true](set-false-means-true.md) | fixed |
+| [`export --huggingface` took another model's configuration](export-takes-another-configuration.md) | fixed |
 | [`learning_rate` did not reach optimizers that another one held](learning-rate-misses-held-optimizers.md) | fixed |
 | [`orthogonal_` and `trunc_normal_` in `optimizer` escaped the comparison with the whole model](orthogonal-init-unseen.md) | fixed |
 | [`reference` and `replay` exited 0 in mid-run if the job's code ended its process with status 0](reference-exits-0-unfinished.md) | fixed |
@@ -241,24 +246,22 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 
 | bug | status |
 |---|---|
-| [Two copies of one run's directory have the same keys](copies-of-a-run-share-their-keys.md) | cannot be fixed |
 | [A forged checkpoint could put a function, a library's object or a path into an optimizer](checkpoint-could-plant-a-function.md) | fixed |
 | [A host with a wrong token is not refused while the run has no coordinator](wrong-token-between-two-coordinators.md) | fixed |
 | [A writer of the store could choose the file that an optimizer's hook writes to](alias-sets-a-hook-s-path.md) | fixed |
 | [Another user who could write to the run's folders got code run by the owner's `replay`](store-writer-gets-code-run-by-replay.md) | fixed |
 | [One forged answer from etcd crashed every host, or left them without a coordinator for good](junk-from-etcd-ends-every-host.md) | fixed |
+| [Two copies of one run's directory have the same keys](copies-of-a-run-share-their-keys.md) | fixed |
 | [Two swapped TCP connections changed the trained weights, with no token and no warning](message-reaches-the-wrong-worker.md) | fixed |
 
 ## Crash or hang
 
 | bug | status |
 |---|---|
-| [A NaN from one faulty host ends the run](nan-of-one-host-ends-the-run.md) | **open** |
 | [A bad host still ends the run if nothing shows which host it is](bad-host-that-cannot-be-singled-out.md) | **open** |
-| [A host from before the salted keys is not told why it cannot join](older-host-is-not-told.md) | **open** |
-| [A sound job was stopped when it thawed a whole parameter group](frozen-group-stops-the-run.md) | **open** |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
 | [A MemoryError, or an exception with a huge or non-UTF-8 message, was blamed on Unbroken or paused the run](odd-exceptions-are-misreported.md) | fixed |
+| [A NaN from one faulty host ends the run](nan-of-one-host-ends-the-run.md) | fixed |
 | [A backup on another mount could not be resumed with a new token](backup-and-new-token-cannot-start.md) | fixed |
 | [A bug that hits hundreds of workers is retried for ever](faults-of-a-large-run-crowd-each-other-out.md) | fixed |
 | [A call in which every worker was killed was retried for ever](killed-call-is-retried-for-ever.md) | fixed |
@@ -270,6 +273,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A hook that collects a pool's tasks with `as_completed` stalled the start](as-completed-stalls-the-start.md) | fixed |
 | [A hook that logged through a bounded queue delayed a start by 100 s](bounded-queue-stalls-trials.md) | fixed |
 | [A hook that waits for a pool of processes delays every start by minutes](process-pool-stalls-the-start.md) | fixed |
+| [A host from before the salted keys is not told why it cannot join](older-host-is-not-told.md) | fixed |
 | [A host of another version was not refused](host-of-another-version-waits-in-silence.md) | fixed |
 | [A host that missed the run's failure stayed paused for ever, and hid the failure](host-misses-the-failure.md) | fixed |
 | [A host that woke after --from-save made the run fail with "the checkpoint is damaged"](old-host-fails-the-run-after-from-save.md) | fixed |
@@ -277,6 +281,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A job that failed to load only in the workers left the run paused for ever](failed-loads-pause-for-ever.md) | fixed |
 | [A job that mapped one of its functions over spawned processes hung every command](spawned-pool-hangs.md) | fixed |
 | [A job that terminated a process of its own hung the start, or dismissed its worker](job-cannot-terminate-its-processes.md) | fixed |
+| [A line break in an AWS variable hung the start](aws-variable-with-a-line-break.md) | fixed |
 | [A malformed `--advertise` crashed the other hosts, and an interface in `--bind` hung in silence](bad-address-crashes-every-host.md) | fixed |
 | [A new coordinator paused for ever a run whose workers were just large enough](successor-finds-the-workers-too-small.md) | fixed |
 | [A new host replaced a live coordinator whose lease had lapsed](newcomer-unseats-a-living-coordinator.md) | fixed |
@@ -288,6 +293,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A restarted host could not rejoin once the checkpoint of its --from-save had been pruned](from-save-locks-a-restarted-host-out.md) | fixed |
 | [A run never ends if only workers that were left out as slow can write its last checkpoint](slow-worker-is-not-called-in-to-write.md) | fixed |
 | [A scheduler whose hook counts in the scheduler was refused](scheduler-s-hook-is-refused.md) | fixed |
+| [A sound job was stopped when it thawed a whole parameter group](frozen-group-stops-the-run.md) | fixed |
 | [A stop took twice --stop-timeout, or never ended if nobody read the output](stop-overruns-its-timeout.md) | fixed |
 | [A temporary folder that hung under a spilled shard stopped all checkpoints](hung-temporary-folder-stops-checkpoints.md) | fixed |
 | [A temporary folder that was missing, cleaned or read-only crashed the host](temporary-folder-crashes-the-host.md) | fixed |
@@ -320,6 +326,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [Some bad input gave a traceback and status 1, or a run that only paused](bad-input-gives-a-traceback.md) | fixed |
 | [Sound optimizers were refused for their `zero_grad`](sound-zero-grad-is-refused.md) | fixed |
 | [Sparing a hook's files made sound hooks fail](spared-files-break-hooks.md) | fixed |
+| [The default of --memory missed the limit of a Slurm job](memory-limit-of-a-job.md) | fixed |
 | [The preflight never ended if a layer's inputs took a sixteenth of `--memory`](preflight-loops-on-large-inputs.md) | fixed |
 | [The run waited at the end of its table of rates](table-s-end-stalls-the-run.md) | fixed |
 | [The wait after five kills lasted six times an earlier pause](wait-after-kills-counts-a-pause.md) | fixed |
@@ -336,9 +343,6 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 |---|---|
 | [A death is in the history twice if an outdated coordinator reports it first](dead-worker-twice-in-the-history.md) | **open** |
 | [A failed worker is never reported if all hosts that knew it are away during a failover](only-sleeping-hosts-know-the-worker.md) | **open** |
-| [A host with a slow cache is taken for a copy, if it starts before the coordinator](cached-mount-of-an-early-host.md) | **open** |
-| [A host with the old `--dir` resumes the copy that a move left behind](old-path-locks-out-the-moved-run.md) | **open** |
-| [A large constant in a hook slows every step](large-constant-in-a-hook-is-slow.md) | **open** |
 | [A one-way cut just before a failover is ended late, if no peer watches the worker](one-way-cut-before-a-failover.md) | **open** |
 | [A one-way cut just before a pause of the coordinator is ended late](one-way-cut-just-before-a-pause.md) | **open** |
 | [A short stall that begins at the end of a slow election gets its worker evicted](hiccup-at-the-end-of-an-election.md) | **open** |
@@ -348,12 +352,9 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [An isolated host that wins a second time reports the healthy workers](isolated-host-wins-again.md) | **open** |
 | [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **open** |
 | [In four simulated runs, an eviction is needless or late](seeds-with-wrong-evictions.md) | **open** |
-| [The history has a gap if the run returns to steps whose mark was deleted](gap-after-deleted-marks.md) | **open** |
 | [The logs grow until a small store takes no checkpoint](logs-fill-the-store.md) | **open** |
 | [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | cannot be fixed |
 | [A killer that strikes only within one call is taken for a memory limit](killer-that-acts-as-a-memory-limit.md) | cannot be fixed |
-| [An export lacks sparse buffers, and extra state that is not one tensor](export-needs-strict-false.md) | cannot be fixed |
-| [An older run that multiplied its injected mean loss by a fixed count is refused](mean-weighted-on-purpose-is-refused.md) | cannot be fixed |
 | [If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk](late-mount-and-an-emptied-etcd.md) | cannot be fixed |
 | [In a large run, a failover can evict healthy workers whose first packets are slow](failover-in-a-large-run.md) | cannot be fixed |
 | [A --from-save that is still on the restart line is obeyed again if a later finding advises the same step](restart-line-lifts-a-finding.md) | fixed |
@@ -377,8 +378,11 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A host that joined a live run with --from-save reported a going back that never happened](joining-host-reports-a-false-going-back.md) | fixed |
 | [A host that was refused had already bound the run to its later rates](refused-host-rewrites-the-record.md) | fixed |
 | [A host that woke during a failover put off other workers' evictions](frozen-host-s-roster-delays-an-eviction.md) | fixed |
+| [A host with a slow cache is taken for a copy, if it starts before the coordinator](cached-mount-of-an-early-host.md) | fixed |
+| [A host with the old `--dir` resumes the copy that a move left behind](old-path-locks-out-the-moved-run.md) | fixed |
 | [A job that sends large tensors between stages was refused with a `--memory` that it would keep to](plan-far-above-the-peak.md) | fixed |
 | [A job with a compiled update took almost three times as long to start](compiled-update-starts-slowly.md) | fixed |
+| [A large constant in a hook slows every step](large-constant-in-a-hook-is-slow.md) | fixed |
 | [A late dataclass that two places referred to stopped the run](record-held-twice-stops-the-run.md) | fixed |
 | [A layer whose spot checks always raised got no warning if another stage on its host passed](layer-that-always-raises-in-checks.md) | fixed |
 | [A new coordinator evicts an awaited worker at once in a large run, or before a restore](awaited-worker-evicted-at-once.md) | fixed |
@@ -393,6 +397,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A run that ended on a borrowed store was shown as dead, and its history lacked the end](borrowed-store-misses-the-end.md) | fixed |
 | [A run whose `steps` was lowered to its saved step finished without evaluating it](lowering-steps-skips-the-last-evaluation.md) | fixed |
 | [A run's end was not recorded if the host that lent its store failed just then](lender-fails-at-the-end.md) | fixed |
+| [A server without bulk deletes kept every checkpoint](server-without-bulk-delete.md) | fixed |
 | [A silent name server got the workers that dialled a name evicted](silent-name-server-evicts-the-healthy.md) | fixed |
 | [A sound job was refused, since `optimizer` registered its hook twice on a tied weight](tied-weight-hooked-twice.md) | fixed |
 | [A sound run of one host gives way to a host that has another run's checkpoints at the same path](lone-run-gives-way-to-a-leftover.md) | fixed |
@@ -427,7 +432,9 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [An error that every host had counted towards the eviction of one of them](shared-error-counts-against-one-host.md) | fixed |
 | [An eviction for a cut between two workers was late if the layout or the coordinator changed meanwhile](late-complaint-in-a-failover.md) | fixed |
 | [An eviction that hosts have shown is missing from the history if the coordinator dies next](shown-eviction-is-not-in-the-history.md) | fixed |
+| [An export lacks sparse buffers, and extra state that is not one tensor](export-needs-strict-false.md) | fixed |
 | [An object in a batch that notes its process was taken for other data](process-id-in-a-batch.md) | fixed |
+| [An older run that multiplied its injected mean loss by a fixed count is refused](mean-weighted-on-purpose-is-refused.md) | fixed |
 | [An optimizer that acted on the length of a saved deque was refused](saved-deque-refused.md) | fixed |
 | [Errors and crashes in the job's code can go uncounted](failures-of-the-job-go-uncounted.md) | fixed |
 | [If only slow workers held a layer whose time was too long, the layout could change for ever](slow-workers-hide-a-wrong-layer-time.md) | fixed |
@@ -444,6 +451,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [The coordinator stepped down if the whole store vanished while it wrote a manifest](needless-failover-during-a-commit.md) | fixed |
 | [The documented alert never fired for a run that had never saved](no-alert-before-the-first-save.md) | fixed |
 | [The export of a model with `checkpoint_wrapper` did not load into that model](export-of-wrapped-layers.md) | fixed |
+| [The history has a gap if the run returns to steps whose mark was deleted](gap-after-deleted-marks.md) | fixed |
 | [The trials at late counts sent false entries to a helper process](late-trials-reach-a-helper.md) | fixed |
 | [Under an S3 prefix with a backslash, a run seemed to have no history](s3-prefix-with-a-backslash.md) | fixed |
 | [What a data set put into its own objects in only some loads was taken for a cache](attribute-taken-for-a-cache.md) | fixed |
