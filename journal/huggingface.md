@@ -50,5 +50,9 @@ Some tiny configurations were mended between the two columns. The second added G
 
 The five old types keep their bits: 192 combinations of type, length, dtype, dropout, RoPE and `is_causal` gave the hashes of 11de66a, and a stored run of each resumed.
 
-A layer's pass takes about 0.2 ms longer, for transformers' decorators and its mask logic. That is 1.5% of a block of `examples/llama.py`, 0.2% of one of SmolLM2-135M at 256 tokens, and 40% of a toy block
-of width 32 on 48 tokens. These are minima on a busy machine. Caching the arguments by shape would remove it. It was not built, since OPT draws a random number before each block, and a cache hit would change the bits.
+To ask the model for a block's arguments takes about 0.2 ms with warm caches, for transformers' decorators and its mask logic. We guessed that this would cost `examples/llama.py` 1.5%.
+Timed alternately on a quiet machine, its reference step took 550 ms (518 to 566) against 516 ms (508 to 520) at 11de66a, three runs each. So a block now keeps its last arguments,
+if the trial shows that they follow from the shape alone. That excludes OPT, which draws a random number before each block, so that a hit would change the bits.
+The step has not been timed again since. The embedding and the head, and blocks on batches of changing length or with a mask, still pay the 0.2 ms.
+
+Under `torch.compile`, only the block is compiled. The embedding, the head and the rotary angles run eagerly, so an older run that compiled whole layers may have other bits, and its resume is then refused.

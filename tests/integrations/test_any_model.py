@@ -115,6 +115,16 @@ def test_a_layer_holds_only_its_own_weights_and_obeys_its_builder() -> None:
     assert head(torch.ones(1, 5, 32)).shape == (1, 5, 3)
 
 
+@pytest.mark.parametrize("model_type", ["mistral", "opt"])
+def test_a_block_does_not_depend_on_earlier_inputs(model_type: str) -> None:
+    block = CausalLM(tiny_config(model_type, attention_dropout=0.5)).layers[2]()
+    outputs, hidden = [], torch.randn(2, 9, 32)
+    for length in (9, 9, 4, 9):
+        torch.manual_seed(0)
+        outputs.append(block(hidden[:, :length]))
+    assert torch.equal(outputs[0], outputs[1]) and torch.equal(outputs[0], outputs[3])
+
+
 def test_a_recorded_configuration_keeps_an_infinite_value() -> None:
     record = ModelRecord.decode(CausalLM(tiny_config("mamba2")).record())
     assert parse_config(record.files["config.json"]).time_step_limit[1] == float("inf")

@@ -106,11 +106,13 @@ class Block(_Layer):
     def __init__(self, shell: Shell, outline: Outline, paths: Mapping[str, str], index: int, block: nn.Module) -> None:
         super().__init__(shell, outline, paths)
         self.block, self._index = block, index
+        self._last_arguments: tuple[object, Arguments] | None = None
+        """With the kind of input that they are for, and without the hidden states."""
 
     def forward(self, *items: Any) -> Any:
         index, outline = self._index, self._outline
         passed = _Passed.unpack(items, outline)
-        arguments = self._ready_shell().arguments(index, self._model_inputs(passed), passed.outputs)
+        arguments = self._arguments(passed)
         early = list(zip(passed.early, outline.early, strict=True))
         arguments.update({uses[index]: tensor for tensor, uses in early if index in uses})
         passed.early = [tensor if index < max(uses) else None for tensor, uses in early]
@@ -126,6 +128,24 @@ class Block(_Layer):
         else:
             passed.outputs = self._call_block(arguments)
         return passed.pack(outline)
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _arguments(self, passed: _Passed) -> Arguments:
+        """Asking the model takes 0.3 ms, which a small block would notice, so a general answer is kept."""
+        hidden = passed.outputs[0]
+        assert hidden is not None
+        if passed.inputs or not self._outline.depends_on_shape:
+            return self._ready_shell().arguments(self._index, self._model_inputs(passed), passed.outputs)
+        modes = self.training, torch.is_inference_mode_enabled(), torch.is_autocast_enabled(hidden.device.type)
+        kind = hidden.shape, hidden.dtype, hidden.device, modes
+        if self._last_arguments is None or self._last_arguments[0] != kind:
+            with torch.no_grad():
+                arguments = self._ready_shell().arguments(self._index, self._model_inputs(passed), passed.outputs)
+            arguments[arguments.hidden_key] = None
+            self._last_arguments = kind, arguments
+        arguments = Arguments(self._last_arguments[1])
+        arguments[arguments.hidden_key] = hidden
+        return arguments
 
     def _call_block(self, arguments: Arguments) -> tuple[Any, ...]:
         """The outputs that the next layer needs."""

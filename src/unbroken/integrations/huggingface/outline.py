@@ -58,6 +58,8 @@ class Outline:
     """The other tensors that the first layer computes for blocks. For each: the blocks that take it, and as what."""
     shared: Key | None = None
     """The argument, if any, that is a dictionary in which blocks leave tensors for later ones."""
+    depends_on_shape: bool = False
+    """Whether, without a mask or positions, a block's other arguments follow from the hidden states' shape alone."""
     passes_router_logits: bool = False
     adds_loss: bool = False
     """Whether the model adds a term to its cross-entropy, such as a balance loss."""
@@ -149,7 +151,7 @@ class _Trial(TorchFunctionMode):
         for passed_outputs, passes_tokens in product(sorted({1, self._width or 1}), (False, True)):
             found = replace(found, passed_outputs=passed_outputs, passes_tokens=passes_tokens)
             if (layer := self._first_different_layer(found, logits)) is None:
-                return self._with_loss(found, logits)
+                return replace(self._with_loss(found, logits), depends_on_shape=self._depends_on_shape(found))
         needy = "head" if layer == len(self._arguments) else f"block {layer}"
         raise cannot_split(self._skeleton, f"its {needy} needs more than the output of the layer before")
 
@@ -240,6 +242,25 @@ class _Trial(TorchFunctionMode):
             if not is_same:
                 return block
         return None
+
+    def _depends_on_shape(self, found: Outline) -> bool:
+        """In training, the model must draw no random number, and only hand each block's output to the next."""
+        if found.passes_tokens or found.passed_outputs > 1 or found.early or found.shared is not None:
+            return False
+        inputs, generator = {"input_ids": self._tokens} | self._settings, torch.get_rng_state()
+        self._give_values(())
+        self._shell.train(True)
+        try:  # All hidden states are NaN here, since each stub returns its input.
+            found_arguments = self._shell.arguments_up_to(len(self._arguments) - 1, inputs)
+        finally:
+            self._shell.train(False)
+        hidden = found_arguments[0].hidden
+        for arguments, expected in zip(found_arguments, self._arguments, strict=True):
+            if arguments.hidden is not hidden or any(isinstance(value, Mapping | list) for value in arguments.values()):
+                return False
+            if not _is_same(arguments | {arguments.hidden_key: expected.hidden}, expected):
+                return False
+        return torch.equal(generator, torch.get_rng_state())
 
     def _with_loss(self, found: Outline, logits: Tensor) -> Outline:
         """Compares the model's own loss with the cross-entropy of each next token."""

@@ -112,6 +112,7 @@ class Shell:
         """The model's outputs, given those of its last block and the stacked logits of all its routers."""
         return self._run(_Call(self._block_count, previous, router_logits), inputs)
 
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _run(self, call: _Call, inputs: Mapping[str, Any]) -> Any:
         self._call = call
         try:
