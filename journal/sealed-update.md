@@ -18,6 +18,8 @@ Refuse the *effect*, at every real update, harmless or not. `src/unbroken/numeri
 Audited classes skip rule 1. They are made from one layer's parameters if that gives the same groups, state, hooks and scheduler as
 within the whole model, which is compared on stand-ins, without an update. Otherwise they are cut out of the whole model's optimizer.
 
+A scheduler of the job's own skips rule 1 too, if its code names no way from the optimizer to a parameter. With stand-ins it took 46 ms for each layer and step, and without them 2.
+
 ## What else was considered
 
 | option | why not |
@@ -53,9 +55,20 @@ The fingerprint of such a job still has format 2's form, so that a resume can co
 bit and through six loads. None is wrong. Of 27 optimizers from PyPI (pytorch_optimizer, lion, schedulefree, Prodigy, torchao, bitsandbytes), 24 are exact unedited,
 Prodigy and AdamP are exact with `per_layer`, and SophiaH needs second derivatives.
 
+CPU time for a model of 50 layers and 291 tensors, on a busy machine, where repeats differ by up to a factor of two:
+
+| optimizer | planning, 11de66a | now | update and three hashes of one layer, 11de66a | now |
+|---|---|---|---|---|
+| AdamW with groups | 3 s | 2 s | 1 ms | 1 ms |
+| layer-wise decay | 15 s | 5 s | 1 ms | 2 ms |
+| Adafactor | 33 s | 1 s | 1 ms | 1 ms |
+| the job's own: master weights, a wrapper of Muon and AdamW, an average | 27 to 47 s | 1 to 2 s | 1 to 3 ms | 40 to 130 ms |
+
+The last row is the price of rule 1. It grows with the number of tensors and not with their size. `per_layer` brings it back to 2 ms.
+
 ## What remains
 
 - Code that chooses parameters by their device, or by `is_meta`, leaves the stand-ins out, and so acts on one layer unnoticed.
 - A stand-in's gradient is always dense. SparseAdam is not shown those gradients, and the job's own code takes its dense branch for them.
 - Under a dispatch mode, a few of PyTorch's composite operators choose another algorithm. That is the same on every worker, but might differ from 11de66a's bits. None of the recipes tried does.
-- The environment and PyTorch's settings are trusted. A count that is kept there is left to the spot checks.
+- The environment, PyTorch's settings and the results of `functools.cache` are trusted. A count that is kept there is left to the spot checks.

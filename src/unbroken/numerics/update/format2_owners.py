@@ -163,18 +163,29 @@ class Fingerprint:
     def _attributes(self, tensors: State) -> list[Any]:
         assert self._update.graph is not None
         counts, known = [], self._update.reach.things
-        changed = self._update.graph.changed_memory() | {id(storage_of(p)) for p in self._update.own.values()}
+        weights = {id(storage_of(p)) for p in self._update.own.values()}
+        changed, has_tensors = self._update.graph.changed_memory() | weights, not self._keeps_views(weights)
         for place, (owner, built) in enumerate(zip(self._near, self._built, strict=True)):
             for name, value in sorted(owner.attributes().items()):
                 if type(value) is int and type(before := built.get(name, 0)) is int and abs(value - before) == 1:
                     counts.append([place, name, [value]])
-                if any(
+                if has_tensors and any(
                     id(one) not in known or id(storage_of(one)) in changed
                     for one in _tensors_in(value)
                     if id(one) not in self._references
                 ):
                     self._flat([value], f"{EXTRA}{self._update.name}.attributes.{place}.{name}", tensors)
         return counts
+
+    def _keeps_views(self, weights: set[int]) -> bool:
+        """Whether attributes that were built as views of the weights still are. Format 2 then left all tensors out."""
+        is_kept = [
+            owner.attributes().get(name) is value
+            for owner, built in zip(self._near, self._built, strict=True)
+            for name, value in built.items()
+            if any(id(storage_of(one)) in weights and id(one) not in self._references for one in _tensors_in(value))
+        ]
+        return bool(is_kept) and all(is_kept)
 
     def _flat(self, value: Any, name: str, tensors: State) -> Any:
         """None for what cannot be flattened. The weights after the update depend on it all the same."""
