@@ -35,5 +35,6 @@ Comparing the schedules' fingerprints was not enough: a `LambdaLR` that first di
 ## What was tried
 
 - 11de66a trained 81 optimizers and schedulers of `tests/jobs/exact/` for four steps. The unchanged fork of each had the bits of 11de66a's whole run.
+  With the sealed update, 22 of those jobs are refused as they stand. The other 59 still have those bits, and so have 62 forks of runs in the new format.
 - A parent that saved every step, some 50 times a second, was forked twice while it ran. A checkpoint that is pruned while it is read is given up for the newest, up to ten times.
 - `reference` first copied in a child process. That hung on S3, whose client does not survive a fork of the process.
