@@ -48,7 +48,7 @@ Some tiny configurations were mended between the two columns. The second added G
 
 ## Cost
 
-The five old types keep their bits: 192 combinations of type, length, dtype, dropout, RoPE and `is_causal` gave the hashes of 11de66a, and a stored run of each resumed.
+The five old types keep their bits: 191 combinations of type, length, dtype, dropout, RoPE and `is_causal` gave the hashes of 11de66a, and a stored run of each resumed.
 
 To ask the model for a block's arguments takes about 0.2 ms with warm caches, for transformers' decorators and its mask logic. We guessed that this would cost `examples/llama.py` 1.5%.
 Timed alternately on a quiet machine, its reference step took 550 ms (518 to 566) against 516 ms (508 to 520) at 11de66a, three runs each. So a block now keeps its last arguments,
