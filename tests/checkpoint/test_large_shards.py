@@ -25,7 +25,7 @@ from tests.checkpoint.test_store import server as server
 from tests.checkpoint.test_store import store as store
 from tests.support.harness import PATIENCE
 from tests.support.servers import eventually
-from tests.worker.test_memory import write_all
+from tests.worker.test_memory import save, write_all
 from unbroken.checkpoint import spill
 from unbroken.checkpoint.catalog import check_shard
 from unbroken.checkpoint.shards import SHARD_BYTES, read_tensors, serialise, write_shard
@@ -46,7 +46,7 @@ def table() -> torch.Tensor:
 def saved(store: Store, tensor: torch.Tensor, room: int = 0) -> Shard:
     told = queue.SimpleQueue[Writing]()
     writer = Writer(store, "worker", told.put, PATIENCE)
-    writer.save(SequenceNumber(1, 1), 1, {"0": {NAME: tensor}}, room)
+    save(writer, {"0": {NAME: tensor}}, room)
     (shard,) = write_all(writer, told)
     writer.close(PATIENCE)
     return shard
@@ -130,10 +130,10 @@ def test_permits_arrive_while_shards_are_moved_to_a_slow_disk(tmp_path: Path, mo
     store, told, seq = open_store(str(tmp_path)), queue.SimpleQueue[Writing](), SequenceNumber(1, 1)
     monkeypatch.setattr(tempfile, "TemporaryFile", slowly)
     writer = Writer(store, "worker", told.put, 4 * PATIENCE)
-    writer.save(seq, 1, {"0": {NAME: table()}}, room=1 << 30)
+    save(writer, {"0": {NAME: table()}}, room=1 << 30)
     (spilling := threading.Thread(target=writer.make_room)).start()
     assert opening.wait(PATIENCE)
-    writer.permit(Permit(seq, 0, granted=True))
+    writer.permit(Permit(seq, 0, ("0", 0)))
     thawed.set()
     spilling.join()
     (shard,) = write_all(writer, told)
@@ -156,9 +156,9 @@ def test_a_spilled_shard_that_cannot_be_read_costs_only_its_attempt(
     monkeypatch.setattr(os, "pread", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
     tensor, told = table() if large else torch.ones(MIB), queue.SimpleQueue[Writing]()
     writer = Writer(store, "worker", told.put, PATIENCE)
-    writer.save(SequenceNumber(1, 1), 1, {"0": {NAME: tensor}}, room=0)
+    save(writer, {"0": {NAME: tensor}}, room=0)
     assert not write_all(writer, told)
-    writer.save(SequenceNumber(1, 2), 1, {"0": {NAME: tensor}}, room=0)
+    save(writer, {"0": {NAME: tensor}}, room=0, number=2)
     (shard,) = write_all(writer, told)
     writer.close(PATIENCE)
     assert read_tensors(store, shard)[NAME].equal(tensor)

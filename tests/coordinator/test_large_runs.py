@@ -11,7 +11,7 @@ import torch
 from tests.support.loopback import KEYS, network_of
 from tests.support.servers import eventually
 from unbroken.agent.election_backoff import ElectionBackoff, backoff
-from unbroken.checkpoint.shards import share_of
+from unbroken.checkpoint.shards import cut
 from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.settings import Cadence
@@ -130,8 +130,8 @@ def test_a_decision_travels_without_the_examples_and_the_history_has_them() -> N
 
 def test_a_large_dp_group_checkpoints_a_small_stage_in_few_shards() -> None:
     states = {"0": {f"0.{number}": torch.zeros(1000) for number in range(200)}}
-    shares = [share_of(states, place, 125) for place in range(125)]
-    assert sum(map(bool, shares)) == 16 and sum(len(share["0"]) for share in shares if share) == 200
+    shares = cut(states, 125)
+    assert sum(map(bool, shares)) == 16 and sum(len(shard["0"]) for share in shares for shard in share) == 200
 
 
 def test_in_a_large_run_a_new_peer_has_longer_to_answer_than_one_that_has_answered() -> None:

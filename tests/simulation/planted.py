@@ -85,10 +85,12 @@ def _obey_old(real: Any, protocol: WorkerProtocol, command: m.Command) -> Any:
     return real(protocol, command)
 
 
-def _report_before_writing(real: Any, writer: Writer, share: Any) -> None:
-    path = f"{shard_prefix(share.step, share.seq)}{writer._worker}-0.safetensors"
-    writer._report(m.Writing(share.seq, tuple(write_shard(Files(), path, *shard) for shard in share.unwritten)))
-    real(writer, share)
+def _report_before_writing(real: Any, writer: Writer, attempt: Any, shard: m.ShardId) -> None:
+    path = f"{shard_prefix(attempt.state.step, attempt.seq)}{writer._worker}-{len(attempt.written)}.safetensors"
+    attempt.written.append((shard, write_shard(Files(), path, *attempt.held.get(shard))))
+    writer._report(attempt)
+    attempt.written.pop()
+    real(writer, attempt, shard)
 
 
 def _update_unverified(real: Any, replica: Replica, *arguments: Any) -> None:
@@ -134,8 +136,10 @@ def _clean_up_early(real: Any, checkpointing: Checkpointing) -> Any:
     return real(checkpointing)
 
 
-def _permit_early(real: Any, checkpointing: Checkpointing, writing: m.Writing | None) -> Any:
-    return m.Permit(writing.seq, writing.asks, granted=True) if writing and writing.asks else None
+def _permit_early(real: Any, checkpointing: Checkpointing, worker: str, writing: m.Writing | None) -> Any:
+    attempt = checkpointing.checkpoint
+    shard = attempt.uploads.next_for(worker) if attempt and writing and writing.asks else None
+    return m.Permit(writing.seq, writing.asks, shard) if shard else real(checkpointing, worker, writing)
 
 
 def _skip_one(real: Any, quotas: Any, pipelines: int, returning: bool = False) -> list[int]:
@@ -243,7 +247,7 @@ BUGS = {
     "apply before the decision": Bug(WorkerProtocol, "_apply", _apply_undecided, "commit"),
     "decide without a lost worker's vote": Bug(CommitProtocol, "evict", _decide_early, "commit"),
     "an old generation accepted": Bug(WorkerProtocol, "obey", _obey_old, "fencing"),
-    "manifest before a shard": Bug(Writer, "_write", _report_before_writing, "checkpoints"),
+    "manifest before a shard": Bug(Writer, "_upload", _report_before_writing, "checkpoints"),
     "a silent fall back to an older checkpoint": Bug(
         catalog, "newest_checkpoint", _fall_back, "checkpoints", "damage_checkpoint"
     ),

@@ -46,6 +46,11 @@ def scenario(
     )
 
 
+def is_grant(message: m.ToWorker) -> bool:
+    """Whether it lets a worker upload a shard."""
+    return isinstance(message, m.Permit) and message.shard is not None
+
+
 class Script:
     """One scripted run. Its first coordinator is elected on its first host."""
 

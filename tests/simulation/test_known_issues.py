@@ -9,7 +9,7 @@ import pytest
 
 from tests.checkpoint.test_timelines import clean, save
 from tests.simulation.arithmetic import Shape
-from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.script import JITTERS, Script, is_grant, scenario
 from tests.simulation.store import Files
 from tests.simulation.test_disputes import allow_failure, spoil
 from tests.simulation.world import DEADLINE, Violation
@@ -291,7 +291,7 @@ def test_room_for_four_checkpoints_is_enough_after_a_late_upload(seed: int) -> N
     script = with_all_checkpoints_kept(seed, (0, 1, 1, 1))
     script.declare("slow_store", "freeze_worker")
     writer = script.run.workers["h1-0-0"]
-    script.until_effect(lambda e: isinstance(e, Send) and isinstance(e.message, m.Permit) and writer.name in e.workers)
+    script.until_effect(lambda e: isinstance(e, Send) and is_grant(e.message) and writer.name in e.workers)
     script.run.storage.delays[writer.name] = 1.0
     script.wait(0.5)
     writer.freeze()

@@ -14,7 +14,7 @@ from tests.simulation.arithmetic import Shape
 from tests.simulation.checks.promise import PromiseCheck
 from tests.simulation.planted import BUGS, Bug
 from tests.simulation.run import simulate
-from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.script import JITTERS, Script, is_grant, scenario
 from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.checkpoint.manifest import folder
@@ -165,13 +165,13 @@ def latecomer_is_slow_to_find_a_second_successor(seed: int) -> None:
 def upload_outlasts_its_aborted_checkpoint(seed: int) -> None:
     """The next checkpoint must wait for that upload, or the late shard lands in a store that was cleaned up."""
     script = Script(scenario((0, 1, 1, 1), _SHAPE, _ONE_STAGE, step_seconds=0.3, cadence=Cadence(1)), seed)
+    for worker in script.run.workers.values():  # Its disk hangs, so it has no copies of the lost worker's shards.
+        worker.trainer.writer._copier_runs = True
     script.until_event(events.Saved, step=2)
     script.declare("slow_store", "kill_worker")
     slow, lost = script.run.workers["h1-0-0"], script.run.workers["h2-0-0"]
     while True:  # The attempt is aborted only if the lost worker has not written its shard yet.
-        script.until_effect(
-            lambda e: isinstance(e, Send) and isinstance(e.message, m.Permit) and slow.name in e.workers
-        )
+        script.until_effect(lambda e: isinstance(e, Send) and is_grant(e.message) and slow.name in e.workers)
         attempt = script.leader.machine.checkpointing.checkpoint
         if not any(lost.name in path for path in script.run.storage.files.list(folder(attempt.step))):
             break

@@ -16,10 +16,12 @@ import torch
 
 from tests.support.harness import PATIENCE, ROOT, Command, Event, sets
 from tests.support.inprocess import path
+from unbroken.checkpoint.held_shards import Group
 from unbroken.checkpoint.shards import read_tensors
 from unbroken.checkpoint.store import open_store
 from unbroken.checkpoint.writer import Writer
-from unbroken.comm.messages import Permit, SequenceNumber, Shard, Writing
+from unbroken.comm.messages import Permit, SequenceNumber, Shard, StateHashes, Writing
+from unbroken.numerics.state import State
 
 MIB = 1 << 20
 WIDTH = 1536
@@ -85,18 +87,33 @@ def test_a_new_cut_is_made_within_the_memory(tmp_path: Path) -> None:
         assert max(map(peak, layout["workers"])) <= 1000 * MIB and not run.all("restored")
 
 
+def save(writer: Writer, states: dict[str, State], room: int, number: int = 1) -> None:
+    """Starts a checkpoint of step 1, which this writer has to itself."""
+    writer.save(SequenceNumber(1, number), StateHashes(1), [Group(states)], room)
+
+
+def permit_next(writer: Writer, writing: Writing) -> bool:
+    """Answers a report as a coordinator would. False once the writer has no shard left."""
+    written = {shard for shard, _ in writing.written}
+    own = [(holding.group, index) for holding in writing.holdings for index in holding.own]
+    if left := [shard for shard in own if shard not in written]:
+        writer.permit(Permit(writing.seq, writing.asks, left[0]))
+    return bool(left)
+
+
 def write_all(writer: Writer, told: "queue.SimpleQueue[Writing]") -> tuple[Shard, ...]:
-    while (writing := told.get(timeout=PATIENCE)).shards is None:
-        writer.permit(Permit(writing.seq, writing.asks, granted=True))
-    return writing.shards
+    while permit_next(writer, writing := told.get(timeout=PATIENCE)):
+        pass
+    return tuple(shard for _, shard in writing.written)
 
 
 def test_the_copy_of_a_checkpoint_gives_way_to_learners(tmp_path: Path) -> None:
     store, told = open_store(str(tmp_path / "away")), queue.SimpleQueue[Writing]()
     weights = {str(i): {f"{i}.weight": torch.full((10 * MIB,), float(i))} for i in range(4)}
     writer = Writer(store, "worker", told.put, PATIENCE)
-    writer.save(SequenceNumber(1, 1), 1, weights, room=1 << 30)
-    assert told.get(timeout=PATIENCE).trouble
+    save(writer, weights, room=1 << 30)
+    while not told.get(timeout=PATIENCE).trouble:
+        pass
     before = psutil.Process().memory_info().rss
     writer.make_room()
     assert before - psutil.Process().memory_info().rss > 100 * MIB
@@ -111,7 +128,7 @@ def test_training_does_not_wait_for_a_jammed_local_disk(tmp_path: Path, monkeypa
     thawed, opened, told = threading.Event(), tempfile.TemporaryFile, queue.SimpleQueue[Writing]()
     monkeypatch.setattr(tempfile, "TemporaryFile", lambda **how: thawed.wait(PATIENCE) and opened(**how))
     writer = Writer(store := open_store(str(tmp_path)), "worker", told.put, deadline=1)
-    writer.save(SequenceNumber(1, 1), 1, {"0": {"0.weight": torch.ones(MIB)}}, room=0)
+    save(writer, {"0": {"0.weight": torch.ones(MIB)}}, room=0)
     writer.make_room()
     shards = write_all(writer, told)
     assert "spill" in [thread.name for thread in threading.enumerate()]
@@ -131,9 +148,9 @@ def test_a_local_disk_that_jams_under_a_spilled_shard_holds_up_no_checkpoint(
     monkeypatch.setattr(tempfile, "TemporaryFile", lambda **_: file)
     writer = Writer(store := open_store(str(tmp_path)), "worker", told.put, deadline=1)
     monkeypatch.setattr(writer._spiller, "_timeout", PATIENCE)
-    writer.save(SequenceNumber(1, 1), 1, {"0": {"0.weight": torch.ones(MIB)}}, room=0)
+    save(writer, {"0": {"0.weight": torch.ones(MIB)}}, room=0)
     while call == "fileno" and "TMPDIR" not in (writing := told.get(timeout=PATIENCE)).trouble:
-        writer.permit(Permit(writing.seq, writing.asks, granted=True))
+        permit_next(writer, writing)
     if call == "fileno":
         thawed.set()
     assert read_tensors(store, write_all(writer, told)[0])["0.weight"].equal(torch.ones(MIB))

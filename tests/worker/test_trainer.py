@@ -197,7 +197,7 @@ def test_a_failed_check_of_the_last_update_before_a_stop_counts_once_it_is_saved
     ):
         (task,) = protocol.obey(command)
         protocol.finished(task, Outcome(m.StateHashes(16, trainer.replica.state_hashes.digests)))
-    protocol.wrote(m.Writing(task.seq, shards=()))
+    protocol.wrote(m.Writing(task.seq))
     (stop,) = protocol.obey(m.Quiesce(m.SequenceNumber(2, 0), m.RecentHistory(saved=saved), (), ()))
     trainer.perform(stop)
     assert bool(trainer.spot_checks.finding) == bool(saved)

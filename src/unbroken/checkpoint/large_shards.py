@@ -2,7 +2,6 @@
 
 import json
 import math
-from typing import Any
 
 import msgspec
 import torch
@@ -28,14 +27,12 @@ class _Entry(msgspec.Struct):
     data_offsets: tuple[int, int]
 
 
-def encode(name: str, tensor: Tensor) -> list[Any]:
-    """The file's header, and then the memory of the contiguous tensor itself."""
+def header_entry(tensor: Tensor, start: int) -> _Entry:
+    """For a tensor whose bytes begin at `start`, counted from the end of the header."""
     shape = list(tensor.shape)
     if tensor.dtype == torch.float4_e2m1fn_x2:  # The file counts numbers, and PyTorch counts pairs of them.
         shape[-1] *= 2
-    header = msgspec.json.encode({name: _Entry(_NAMES[tensor.dtype], shape, (0, tensor.nbytes))})
-    header += b" " * (-len(header) % 8)
-    return [len(header).to_bytes(8, "little") + header, memory_of(tensor)]
+    return _Entry(_NAMES[tensor.dtype], shape, (start, start + tensor.nbytes))
 
 
 def tensor_shape(dtype: torch.dtype, shape: list[int]) -> list[int]:

@@ -1,11 +1,12 @@
 """Converts layer states to and from shards (safetensors files), which a run with any layout can load."""
 
+import heapq
 import json
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy
-import safetensors.torch
+import safetensors
 import torch
 
 from unbroken.checkpoint import large_shards
@@ -14,8 +15,7 @@ from unbroken.checkpoint.manifest import Manifest, damaged
 from unbroken.checkpoint.store import Store
 from unbroken.checkpoint.store.base import Data, in_pieces, read_in
 from unbroken.comm.messages import Shard
-from unbroken.device.host import overwrite, tensor_digest
-from unbroken.device.interface import get_device
+from unbroken.device.host import memory_of, overwrite, tensor_digest
 from unbroken.errors import Refused
 from unbroken.numerics.digests import NOTES, running_digest
 from unbroken.numerics.names import describe_state
@@ -27,57 +27,70 @@ SHARD_BYTES = 16 << 20
 _ENOUGH_WRITERS, _SMALL_SHARE = 16, 1 << 20
 """More than 16 replicas write only if each gets 1 MiB, since many small files slow down every host's start."""
 
+LayerStates = Mapping[str, State]
+"""Some or all of the tensors of some layer states."""
 Contents = dict[str, str]
 """Maps the name of each tensor in a shard to the name of its layer state."""
 
 
-def share_of(states: Mapping[str, State], place: int, writers: int) -> dict[str, State]:
-    """The tensors that the replica at index `place` writes, out of `writers` replicas. Shares are about equal."""
-    share: dict[str, State] = {}
+def cut(states: LayerStates, writers: int) -> list[list[LayerStates]]:
+    """Cuts the tensors into shards, and returns each writer's share of those. Every replica gets the same result."""
     sizes = {(owner, name): tensor.nbytes for owner, state in states.items() for name, tensor in state.items()}
     sizes |= {key: 0 for key in sizes if key[1].startswith(NOTES)}  # Their sizes may differ by replica.
-    loads = [0] * min(writers, max(_ENOUGH_WRITERS, sum(sizes.values()) // _SMALL_SHARE))
-    for owner, name in sorted(sizes, key=lambda key: (-sizes[key], key)):  # Every replica must get the same order.
-        lightest = loads.index(min(loads))
-        loads[lightest] += sizes[owner, name] + 1  # So that empty tensors are spread too.
-        if lightest == place:
-            share.setdefault(owner, {})[name] = states[owner][name]
-    return share
+    shares: list[list[tuple[str, str]]] = [[] for _ in range(writers)]
+    loads = [(0, place) for place in range(min(writers, max(_ENOUGH_WRITERS, sum(sizes.values()) // _SMALL_SHARE)))]
+    for key in sorted(sizes, key=lambda key: (-sizes[key], key)):
+        load, lightest = loads[0]
+        shares[lightest].append(key)
+        heapq.heapreplace(loads, (load + sizes[key] + 1, lightest))  # One more, so that empty tensors are spread too.
+    return [list(_pack(states, sorted(share), sizes)) for share in shares]
 
 
-def serialise(states: Mapping[str, State]) -> Iterator[tuple[Data, Contents]]:
-    """Copies the tensors into shards, one shard at a time."""
-    return ((join(parts), contents) for parts, contents in encode(states))
-
-
-def encode(states: Mapping[str, State]) -> Iterator[tuple[list[Any], Contents]]:
-    """Yields each shard as a list of buffers. That of a large tensor is the tensor's own memory, and not a copy."""
-    tensors: State = {}
-    contents: Contents = {}
-    storages: set[int] = set()
+def _pack(
+    states: LayerStates, keys: Sequence[tuple[str, str]], sizes: Mapping[tuple[str, str], int]
+) -> Iterator[LayerStates]:
+    shard: dict[str, State] = {}
     size = 0
-    for owner, state in sorted(states.items()):
-        for name, tensor in state.items():
-            if tensors and size + tensor.nbytes > SHARD_BYTES:
-                yield [safetensors.torch.save(tensors)], contents
-                tensors, contents, storages, size = {}, {}, set(), 0
-            # safetensors refuses tensors that share memory, such as one mask that is a buffer of every block.
-            storage = tensor.untyped_storage().data_ptr()
-            block = dense(tensor.clone() if storage in storages else tensor).contiguous()
-            if tensor.nbytes > SHARD_BYTES:
-                yield large_shards.encode(name, block), {name: owner}
-                continue
-            tensors[name], contents[name] = get_device(block.device).to_host(block), owner
-            storages.add(storage)
-            size += tensor.nbytes
-    if tensors:
-        yield [safetensors.torch.save(tensors)], contents
+    for owner, name in keys:
+        if shard and size + sizes[owner, name] > SHARD_BYTES:
+            yield shard
+            shard, size = {}, 0
+        shard.setdefault(owner, {})[name] = states[owner][name]
+        size += sizes[owner, name]
+    if shard:
+        yield shard
+
+
+def serialise(states: LayerStates) -> Iterator[tuple[Data, Contents]]:
+    """Copies the tensors into shards, one shard at a time."""
+    for shard in cut(states, writers=1)[0]:
+        parts, contents = encode(shard)
+        yield join(parts), contents
+
+
+def encode(shard: LayerStates) -> tuple[list[Any], Contents]:
+    """A shard's file as a list of buffers: the header, and then the tensors' own memory if they are contiguous.
+
+    The safetensors library would copy each tensor twice, and hold the GIL meanwhile.
+    """
+    contents = {name: owner for owner, state in shard.items() for name in state}
+    tensors = {name: dense(shard[owner][name]).contiguous() for name, owner in contents.items()}
+    names = sorted(tensors, key=lambda name: (-tensors[name].element_size(), name))  # So that each is aligned.
+    entries, end = {}, 0
+    for name in names:
+        entries[name] = large_shards.header_entry(tensors[name], end)
+        end += tensors[name].nbytes
+    header = msgspec.json.encode(entries)
+    header += b" " * (-len(header) % 8)
+    return [len(header).to_bytes(8, "little") + header, *(memory_of(tensors[name]) for name in names)], contents
 
 
 def join(parts: Sequence[Any]) -> Data:
-    """A shard in memory of its own. NumPy releases the GIL while it copies."""
+    """A shard in memory of its own. NumPy copies a large tensor, since it releases the GIL meanwhile."""
     if len(parts) == 1 and isinstance(parts[0], Data):
         return parts[0]
+    if max(map(len, parts)) <= SHARD_BYTES:
+        return b"".join(parts)
     return numpy.concatenate([numpy.frombuffer(part, numpy.uint8) for part in parts]).data
 
 

@@ -1,21 +1,25 @@
-"""Holds a checkpoint's unwritten shards in temporary files when memory is short."""
+"""Holds a checkpoint's unwritten shards in temporary files, which take none of a worker's memory."""
 
 import errno
 import mmap
 import os
 import queue
+import shutil
 import tempfile
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
+from pathlib import Path
 from typing import IO, Any
+
+import psutil
 
 from unbroken.checkpoint.shards import join
 from unbroken.checkpoint.store.base import PIECE_BYTES, Data, Unreadable, in_pieces
 
 Payload = Data | IO[bytes]
 
-_MIN_BYTES = 64 << 10  # A smaller shard is not worth a file.
+MIN_BYTES = 64 << 10  # A smaller shard is not worth a file.
 
 
 class Spiller:
@@ -27,10 +31,10 @@ class Spiller:
 
     def spill(self, parts: Sequence[Any]) -> Payload:
         """Returns a file, or the bytes if the disk is full or hangs: exceeding --memory beats losing a checkpoint."""
-        if sum(map(len, parts)) < _MIN_BYTES or self._writing.is_alive():
+        if sum(map(len, parts)) < MIN_BYTES or self._writing.is_alive():
             return join(parts)
         news = queue.SimpleQueue[IO[bytes] | bool]()
-        self._writing = threading.Thread(target=_write, args=(parts, news), name="spill", daemon=True)
+        self._writing = threading.Thread(target=_write_and_report, args=(parts, news), name="spill", daemon=True)
         self._writing.start()
         with suppress(queue.Empty):
             while (latest := news.get(timeout=self._timeout)) is True:
@@ -39,6 +43,22 @@ class Spiller:
             if latest is not False:
                 return latest
         return join(parts)
+
+
+def to_disk(parts: Sequence[Any]) -> Payload:
+    """Like `Spiller.spill`, for a thread that may wait. Raises `OSError`."""
+    return join(parts) if sum(map(len, parts)) < MIN_BYTES else _write(parts, lambda: None)
+
+
+def free_bytes() -> int:
+    return shutil.disk_usage(tempfile.gettempdir()).free
+
+
+def disk_is_memory() -> bool:
+    """Whether temporary files take the host's memory, as they do where /tmp is a tmpfs."""
+    folder = Path(tempfile.gettempdir()).resolve()
+    kinds = {Path(mount.mountpoint): mount.fstype for mount in psutil.disk_partitions(all=True)}
+    return next((kinds[path] for path in (folder, *folder.parents) if path in kinds), "") in ("tmpfs", "ramfs")
 
 
 def read(data: IO[bytes]) -> Data:
@@ -52,28 +72,35 @@ def read(data: IO[bytes]) -> Data:
     except OSError as error:
         if error.errno == errno.ENOMEM:
             raise
+    except ValueError:
+        pass  # Another thread has closed the file.
     raise Unreadable
 
 
-def free(data: Payload) -> None:
-    """Deletes the file, if there is one. That takes a thread, since it may block on the disk."""
-    if not isinstance(data, Data):
-        threading.Thread(target=_close, args=(data,), name="free", daemon=True).start()
+def free(*payloads: Payload) -> None:
+    """Deletes the files among them. That takes a thread, since it may block on the disk."""
+    if files := [payload for payload in payloads if not isinstance(payload, Data)]:
+        threading.Thread(target=_close, args=(files,), name="free", daemon=True).start()
 
 
-def _close(file: IO[bytes]) -> None:
-    with suppress(OSError):
-        file.close()
+def _close(files: Sequence[IO[bytes]]) -> None:
+    for file in files:
+        with suppress(OSError):
+            file.close()
 
 
-def _write(parts: Sequence[Any], news: "queue.SimpleQueue[IO[bytes] | bool]") -> None:
+def _write_and_report(parts: Sequence[Any], news: "queue.SimpleQueue[IO[bytes] | bool]") -> None:
     """Reports True after each piece, and at the end the file, or False."""
     try:
-        file = tempfile.TemporaryFile(buffering=0)  # noqa: SIM115
-        for piece in (piece for part in parts for piece in in_pieces(memoryview(part))):
-            if file.write(piece) != len(piece):
-                raise OSError("The disk is full.")
-            news.put(True)
-        news.put(file)
+        news.put(_write(parts, lambda: news.put(True)))
     except OSError:
         news.put(False)
+
+
+def _write(parts: Sequence[Any], after_piece: Callable[[], None]) -> IO[bytes]:
+    file = tempfile.TemporaryFile(buffering=0)  # noqa: SIM115
+    for piece in (piece for part in parts for piece in in_pieces(memoryview(part))):
+        if file.write(piece) != len(piece):
+            raise OSError("The disk is full.")
+        after_piece()
+    return file

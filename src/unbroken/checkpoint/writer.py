@@ -1,27 +1,28 @@
 """A worker's background thread for the store, so that training never waits for an upload.
 
-Each upload needs a permit from the coordinator, so none starts before the store has room, or after an abort.
+Each upload needs a permit from the coordinator, so none starts before the store has room, or after an abort. The permit
+names the shard. A worker that has written its own share stands by, in case it is asked for those of a lost peer.
 """
 
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 
+from unbroken.checkpoint.held_shards import Group, HeldShards
 from unbroken.checkpoint.manifest import shard_prefix
 from unbroken.checkpoint.records.logs import Evidence, evidence_log
 from unbroken.checkpoint.records.traces import StepTrace, write_trace
-from unbroken.checkpoint.shards import Contents, encode, join, write_shard
-from unbroken.checkpoint.spill import Payload, Spiller, free, read
+from unbroken.checkpoint.shards import write_shard
+from unbroken.checkpoint.spill import Payload, Spiller, read
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.base import Data, Unreadable
 from unbroken.checkpoint.store.timeouts import ReadThreads, RepeatingStore, StoreWatchdog, request_seconds
-from unbroken.comm.messages import Permit, SequenceNumber, Shard, Writing
+from unbroken.comm.messages import Opened, Permit, SequenceNumber, Shard, ShardId, StateHashes, Writing
 from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.device.interface import get_device
 from unbroken.errors import UnbrokenError
-from unbroken.numerics.state import State
 
 _EVIDENCE_SECONDS = 5.0
 _RETRY_SECONDS = 0.5
@@ -30,19 +31,25 @@ _ASK_AGAIN = 0.25
 
 
 @dataclass
-class _Share:
-    """A copy of this worker's share of one checkpoint attempt, and the progress of its upload."""
+class _Attempt:
+    """This worker's part in one checkpoint attempt."""
 
     seq: SequenceNumber
-    step: int
-    unwritten: list[tuple[Payload, Contents]] = field(default_factory=list)
-    written: list[Shard] = field(default_factory=list)
+    state: StateHashes
+    held: HeldShards
+    written: list[tuple[ShardId, Shard]] = field(default_factory=list)
     asked: int = 0  # The number of the last permit that was requested.
-    granted: int = 0  # The number of the last permit that arrived.
-    aborted: bool = False
+    is_asking: bool = False
+    permitted: ShardId | None = None  # The shard to upload next.
+    opened: Opened | None = None
+    tries: int = 0
+    is_over: bool = False
+    is_standing_by: bool = False
     unreadable: bool = False  # Whether a spilled shard was lost to a read error.
     trouble: str = ""
     """The last store error. Only writing a shard clears it, since small writes may succeed where large ones fail."""
+    silence: str = ""
+    """The same for a request that hangs, until that has ended."""
 
 
 class Writer:
@@ -57,16 +64,16 @@ class Writer:
         system: System = REAL_SYSTEM,
     ) -> None:
         self._store = RepeatingStore(store, request_seconds(deadline), self._report_silence, ReadThreads(system))
-        self._worker, self._report, self._system = worker, report, system
+        self._worker, self._send, self._system = worker, report, system
         self.timeout_scale = 1.0  # Above 1 when hundreds of workers share the store, and so must write less often.
         self._log = evidence_log(self._store, worker)
         self._changed = system.Condition()
         self._evidence: list[Evidence] = []
         self._traces: deque[StepTrace] = deque()
-        self._next: _Share | None = None  # The latest share, until the thread picks it up.
-        self._latest: _Share | None = None
+        self._latest: _Attempt | None = None
         self._to_try: SequenceNumber | None = None
-        self._closing, self._tries = False, 0
+        self._closing = self._copier_runs = False
+        self._tries = 0
         self._spiller, self._spill_readers = Spiller(deadline / 2), ReadThreads()
         self._deadline = deadline
         self._watchdog = StoreWatchdog(store, deadline, self._report_silence, ReadThreads(system))
@@ -80,38 +87,57 @@ class Writer:
     def record_trace(self, trace: StepTrace) -> None:
         self._traces.append(trace)
 
-    def save(self, seq: SequenceNumber, step: int, states: Mapping[str, State], room: int) -> None:
-        """Copies the tensors, then uploads them in the background. What exceeds `room` bytes is spilled to disk."""
-        if self._latest:  # Abort the previous attempt first, to free its memory for the new copy.
-            self.permit(Permit(self._latest.seq, 0, granted=False))
-        avoids_disk = self._latest and self._latest.unreadable  # Or a bad disk would spoil every attempt.
-        share = _Share(seq, step)
-        for parts, contents in encode(states):
-            room -= 2 * sum(map(len, parts))  # Doubled, to allow for the heap fragmentation that waiting shards cause.
-            share.unwritten.append((join(parts) if room >= 0 or avoids_disk else self._spiller.spill(parts), contents))
-            del parts  # Free them before the next shard is built.
+    def save(self, seq: SequenceNumber, state: StateHashes, groups: Sequence[Group], room: int) -> None:
+        """Copies this worker's share, and uploads it in the background. What exceeds `room` bytes is spilled to disk.
+
+        The tensors must not change until `stop_copying` has been called.
+        """
+        if previous := self._latest:  # End it first, to free its memory for the new copy.
+            self.permit(Permit(previous.seq, 0, None))
+        avoids_disk = previous and previous.unreadable  # Or a bad disk would spoil every attempt.
+        attempt = _Attempt(seq, state, HeldShards(groups, room, None if avoids_disk else self._spiller))
+        if avoids_disk or self._copier_runs:  # The disk has not taken the last attempt's copy yet.
+            attempt.held.stop_copying()
         with self._changed:
-            self._next = self._latest = share
+            self._latest = attempt
+            self._report(attempt)
             self._changed.notify()
+        if attempt.held.is_copying:
+            self._copier_runs = True
+            self._system.start("copier", partial(self._copy, attempt))
+
+    def stop_copying(self) -> None:
+        """Ends the copying of the peers' shares, at once. Call it before the state changes."""
+        if (attempt := self._latest) and attempt.held.is_copying:
+            attempt.held.stop_copying()
+            self._report(attempt)
 
     def permit(self, permit: Permit) -> None:
-        """Takes the coordinator's answer to a request for a permit. A refusal aborts the attempt."""
+        """Takes the coordinator's answer to a request for a permit."""
         with self._changed:
-            if (share := self._latest) and share.seq == permit.seq:
-                share.granted = max(share.granted, permit.number)
-                share.aborted |= not permit.granted
-                self._changed.notify()
+            if not (attempt := self._latest) or attempt.seq != permit.seq or attempt.is_over:
+                return
+            if permit.shard is None:
+                attempt.is_over, attempt.is_standing_by = True, False
+                attempt.held.clear()
+            elif attempt.is_asking and permit.number == attempt.asked:
+                attempt.permitted, attempt.opened = permit.shard, permit.opened
+                attempt.is_asking = attempt.is_standing_by = False
+            self._changed.notify()
 
     def try_store(self, seq: SequenceNumber) -> None:
         """Makes a small write, and reports if that succeeds."""
+        if (attempt := self._latest) and attempt.seq < seq:
+            self.permit(Permit(attempt.seq, 0, None))
         with self._changed:
             self._to_try = seq
             self._changed.notify()
 
     def make_room(self) -> None:
         """Spills the unwritten shards to disk, because their memory is needed for something else."""
-        if share := self._latest:
-            get_device("cpu").release_memory(sum(self._spill(share, left) for left in range(len(share.unwritten))))
+        if attempt := self._latest:
+            get_device("cpu").release_memory(attempt.held.make_room(self._spiller))
+            self._report(attempt)
 
     def close(self, timeout: float) -> None:
         """Writes the remaining evidence, waiting at most `timeout` seconds."""
@@ -120,85 +146,83 @@ class Writer:
             self._changed.notify()
         self._thread.join(timeout)
 
-    def _spill(self, share: _Share, left: int) -> int:
-        """Spills the shard that has `left` more after it, unless it is uploaded by now. Returns its size.
-
-        The disk may take long, so the lock is not held meanwhile: the network thread needs it for permits.
-        """
-        with self._changed:
-            data, contents = share.unwritten[-1 - left] if left < len(share.unwritten) else (None, {})
-        if not isinstance(data, Data):
-            return 0
-        spilled = self._spiller.spill([data])
-        with self._changed:
-            if left < len(share.unwritten):
-                share.unwritten[-1 - left] = spilled, contents
-                return len(data)
-        free(spilled)
-        return 0
+    def _copy(self, attempt: _Attempt) -> None:
+        try:
+            attempt.held.copy_peers_shares()
+        finally:
+            self._copier_runs = False
+            self._report(attempt)
 
     def _run(self) -> None:
         closing = False
         while not closing:
             with self._changed:
                 seconds = _EVIDENCE_SECONDS * self.timeout_scale
-                self._changed.wait_for(lambda: self._next or self._to_try or self._closing, seconds)
-                share, self._next, closing = self._next, None, self._closing
+                self._changed.wait_for(lambda: self._attempt_with_work() or self._to_try or self._closing, seconds)
+                attempt, closing = self._attempt_with_work(), self._closing
                 to_try, self._to_try = self._to_try, None
             self._watchdog.timeout = self._deadline * self.timeout_scale
-            if share is not None:
-                self._write(share)
-                while share.unwritten:
-                    self._drop_first(share)
+            if attempt is not None:
+                self._write(attempt)
             with suppress(UnbrokenError):
                 self._flush_evidence(always=to_try is not None)
                 if to_try is not None:
-                    self._tries += 1
-                    self._report(Writing(to_try, (), tries=self._tries))
+                    self._report_try(to_try)
 
-    def _write(self, share: _Share) -> None:
-        """Retries until the share is written or aborted. Errors are reported, so that peer replicas can take over."""
-        while not (share.aborted or self._closing):
+    def _attempt_with_work(self) -> _Attempt | None:
+        return self._latest if self._latest and not self._latest.is_standing_by else None
+
+    def _write(self, attempt: _Attempt) -> None:
+        """Uploads until it can stand by, or the attempt is over. Errors are reported, so that peers can take over."""
+        while not (attempt.is_over or attempt.is_standing_by or self._closing):
             try:
-                self._flush_evidence(always=True)  # A request for a permit implies a successful write.
-                while share.unwritten and self._may_upload(share):
-                    self._upload_first(share)
-                if not share.unwritten:
-                    self._report(Writing(share.seq, tuple(share.written)))
-                    return
+                if attempt.permitted is None:
+                    self._flush_evidence(always=True)  # A request for a permit implies a successful write.
+                    self._ask(attempt)
+                while shard := self._await_permit(attempt):
+                    self._upload(attempt, shard)
+                    self._ask(attempt)
             except Unreadable:
-                share.unreadable = True
-                self._report(Writing(share.seq, trouble="A shard that waited in its host's TMPDIR could not be read."))
-                self._system.sleep(_RETRY_SECONDS)
-                self._report(Writing(share.seq, ()))  # The attempt lacks shards, so the coordinator begins another.
-                return
+                if attempt.is_over:  # The file has just been freed.
+                    break
+                self._report_trouble(attempt, "A shard that waited in its host's TMPDIR could not be read.")
+                attempt.unreadable, attempt.trouble = True, ""
+                attempt.held.clear()
             except (UnbrokenError, OSError) as error:
-                share.trouble = str(error)
-                self._report(Writing(share.seq, trouble=share.trouble))
-                self._system.sleep(_RETRY_SECONDS)
-        if share.aborted:  # Clears any reported error, which would keep this worker out of later checkpoints.
-            self._report(Writing(share.seq, ()))
+                self._report_trouble(attempt, str(error))
+        if attempt.is_over:  # Clears any reported error, which would keep this worker out of later checkpoints.
+            attempt.trouble, attempt.silence, attempt.is_asking, attempt.is_standing_by = "", "", False, True
+            self._report(attempt)
 
-    def _may_upload(self, share: _Share) -> bool:
-        """Asks for a permit and waits. False if it is refused, or if evidence falls due before it arrives."""
-        share.asked += 1
-        self._report(Writing(share.seq, trouble=share.trouble, asks=share.asked))
-        seconds = _EVIDENCE_SECONDS if share.granted else min(_EVIDENCE_SECONDS, _ASK_AGAIN * self._deadline)
+    def _ask(self, attempt: _Attempt) -> None:
         with self._changed:
-            self._changed.wait_for(
-                lambda: share.granted == share.asked or share.aborted or self._closing, seconds * self.timeout_scale
-            )
-            return share.granted == share.asked and not share.aborted
+            attempt.silence = ""
+            if attempt.permitted is None:
+                attempt.asked, attempt.is_asking = attempt.asked + 1, True
+            self._report(attempt)
 
-    def _upload_first(self, share: _Share) -> None:
-        self._report(Writing(share.seq, trouble=share.trouble))
-        data, contents = share.unwritten[0]
-        path = f"{shard_prefix(share.step, share.seq)}{self._worker}-{len(share.written)}.safetensors"
+    def _await_permit(self, attempt: _Attempt) -> ShardId | None:
+        """None if the worker stands by, if the attempt is over, or if it is time to show again that it can write."""
+        seconds = _EVIDENCE_SECONDS if attempt.opened else min(_EVIDENCE_SECONDS, _ASK_AGAIN * self._deadline)
+        with self._changed:
+            if attempt.held.has_own_left:
+                self._changed.wait_for(
+                    lambda: attempt.permitted or attempt.is_over or self._closing, seconds * self.timeout_scale
+                )
+            else:
+                attempt.is_standing_by = attempt.is_asking and not attempt.is_over
+            shard, attempt.permitted = attempt.permitted, None
+            return None if attempt.is_over else shard
+
+    def _upload(self, attempt: _Attempt, shard: ShardId) -> None:
+        if not (held := attempt.held.get(shard)):
+            return  # The permit has crossed the report that the shard is gone.
+        self._report(attempt)
+        path = f"{shard_prefix(attempt.state.step, attempt.seq)}{self._worker}-{len(attempt.written)}.safetensors"
         with self._watchdog.watching():
-            share.written.append(write_shard(self._store, path, self._read(data), contents))
-        del data
-        self._drop_first(share)
-        share.trouble = ""
+            attempt.written.append((shard, write_shard(self._store, path, self._read(held[0]), held[1])))
+        attempt.held.release(shard)
+        attempt.trouble = ""
 
     def _read(self, data: Payload) -> Data:
         if isinstance(data, Data):
@@ -206,15 +230,43 @@ class Writer:
         complaint = "A shard that waits in this host's TMPDIR cannot be read: that disk does not answer."
         return self._spill_readers.within(request_seconds(self._deadline), partial(read, data), complaint)
 
-    def _drop_first(self, share: _Share) -> None:
+    def _report(self, attempt: _Attempt) -> None:
+        """Several threads report. The lock keeps an older report from overtaking a newer one."""
         with self._changed:
-            data, _ = share.unwritten.pop(0)
-        free(data)
+            holdings = attempt.held.holdings()
+            self._send(
+                Writing(
+                    attempt.seq,
+                    written=() if attempt.is_over else tuple(attempt.written),
+                    trouble=attempt.silence or attempt.trouble,
+                    silent=bool(attempt.silence),
+                    asks=attempt.asked if attempt.is_asking else 0,
+                    tries=attempt.tries,
+                    holdings=holdings,
+                    is_copying=attempt.held.is_copying,
+                    state=attempt.state if holdings else StateHashes(),
+                    opened=attempt.opened,
+                )
+            )
+
+    def _report_trouble(self, attempt: _Attempt, trouble: str) -> None:
+        attempt.trouble, attempt.silence, attempt.is_asking = trouble, "", False
+        self._report(attempt)
+        self._system.sleep(_RETRY_SECONDS)
 
     def _report_silence(self, error: StoreError, _: float) -> None:
         """Any request that hangs holds up the latest checkpoint, so the silence is reported against that one."""
-        if share := self._latest:
-            self._report(Writing(share.seq, trouble=str(error), silent=True))
+        if attempt := self._attempt_with_work():
+            attempt.silence, attempt.is_asking = str(error), False
+            self._report(attempt)
+
+    def _report_try(self, seq: SequenceNumber) -> None:
+        self._tries += 1
+        if (attempt := self._latest) and attempt.seq == seq:
+            attempt.tries = self._tries
+            self._report(attempt)
+        else:
+            self._send(Writing(seq, tries=self._tries))
 
     def _flush_evidence(self, always: bool = False) -> None:
         with self._changed:

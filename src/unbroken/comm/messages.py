@@ -367,13 +367,27 @@ class Probe(_Message, frozen=True):
     peers: dict[str, str]
 
 
+ShardId = tuple[str, int]
+"""The name of a group of layer states, and the index of a shard among that group's."""
+
+
+class Opened(msgspec.Struct, frozen=True, array_like=True):
+    """Writers remember this about a checkpoint attempt, so that the next coordinator can finish it."""
+
+    agreed: str
+    """The `whole_hash` of the state, which the replicas have agreed on."""
+    overdue: float
+    """Seconds since a checkpoint fell due."""
+
+
 class Permit(_Message, frozen=True):
-    """Allows a worker to upload one checkpoint shard. It answers `Writing.asks`."""
+    """Tells a worker which shard of a checkpoint to upload next. It answers `Writing.asks`."""
 
     seq: SequenceNumber
     number: int
-    granted: bool
-    """False if that checkpoint attempt was abandoned."""
+    shard: ShardId | None
+    """None if that checkpoint attempt is over, so that the worker can free what it holds."""
+    opened: Opened | None = None
 
 
 class TryStore(_Message, frozen=True):
@@ -542,12 +556,33 @@ class Shard(msgspec.Struct, frozen=True):
     """By layer state, the hash of each tensor in the file."""
 
 
-class Writing(msgspec.Struct, frozen=True):
-    """A worker's progress with its shards of the checkpoint that the command `seq` started."""
+class Holding(NamedTuple):
+    """The shards of a group of layer states that a worker holds. A group is named after its first layer state."""
+
+    group: str
+    shards: int
+    """How many the group has."""
+    own_from: int
+    own_count: int
+    copied_from: int
+    copied: int = 0
+    """The copies of the peer replicas' shards go on from the group's last shard to its first."""
+
+    @property
+    def own(self) -> range:
+        """This worker's share."""
+        return range(self.own_from, self.own_from + self.own_count)
+
+    def has(self, index: int) -> bool:
+        return index in self.own or (index - self.copied_from) % self.shards < self.copied
+
+
+class Writing(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A worker's progress with the checkpoint that the command `seq` started."""
 
     seq: SequenceNumber
-    shards: tuple[Shard, ...] | None = None
-    """Set once all of them are durable."""
+    written: tuple[tuple[ShardId, Shard], ...] = ()
+    """The shards that it has made durable, in order."""
     trouble: str = ""
     silent: bool = False
     """Whether the error in `trouble` is that the store has not answered for a deadline."""
@@ -555,6 +590,14 @@ class Writing(msgspec.Struct, frozen=True):
     """The number of the `Permit` that it waits for. Asking implies that it has no upload running, and can write."""
     tries: int = 0
     """How many writes for a `TryStore` have succeeded."""
+    holdings: tuple[Holding, ...] = ()
+    """Empty until it has copied its share, and once it has freed everything."""
+    is_copying: bool = False
+    """Whether it may come to hold more."""
+    state: StateHashes = StateHashes()
+    """Of the layer states in `holdings`."""
+    opened: Opened | None = None
+    """From its last permit."""
 
 
 class Report(_Message, frozen=True):

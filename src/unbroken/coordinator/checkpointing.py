@@ -3,6 +3,9 @@
 An attempt's writers first end their uploads to earlier attempts, and ask for a permit. Permits are granted only after
 the store has been cleaned up, so it holds at most one unfinished checkpoint. Once every shard is written and matches
 the hashes that the replicas agree on, the manifest is written, which commits the checkpoint.
+
+An attempt outlives its writers, for as long as every unwritten shard has a holder (uploads.py). It outlives its
+coordinator too: the holders report all that a successor needs to finish it.
 """
 
 import math
@@ -11,12 +14,13 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from unbroken.checkpoint.manifest import Manifest, is_complete
-from unbroken.comm.messages import Permit, Report, SequenceNumber, Shard, StateHashes, Writing
+from unbroken.comm.messages import Opened, Permit, Report, SequenceNumber, StateHashes, Writing, timeline_of
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.effects import CommitCheckpoint, EffectQueue
 from unbroken.coordinator.membership import Membership
+from unbroken.coordinator.uploads import Uploads
 from unbroken.errors import UnbrokenError
-from unbroken.numerics.digests import Digests
+from unbroken.numerics.digests import Digests, whole_hash
 from unbroken.plan.layout import Layout
 
 # Durations, as multiples of --deadline.
@@ -27,6 +31,7 @@ _LATE_UPLOADS = 12
 _CLEAN_UP_PATIENCE = 2
 """A store that accepts writes, but cannot be cleaned up for this long, gets its checkpoints all the same."""
 _SLOW = 6
+"""From when a checkpoint falls due until the run warns that it has none."""
 _WRITER_PATIENCE = 2
 """Before a stage that has no writer is given to other workers. It doubles until a checkpoint is committed."""
 _OUTAGE_START, _OUTAGE_END = 0.1, 0.4
@@ -52,8 +57,8 @@ class Checkpoint:
     seq: SequenceNumber
     step: int
     started_at: float
-    writers: set[str]
-    """The writers that have not finished."""
+    awaited: set[str]
+    """The writers that have not reported which shards they hold."""
     unready: set[str]
     """The writers that may still be uploading to an earlier attempt."""
     heard_at: float
@@ -66,12 +71,18 @@ class Checkpoint:
     """When each writer first asked for a permit, which it does once it can write."""
     streaks: dict[str, Streak] = field(default_factory=dict)
     cleaning: bool = False
+    has_asked_for_room: bool = False
+    """Whether a clean-up was requested, which also tells the storage thread what the commit may prune."""
     clean_up_at: float = 0.0
     opened_at: float | None = None
     """Since when permits are granted."""
-    shards: list[Shard] = field(default_factory=list)
+    uploads: Uploads = field(default_factory=Uploads)
+    spared: set[str] = field(default_factory=set)
+    """The writers that have had trouble with the store for so long that their peers write their shards."""
+    has_lost_writers: bool = False
     digests: dict[str, Digests] | None = None
     """Set once the replicas agree on the step."""
+    whole_hash: str = ""
     committing: bool = False
     try_at: float = math.inf
     """When the next `TryStore` is due."""
@@ -80,6 +91,17 @@ class Checkpoint:
     """When the first and the last write for a `TryStore` were reported."""
     holders: tuple[tuple[str, ...], ...] = ()
     """For an attempt without a layout, the holders of each layer state. They can write each other's shards."""
+
+    @property
+    def writers(self) -> set[str]:
+        """The workers that the attempt still waits for."""
+        return self.awaited | self.unready | self.uploads.writers
+
+    def waits_for(self, worker: str) -> bool:
+        return worker in self.awaited or worker in self.unready or self.uploads.has_work(worker)
+
+    def agree(self, digests: dict[str, Digests]) -> None:
+        self.digests, self.whole_hash = digests, whole_hash(digests)
 
     def note_streak(self, worker: str, writing: Writing, now: float) -> None:
         streak = self.streaks.get(worker)
@@ -109,6 +131,13 @@ def _may_fare_better(others: Mapping[str, Report], attempt: Checkpoint) -> bool:
     return bool(others) and attempt.writers.isdisjoint(others) and not _unable(others)
 
 
+def _describe_overdue(seconds: float, step: int, attempt_seconds: float) -> str:
+    return (
+        f"A checkpoint has been due for {seconds:.0f} s, and is still delayed. "
+        f"The checkpoint of step {step} has taken {attempt_seconds:.0f} s so far."
+    )
+
+
 class Checkpointing:
     """Starts checkpoint attempts, grants their writers' permits, and commits or abandons them."""
 
@@ -117,7 +146,12 @@ class Checkpointing:
         self._config, self._deadline, self._membership, self._out = config, config.deadline, membership, out
         self._due = False
         """Whether `--save-every` has called for a checkpoint that has not started yet."""
+        self._due_since = self._overdue_since = math.inf
+        """When that one fell due, and when the first did whose attempt has started since the last commit."""
         self._last_seq, self._last_start = SequenceNumber(config.generation, 0), 0.0
+        self._last_committed: SequenceNumber | None = None
+        self._may_adopt = True
+        """Until this coordinator decides whether to finish the last one's attempt, the writers keep their shards."""
         self._wrote_at: dict[str, float] = {}
         """When each worker was last seen to write, since the last commit."""
         self._lost_upload_since = math.inf
@@ -133,15 +167,16 @@ class Checkpointing:
         """Returns whether an attempt starts. One that falls due during another starts at the first step after that."""
         every, now = self._config.cadence, self._membership.now
         self._due |= step % every.steps == 0 if every.steps else now - self._last_start >= (every.seconds or 0)
-        if self.checkpoint is not None:
-            self._due &= self.checkpoint.step != step
+        self._due &= self.checkpoint is None or self.checkpoint.step != step
+        self._due_since, self._may_adopt = min(self._due_since, now) if self._due else math.inf, False
+        if self.checkpoint or not (self._due or forced):
             return False
-        if self._due or forced:
-            if self._last_seq.number == 0:  # The first attempt. Writers may have been lost with the last coordinator.
-                self._lost_upload_since = now
-            self.checkpoint = Checkpoint(seq, step, now, set(writers), set(writers), now, now)
-            self._due, self._last_seq, self._last_start = False, seq, now
-        return self.checkpoint is not None
+        if self._last_seq.number == 0:  # The first attempt. Writers may have been lost with the last coordinator.
+            self._lost_upload_since = now
+        self.checkpoint = Checkpoint(seq, step, now, set(writers), set(writers), now, now)
+        self._overdue_since = min(self._overdue_since, self._due_since, now)
+        self._due, self._due_since, self._last_seq, self._last_start = False, math.inf, seq, now
+        return True
 
     def start_among(
         self, holders: Mapping[str, tuple[str, ...]], state: StateHashes, seq: SequenceNumber
@@ -151,13 +186,39 @@ class Checkpointing:
         writers = {name: tuple(worker for worker in group if worker not in spared) for name, group in holders.items()}
         self.start_if_due(state.step, True, seq, set().union(*writers.values()))
         assert self.checkpoint is not None
-        self.checkpoint.digests, self.checkpoint.holders = state.digests, tuple(holders.values())
+        self.checkpoint.agree(state.digests)
+        self.checkpoint.holders = tuple(holders.values())
         return writers
 
     def inherit(self, saved: int, step: int) -> None:
         """Takes over unsaved steps of unknown age. If the wait began anew, frequent failovers would stop all saving."""
-        every = self._config.cadence.steps
+        if self._may_adopt:
+            self._adopt(range(saved + 1, step + 1))
+        every, saved = self._config.cadence.steps, self.checkpoint.step if self.checkpoint else saved
         self._due |= not every or step // every > saved // every
+
+    def _adopt(self, unsaved: range) -> None:
+        """Carries on with the latest attempt of an earlier coordinator, if its writers hold all that is missing."""
+        membership, now = self._membership, self._membership.now
+        reports = {worker: report for worker, report in membership.live.items() if worker not in membership.suspected}
+        writings = {worker: report.writing for worker, report in sorted(reports.items()) if report.writing}
+        permitted = {w.seq: w.opened for w in writings.values() if w.opened and w.state.step in unsaved}
+        if not permitted or timeline_of(max(permitted).generation) != timeline_of(self._config.generation):
+            return
+        seq = max(permitted)
+        holders = {worker: writing for worker, writing in writings.items() if writing.seq == seq and writing.holdings}
+        self._overdue_since = now - max(writing.opened.overdue for writing in holders.values() if writing.opened)
+
+        step = max(writing.state.step for writing in holders.values())
+        attempt = Checkpoint(seq, step, now, set(), set(), now, now, opened_at=now, has_lost_writers=True)
+        attempt.agree({name: own for writing in holders.values() for name, own in writing.state.digests.items()})
+        for worker, writing in holders.items():
+            attempt.uploads.hear(worker, writing)
+        # The last evaluation must be in the history before the last checkpoint, and may have been lost.
+        precedes_evaluation = self._config.profile.held_out is not None and step >= self._config.profile.steps
+        is_whole = attempt.whole_hash == permitted[seq].agreed and not attempt.uploads.is_stranded()
+        if is_whole and not precedes_evaluation:
+            self.checkpoint, self._last_seq, self._last_start, self._lost_upload_since = attempt, seq, now, now
 
     def updated_in(self, seconds: float) -> None:
         """A stop can neither interrupt an update nor outwait one so long. So the steps are saved as they come."""
@@ -165,40 +226,56 @@ class Checkpointing:
 
     def hear(self, worker: str, writing: Writing, cannot_write: bool) -> None:
         """Takes a worker's report on its writing. `cannot_write` says that the current command has it write nothing."""
-        checkpoint, now = self.checkpoint, self._membership.now
-        if checkpoint:
-            checkpoint.note_tries(worker, writing, now)
-        if checkpoint and writing.seq == checkpoint.seq and worker in checkpoint.writers:
-            checkpoint.note_streak(worker, writing, now)
-            if writing.asks:
-                checkpoint.asked_at.setdefault(worker, now)
-            if writing.asks and worker in checkpoint.unready:
-                checkpoint.progress_at = checkpoint.heard_at = self._wrote_at[worker] = now
-            if writing.asks or writing.trouble or writing.shards is not None:
-                checkpoint.unready.discard(worker)
-            if writing.shards is not None:
-                checkpoint.writers.remove(worker)
-                checkpoint.shards += writing.shards
-                checkpoint.progress_at = checkpoint.heard_at = now
-                if writing.shards:
-                    self._wrote_at[worker] = now
-        if permit := self.answer(writing):
+        if checkpoint := self.checkpoint:
+            checkpoint.note_tries(worker, writing, self._membership.now)
+        if checkpoint and writing.seq == checkpoint.seq and not checkpoint.committing:
+            self._hear_writer(checkpoint, worker, writing)
+        if permit := self.answer(worker, writing):
             self._out.send([worker], permit)
         # Warn only if a checkpoint suffers. A worker that was frozen or cut off returns with trouble that is soon over.
-        if writing.trouble and checkpoint and worker in checkpoint.writers:
+        if writing.trouble and checkpoint and checkpoint.waits_for(worker):
             message = f"Checkpoints are delayed. Worker {worker} says: {writing.trouble}"
             self._out.warn("store silent" if writing.silent else "store fails", message)
         elif writing.trouble and cannot_write and not writing.asks:
             cause = f"{worker} cannot write to the store, so its peer replicas write its shards"
             self._out.warn("no writer", f"Checkpoints lack a writer: {cause}. The worker says: {writing.trouble}")
 
-    def answer(self, writing: Writing | None) -> Permit | None:
-        """An abandoned attempt is refused only once the next has begun, which spares the workers that had trouble."""
+    def _hear_writer(self, attempt: Checkpoint, worker: str, writing: Writing) -> None:
+        now, uploads = self._membership.now, attempt.uploads
+        if was_awaited := attempt.waits_for(worker):
+            attempt.note_streak(worker, writing, now)
+            if writing.asks:
+                attempt.asked_at.setdefault(worker, now)
+        if writing.asks and worker in attempt.unready:
+            attempt.progress_at = attempt.heard_at = self._wrote_at[worker] = now
+        if writing.asks or writing.trouble:
+            attempt.unready.discard(worker)
+
+        if not writing.holdings:
+            if worker in uploads.holders:  # It has had to free its shards.
+                self.lose(worker)
+        elif worker not in attempt.spared:
+            attempt.awaited.discard(worker)
+            holdings_have_changed = uploads.hear(worker, writing)
+            if was_awaited and writing.written and not attempt.waits_for(worker):
+                attempt.progress_at = attempt.heard_at = self._wrote_at[worker] = now
+            if holdings_have_changed:
+                self._abandon_if_stranded(attempt)
+
+    def answer(self, worker: str, writing: Writing | None) -> Permit | None:
+        """A worker that had trouble is refused only once the next attempt has begun, which spares it that one."""
         if not (writing and writing.asks):
             return None
-        if self.checkpoint and self.checkpoint.seq == writing.seq and self.checkpoint.opened_at is not None:
-            return Permit(writing.seq, writing.asks, granted=True)
-        return Permit(writing.seq, writing.asks, granted=False) if writing.seq < self._last_seq else None
+        if (attempt := self.checkpoint) and attempt.seq == writing.seq:
+            is_open = attempt.opened_at is not None and not attempt.committing
+            if not (shard := attempt.uploads.next_for(worker) if is_open else None):
+                return None
+            overdue = self._membership.now - min(self._overdue_since, attempt.started_at)
+            opened = Opened(attempt.whole_hash, overdue) if attempt.digests else None
+            return Permit(writing.seq, writing.asks, shard, opened)
+        is_replaced = writing.seq < self._last_seq and not self._may_adopt
+        is_committed = writing.seq == self._last_committed and not writing.trouble
+        return Permit(writing.seq, writing.asks, None) if is_replaced or is_committed else None
 
     def clean_up_if_due(self) -> SequenceNumber | None:
         """The attempt for which to clean up the store now, if any."""
@@ -206,9 +283,10 @@ class Checkpointing:
         if attempt is None or attempt.unready or attempt.cleaning or attempt.committing or now < attempt.clean_up_at:
             return None
         # The kernel keeps sending for a dead process, so its upload gets as long again as the live writers needed.
-        if now < attempt.heard_at + min(attempt.heard_at - self._lost_upload_since, self._deadline):
+        patience = min(attempt.heard_at - self._lost_upload_since, self._deadline)
+        if attempt.opened_at is None and now < attempt.heard_at + patience:
             return None
-        attempt.cleaning = True
+        attempt.cleaning = attempt.has_asked_for_room = True
         return attempt.seq
 
     def cleaned_up(self, seq: SequenceNumber, error: UnbrokenError | None) -> None:
@@ -226,19 +304,22 @@ class Checkpointing:
             if error:
                 self._out.warn("clean-up", f"Old checkpoints cannot be removed, so the store fills up. {error}")
             for worker, report in sorted(self._membership.live.items()):
-                if permit := self.answer(report.writing):
+                if permit := self.answer(worker, report.writing):
                     self._out.send([worker], permit)
 
     def agreed(self, state: StateHashes) -> None:
         if self.checkpoint is not None and self.checkpoint.step == state.step:
-            self.checkpoint.digests = state.digests
+            self.checkpoint.agree(state.digests)
 
     def commit_if_complete(self) -> None:
         attempt = self.checkpoint
-        if attempt is None or attempt.writers or attempt.digests is None or attempt.committing or self._out.ended:
+        if attempt is None or attempt.digests is None or attempt.committing or self._out.ended:
             return
-        if is_complete(attempt.digests, attempt.shards):
-            attempt.committing, shards = True, tuple(sorted(attempt.shards, key=lambda shard: shard.path))
+        if attempt.awaited or not (attempt.uploads.is_done and attempt.has_asked_for_room):
+            return
+        shards = tuple(sorted(attempt.uploads.written.values(), key=lambda shard: shard.path))
+        if is_complete(attempt.digests, shards):
+            attempt.committing = True
             attempt.try_at = self._membership.now + _TRY_EVERY * self._deadline
             aliases = self._config.profile.aliases
             manifest = Manifest(attempt.step, attempt.digests, shards, aliases, run=self._config.run)
@@ -256,8 +337,13 @@ class Checkpointing:
         attempt.try_at = now + _TRY_EVERY * self._deadline
         return attempt.seq
 
-    def committed(self) -> None:
+    def committed(self, counts: bool = True) -> None:
+        """The store has answered the commit. It does not count if another coordinator has aborted the attempt."""
+        self._last_committed = self.checkpoint.seq if self.checkpoint else None
         self.checkpoint, self._wrote_at, self._replacements = None, {}, 0
+        if counts:  # A lost writer's upload now adds to a checkpoint that is kept, so no attempt need wait for it.
+            self._overdue_since = self._lost_upload_since = math.inf
+        self._due |= not counts
 
     # Lost writers.
 
@@ -265,14 +351,35 @@ class Checkpointing:
         return bool(self.checkpoint and writing and writing.seq == self.checkpoint.seq)
 
     def worth_waiting_for(self, suspect: str) -> bool:
-        """A long attempt waits for a suspected writer, since it might never finish if every false alarm undid it."""
-        is_long = self.checkpoint is not None and self.checkpoint.started_at < self._membership.now - self._deadline
+        """A long attempt waits for a suspect that it needs, since it might never end if every false alarm undid it."""
+        if not (attempt := self.checkpoint) or attempt.uploads.can_do_without(suspect):
+            return False
+        is_long = attempt.started_at < self._membership.now - self._deadline
         return is_long and self.is_current(self._membership.live[suspect].writing)
 
     def lose(self, worker: str) -> None:
-        if self.checkpoint and worker in self.checkpoint.writers:
-            if self.checkpoint.opened_at is not None:
-                self._lost_upload_since = self.checkpoint.opened_at
+        """Leaves the worker's unwritten shards to its peer replicas, or abandons the attempt if they lack one."""
+        if not (attempt := self.checkpoint) or attempt.committing:
+            return
+        if attempt.waits_for(worker):
+            attempt.has_lost_writers, attempt.progress_at = True, self._membership.now
+            self._late_uploads_until = attempt.progress_at + _LATE_UPLOADS * self._deadline
+            if attempt.opened_at is not None:
+                self._lost_upload_since = attempt.opened_at
+        attempt.unready.discard(worker)
+        if worker in attempt.awaited:  # Nothing is written yet.
+            self.abandon()
+        elif worker in attempt.uploads.holders:
+            attempt.uploads.lose(worker)
+            self._abandon_if_stranded(attempt)
+
+    def _abandon_if_stranded(self, attempt: Checkpoint) -> None:
+        if not attempt.awaited and attempt.uploads.is_stranded():
+            self.abandon()
+
+    def make_way_for_a_stop(self, step: int) -> None:
+        """A stop has little time to save `step`. It does not wait while fewer writers finish an older checkpoint."""
+        if (attempt := self.checkpoint) and attempt.has_lost_writers and attempt.step < step and not attempt.committing:
             self.abandon()
 
     def abandon_if_unagreed(self) -> None:
@@ -296,7 +403,7 @@ class Checkpointing:
         patience = min(_WRITER_PATIENCE * 2**self._replacements * self._deadline, most_seconds)
         if attempt is None or attempt.opened_at is None or self._membership.now - attempt.progress_at < patience:
             return set()
-        return set(attempt.writers) if attempt.writers <= self.unable else set()
+        return writers if (writers := attempt.writers) <= self.unable else set()
 
     def replace_writers(self) -> None:
         self._replacements += 1
@@ -311,27 +418,38 @@ class Checkpointing:
         return unable.difference(*(group for group in groups if unable.issuperset(group)))
 
     def check_progress(self, layout: Layout | None, idle: bool) -> set[str]:
-        """Abandons a stalled attempt if peer replicas can take over the writing.
+        """Warns if a checkpoint is overdue, and has peer replicas write the shards of workers that cannot.
 
-        If they cannot and the run is `idle`, returns the workers that cannot write, so that others can be called in.
+        If they cannot either and the run is `idle`, returns the workers that cannot write, to call others in.
         """
-        attempt, now, live = self.checkpoint, self._membership.now, self._membership.live
-        if attempt and (seconds := now - attempt.started_at) > _SLOW * self._deadline:
-            self._out.warn("store slow", f"The checkpoint of step {attempt.step} has taken {seconds:.0f} s so far.")
-        if not attempt or not attempt.writers or now - attempt.progress_at < _OUTAGE_END * self._deadline:
+        if not (attempt := self.checkpoint):
+            return set()
+        now, live = self._membership.now, self._membership.live
+        if (seconds := now - min(self._overdue_since, attempt.started_at)) > _SLOW * self._deadline:
+            self._out.warn("store slow", _describe_overdue(seconds, attempt.step, now - attempt.started_at))
+        if attempt.committing or (stalled := now - attempt.progress_at) < _OUTAGE_END * self._deadline:
+            return set()
+        if not (writers := attempt.writers):
+            if stalled > self._deadline and not attempt.uploads.is_done:  # A copy has not reached its disk.
+                self.abandon()
             return set()
         timed_out = {worker for worker, report in live.items() if report.writing and report.writing.silent}
-        if now - attempt.progress_at < self._deadline and not attempt.writers <= timed_out:
+        if stalled < self._deadline and not writers <= timed_out:
             return set()
-        if attempt.writers <= (self._replaceable(attempt.holders) if attempt.holders else self.cannot_write(layout)):
-            names = ", ".join(sorted(attempt.writers)[:3])
-            message = f"{names} cannot write to the store. Peer replicas write those shards until that is fixed."
-            self._out.warn("spared", message)
-            self.abandon()
-        elif idle and now >= attempt.seek_at and attempt.writers <= (unable := _unable(live)):
+        if writers <= (self._replaceable(attempt.holders) if attempt.holders else self.cannot_write(layout)):
+            self._spare(attempt, sorted(writers))
+        elif idle and now >= attempt.seek_at and writers <= (unable := _unable(live)):
             attempt.seek_at = now + self._deadline
             return unable
         return set()
+
+    def _spare(self, attempt: Checkpoint, writers: list[str]) -> None:
+        names = ", ".join(writers[:3])
+        message = f"{names} cannot write to the store. Peer replicas write those shards until that is fixed."
+        self._out.warn("spared", message)
+        attempt.spared.update(writers)
+        for worker in writers:
+            self.lose(worker)
 
     def store_failed(self, others: Mapping[str, Report]) -> bool:
         """The coordinator cannot write. Returns whether only that delays the attempt, and `others` probably can."""

@@ -225,6 +225,8 @@ class Coordinator:
     def _find_writers(self) -> None:
         """Changes the layout if a checkpoint waits for a stage in which no worker can write."""
         checkpointing, command = self.checkpointing, self.command
+        if self.stop.ends_training():
+            checkpointing.make_way_for_a_stop(self.commit.state.step)
         unable = checkpointing.check_progress(self.balancer.layout, self._idle)
         if self.recovery.blame.has_unwritten and not self.recovery.can_do_without_writers(checkpointing.unable):
             self.recovery.blame.readmit_writers()  # The store is away for the others too.
@@ -484,7 +486,7 @@ class Coordinator:
 
     def checkpoint_committed(self, manifest: Manifest, newest: int) -> None:
         """`newest` is the step of the store's newest checkpoint, which a rival may have written."""
-        self.checkpointing.committed()
+        self.checkpointing.committed(counts=newest >= manifest.step)
         self.recovery.blame.readmit_writers(but=self.checkpointing.unable)
         if newest == manifest.step >= self.log.saved:
             self.out.emit(events.Saved(self.out.wall, newest, manifest.path))

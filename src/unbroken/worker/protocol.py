@@ -182,9 +182,7 @@ class WorkerProtocol:
 
     def wrote(self, writing: m.Writing) -> None:
         """Records the checkpoint writer's progress."""
-        known = self._writing
-        is_open = known is not None and (known.shards is None or writing.tries > known.tries)
-        if known is None or writing.seq > known.seq or (writing.seq == known.seq and is_open):
+        if self._writing is None or writing.seq >= self._writing.seq:
             self._writing = writing
 
     @property
@@ -250,7 +248,7 @@ class WorkerProtocol:
                 self.finding = m.most_serious(self.finding, command.finding)
                 if discard := self._peer.id in command.discard:
                     self._prepared = None
-                wrote = self._writing is not None and self._writing.seq == previous and self._writing.shards is not None
+                wrote = self._writing is not None and self._writing.seq == previous
                 saved = wrote and seq.generation == previous.generation + 1 and self._saved == self._state_hashes.step
                 own = {name: workers for name, workers in command.writers.items() if self._peer.id in workers}
                 snapshot = [SnapshotWithoutLayout(seq, (), own)] if own and not discard else []

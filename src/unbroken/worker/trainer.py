@@ -1,11 +1,11 @@
 """The training thread: it runs the tasks that protocol.py derives from the coordinator's commands, one at a time."""
 
-from collections.abc import Generator
+from collections.abc import Generator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
+from unbroken.checkpoint.held_shards import groups_of
 from unbroken.checkpoint.records.traces import StepTrace
-from unbroken.checkpoint.shards import share_of
 from unbroken.checkpoint.store import StoreError
 from unbroken.checkpoint.writer import Writer
 from unbroken.comm import messages as m
@@ -16,7 +16,6 @@ from unbroken.comm.settings import Settings
 from unbroken.comm.transport import Abandoned, Transport
 from unbroken.data.watch import DataWatch
 from unbroken.errors import CallRaised, Damaged, UnbrokenError
-from unbroken.numerics.state import State
 from unbroken.numerics.step_result import StepStats
 from unbroken.worker.attempt import for_vote
 from unbroken.worker.catch_up import StateTransfer, advance_learner, become_learner
@@ -169,6 +168,7 @@ class Trainer:
         step, self._prepared = self._prepared, None
         if step is None:
             return
+        self.writer.stop_copying()
         with suppress(StopIteration):
             step.send(decision)
         number, intervals = decision.result.step, self.trace.take()
@@ -187,13 +187,12 @@ class Trainer:
     def _snapshot(self, stage: StageRuntime, task: Snapshot) -> None:
         """Hands this worker's shards of a checkpoint to the writer, which copies them and uploads them later."""
         replica = self.replica
-        shards: dict[str, State] = {}
+        writers: dict[str, Sequence[str]] = {}
         for group in stage.gradient_groups:
-            states = {name: replica.model.layer_states[name].state() for name in group.layer_states}
-            writers = [worker for worker in group.workers if worker not in task.cannot_write]
-            shards |= share_of(states, writers.index(self.transport.me), len(writers))
+            able = tuple(worker for worker in group.workers if worker not in task.cannot_write)
+            writers |= dict.fromkeys(group.layer_states, able)
         memory = 0 if self._learner_generation == task.seq.generation else stage.spare_memory - replica.update_log.size
-        self.writer.save(task.seq, replica.state_hashes.step, shards, memory)
+        self._save(task, writers, memory)
         if len(stage.layout.dp_groups[stage.index]) == 1:  # No replica can outvote it, and a stop has no next step.
             self.spot_checks.settle_updates(kept=True)
         replica.verify()
@@ -203,12 +202,15 @@ class Trainer:
         replica = self.replica
         if not task.writers.keys() <= replica.state_hashes.digests.keys():
             return  # The state was found to be corrupt meanwhile.
-        shards: dict[str, State] = {}
-        for name, writers in task.writers.items():
-            state = replica.model.layer_states[name].state()
-            shards |= share_of({name: state}, writers.index(self.transport.me), len(writers))
-        self.writer.save(task.seq, replica.state_hashes.step, shards, room=0)
+        self._save(task, task.writers, room=0)
         self.spot_checks.settle_updates(kept=True)  # The coordinator has agreed on this state.
+
+    def _save(self, task: Snapshot, writers: Mapping[str, Sequence[str]], room: int) -> None:
+        """`writers` names the layer states to save, and the workers that share the writing of each."""
+        held = self.replica.state_hashes
+        states = {name: self.replica.model.layer_states[name].state() for name in writers}
+        saved = m.StateHashes(held.step, {name: held.digests[name] for name in writers})
+        self.writer.save(task.seq, saved, groups_of(states, writers, self.transport.me), room)
 
     def _load(self, command: m.Assign) -> None:
         """Takes this worker's place in a new layout: fetches its layer states, and connects to its peers."""
@@ -227,6 +229,8 @@ class Trainer:
         if any(transfer.sender == transport.me for transfer in command.transfers):
             replica.verify()  # A pause can be long, and a bit that flipped in it would be blamed on the receivers.
         loader = LayoutLoader(command, replica, transport, self.settings.memory)
+        if held.step != command.step or held.digests.keys() != set(replica.profile.layer_states(loader.layers)):
+            self.writer.stop_copying()
         loader.run(self.reader, self.writer, self.trace)
         self.data.ignore_other_files()
         if command.force_zeromq or not loader.layers:
@@ -248,6 +252,7 @@ class Trainer:
                     transfer.send_to_learner(name, learner)
 
     def _catch_up(self, command: m.Learn) -> None:
+        self.writer.stop_copying()
         if command.state is None:
             self.transport.connect(command.seq.generation, command.senders, command.senders)
             self._leave_stage()
@@ -264,6 +269,7 @@ class Trainer:
         self.stage = self.replica.last_step = None
 
     def _drop_state(self) -> None:
+        self.writer.stop_copying()
         self.spot_checks.settle_updates(kept=False)
         self._leave_stage()
         self._prepared = None
