@@ -159,7 +159,7 @@ def test_a_spilled_shard_that_cannot_be_read_costs_only_its_attempt(
     save(writer, {"0": {NAME: tensor}}, room=0)
     assert not write_all(writer, told)
     save(writer, {"0": {NAME: tensor}}, room=0, number=2)
-    (shard,) = write_all(writer, told)
+    (shard,) = write_all(writer, told, number=2)
     writer.close(PATIENCE)
     assert read_tensors(store, shard)[NAME].equal(tensor)
 

@@ -86,7 +86,7 @@ def _obey_old(real: Any, protocol: WorkerProtocol, command: m.Command) -> Any:
 
 
 def _report_before_writing(real: Any, writer: Writer, attempt: Any, shard: m.ShardId) -> None:
-    path = f"{shard_prefix(attempt.state.step, attempt.seq)}{writer._worker}-{len(attempt.written)}.safetensors"
+    path = f"{shard_prefix(attempt.state.step, attempt.seq)}{writer._worker}-{attempt.uploads}.safetensors"
     attempt.written.append((shard, write_shard(Files(), path, *attempt.held.get(shard))))
     writer._report(attempt)
     attempt.written.pop()

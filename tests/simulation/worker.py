@@ -10,6 +10,7 @@ from tests.simulation.scenario import WITNESSED
 from tests.simulation.transcript import describe
 from tests.simulation.transport import Transport
 from tests.simulation.world import DEADLINE, Process, Thread
+from unbroken.checkpoint.held_shards import Part
 from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.timings import Stopwatch
@@ -20,6 +21,7 @@ if TYPE_CHECKING:
     from tests.simulation.run import Run
 
 _PING = DEADLINE / 10
+_FETCH = 0.1
 _OVERRUN = 0.97 * DEADLINE
 
 
@@ -95,6 +97,10 @@ class Worker(Process):
             self.trainer.writer.try_store(message.seq)
         elif isinstance(message, m.Permit):
             self.trainer.writer.permit(message)
+        elif isinstance(message, m.Written):
+            self.trainer.writer.witness(message)
+        elif isinstance(message, m.CopyShards):
+            self.trainer.writer.copy_from_peer(message, self._fetch)
         elif sender is self.line and isinstance(message, m.Probe):
             self.transport.probed = [self.run.workers[peer] for peer in message.peers]
         elif sender is self.line and isinstance(message, m.Shutdown):
@@ -147,6 +153,16 @@ class Worker(Process):
     def wrote(self, writing: m.Writing) -> None:
         # As in the real worker, the writer's thread posts this to the network thread.
         self.world.after(0, self, lambda: (self.protocol.wrote(writing), self.report()))
+
+    def _fetch(self, order: m.CopyShards, shard: m.ShardId, start: int) -> Part | None:
+        """A stand-in for worker/courier.py."""
+        source = self.run.workers[order.source]
+        self.world.sleep(self.world.about(_FETCH))
+        if not (source.running and self.run.network.connects(self, source)):
+            self.world.sleep(DEADLINE)
+            raise TimeoutError
+        self.world.paths["shard copied from a peer"] += 1
+        return source.trainer.writer.lend(order.seq, shard, start)
 
     def _heartbeat(self) -> None:
         self.world.after(timings.heartbeat(DEADLINE, self._world_size()), self, self._heartbeat)

@@ -101,8 +101,8 @@ def permit_next(writer: Writer, writing: Writing) -> bool:
     return bool(left)
 
 
-def write_all(writer: Writer, told: "queue.SimpleQueue[Writing]") -> tuple[Shard, ...]:
-    while permit_next(writer, writing := told.get(timeout=PATIENCE)):
+def write_all(writer: Writer, told: "queue.SimpleQueue[Writing]", number: int = 1) -> tuple[Shard, ...]:
+    while (writing := told.get(timeout=PATIENCE)).seq.number != number or permit_next(writer, writing):
         pass
     return tuple(shard for _, shard in writing.written)
 

@@ -7,7 +7,7 @@ import queue
 import shutil
 import tempfile
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import IO, Any
@@ -45,9 +45,9 @@ class Spiller:
         return join(parts)
 
 
-def to_disk(parts: Sequence[Any]) -> Payload:
+def to_disk(parts: Iterable[Any], size: int) -> Payload:
     """Like `Spiller.spill`, for a thread that may wait. Raises `OSError`."""
-    return join(parts) if sum(map(len, parts)) < MIN_BYTES else _write(parts, lambda: None)
+    return join(list(parts)) if size < MIN_BYTES else _write(parts, lambda: None)
 
 
 def free_bytes() -> int:
@@ -77,6 +77,16 @@ def read(data: IO[bytes]) -> Data:
     raise Unreadable
 
 
+def read_part(data: Payload, start: int, size: int) -> tuple[Data, int]:
+    """Returns up to `size` bytes from `start` on, and the size of the whole. Raises `Unreadable`."""
+    if isinstance(data, Data):
+        return memoryview(data)[start : start + size], len(data)
+    with suppress(OSError, ValueError):
+        if part := os.pread(data.fileno(), size, start):
+            return part, os.fstat(data.fileno()).st_size
+    raise Unreadable
+
+
 def free(*payloads: Payload) -> None:
     """Deletes the files among them. That takes a thread, since it may block on the disk."""
     if files := [payload for payload in payloads if not isinstance(payload, Data)]:
@@ -97,7 +107,7 @@ def _write_and_report(parts: Sequence[Any], news: "queue.SimpleQueue[IO[bytes] |
         news.put(False)
 
 
-def _write(parts: Sequence[Any], after_piece: Callable[[], None]) -> IO[bytes]:
+def _write(parts: Iterable[Any], after_piece: Callable[[], None]) -> IO[bytes]:
     file = tempfile.TemporaryFile(buffering=0)  # noqa: SIM115
     for piece in (piece for part in parts for piece in in_pieces(memoryview(part))):
         if file.write(piece) != len(piece):

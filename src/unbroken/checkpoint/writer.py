@@ -9,8 +9,9 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import takewhile
 
-from unbroken.checkpoint.held_shards import Group, HeldShards
+from unbroken.checkpoint.held_shards import Group, HeldShards, Part
 from unbroken.checkpoint.manifest import shard_prefix
 from unbroken.checkpoint.records.logs import Evidence, evidence_log
 from unbroken.checkpoint.records.traces import StepTrace, write_trace
@@ -19,7 +20,17 @@ from unbroken.checkpoint.spill import Payload, Spiller, read
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.base import Data, Unreadable
 from unbroken.checkpoint.store.timeouts import ReadThreads, RepeatingStore, StoreWatchdog, request_seconds
-from unbroken.comm.messages import Opened, Permit, SequenceNumber, Shard, ShardId, StateHashes, Writing
+from unbroken.comm.messages import (
+    CopyShards,
+    Opened,
+    Permit,
+    SequenceNumber,
+    Shard,
+    ShardId,
+    StateHashes,
+    Writing,
+    Written,
+)
 from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.device.interface import get_device
 from unbroken.errors import UnbrokenError
@@ -28,6 +39,9 @@ _EVIDENCE_SECONDS = 5.0
 _RETRY_SECONDS = 0.5
 _ASK_AGAIN = 0.25
 """Deadlines between two requests for an attempt's first permit. Each shows that this host can still write."""
+
+Fetch = Callable[[CopyShards, ShardId, int], Part | None]
+"""Gets a part of a shard from the source of an order: see worker/courier.py."""
 
 
 @dataclass
@@ -38,11 +52,13 @@ class _Attempt:
     state: StateHashes
     held: HeldShards
     written: list[tuple[ShardId, Shard]] = field(default_factory=list)
+    uploads: int = 0
     asked: int = 0  # The number of the last permit that was requested.
     is_asking: bool = False
     permitted: ShardId | None = None  # The shard to upload next.
     opened: Opened | None = None
     tries: int = 0
+    is_fetching: bool = False
     is_over: bool = False
     is_standing_by: bool = False
     unreadable: bool = False  # Whether a spilled shard was lost to a read error.
@@ -97,20 +113,44 @@ class Writer:
         avoids_disk = previous and previous.unreadable  # Or a bad disk would spoil every attempt.
         attempt = _Attempt(seq, state, HeldShards(groups, room, None if avoids_disk else self._spiller))
         if avoids_disk or self._copier_runs:  # The disk has not taken the last attempt's copy yet.
-            attempt.held.stop_copying()
+            attempt.held.leave_the_state()
         with self._changed:
-            self._latest = attempt
-            self._report(attempt)
-            self._changed.notify()
-        if attempt.held.is_copying:
-            self._copier_runs = True
-            self._system.start("copier", partial(self._copy, attempt))
+            self._begin(attempt)
+            if attempt.held.reads_the_state:
+                self._copier_runs = True
+                self._system.start("copier", partial(self._copy_from_state, attempt))
 
     def stop_copying(self) -> None:
-        """Ends the copying of the peers' shares, at once. Call it before the state changes."""
-        if (attempt := self._latest) and attempt.held.is_copying:
-            attempt.held.stop_copying()
+        """Ends the copying of the peers' shares from the state, at once. Call it before the state changes."""
+        if (attempt := self._latest) and attempt.held.reads_the_state:
+            attempt.held.leave_the_state()
             self._report(attempt)
+
+    def copy_from_peer(self, order: CopyShards, fetch: Fetch) -> None:
+        """Makes this worker a holder in an attempt that began without it, or adds to what it holds."""
+        with self._changed:
+            if not self._latest or self._latest.seq < order.seq:
+                self._begin(_Attempt(order.seq, order.state, HeldShards(), opened=order.opened))
+            attempt = self._latest
+            if not attempt or attempt.seq != order.seq or attempt.is_over:
+                return
+            if attempt.is_fetching or attempt.unreadable or attempt.held.is_full:
+                return
+            attempt.held.join_groups(order.holdings)
+            attempt.state = StateHashes(order.state.step, attempt.state.digests | order.state.digests)
+            attempt.is_fetching = True
+            self._report(attempt)
+            self._system.start("fetcher", partial(self._copy_from_peer, attempt, order, fetch))
+
+    def witness(self, written: Written) -> None:
+        with self._changed:
+            if (attempt := self._latest) and attempt.seq == written.seq:
+                attempt.written += [entry for entry in written.shards if entry not in attempt.written]
+                self._report(attempt)
+
+    def lend(self, seq: SequenceNumber, shard: ShardId, start: int) -> Part | None:
+        """A part of a shard, for another worker's `copy_from_peer`. Raises `Unreadable`."""
+        return attempt.held.read_part(shard, start) if (attempt := self._latest) and attempt.seq == seq else None
 
     def permit(self, permit: Permit) -> None:
         """Takes the coordinator's answer to a request for a permit."""
@@ -146,11 +186,32 @@ class Writer:
             self._changed.notify()
         self._thread.join(timeout)
 
-    def _copy(self, attempt: _Attempt) -> None:
+    def _begin(self, attempt: _Attempt) -> None:
+        if self._latest:
+            self.permit(Permit(self._latest.seq, 0, None))
+        self._latest = attempt
+        self._report(attempt)
+        self._changed.notify()
+
+    def _copy_from_state(self, attempt: _Attempt) -> None:
         try:
-            attempt.held.copy_peers_shares()
+            attempt.held.copy_from_state()
         finally:
             self._copier_runs = False
+            self._report(attempt)
+
+    def _copy_from_peer(self, attempt: _Attempt, order: CopyShards, fetch: Fetch) -> None:
+        report_at = 0.0
+        try:
+            for shard in takewhile(lambda _: not attempt.is_over, order.shards):
+                attempt.held.copy_from_peer(shard, partial(fetch, order, shard))
+                if (now := self._system.monotonic()) >= report_at:
+                    report_at = now + _ASK_AGAIN * self._deadline
+                    self._report(attempt)
+        except (OSError, MemoryError):
+            pass  # The coordinator sees which shards this worker lacks, and names another source.
+        finally:
+            attempt.is_fetching = False
             self._report(attempt)
 
     def _run(self) -> None:
@@ -218,11 +279,11 @@ class Writer:
         if not (held := attempt.held.get(shard)):
             return  # The permit has crossed the report that the shard is gone.
         self._report(attempt)
-        path = f"{shard_prefix(attempt.state.step, attempt.seq)}{self._worker}-{len(attempt.written)}.safetensors"
+        path = f"{shard_prefix(attempt.state.step, attempt.seq)}{self._worker}-{attempt.uploads}.safetensors"
         with self._watchdog.watching():
             attempt.written.append((shard, write_shard(self._store, path, self._read(held[0]), held[1])))
         attempt.held.release(shard)
-        attempt.trouble = ""
+        attempt.uploads, attempt.trouble = attempt.uploads + 1, ""
 
     def _read(self, data: Payload) -> Data:
         if isinstance(data, Data):
@@ -243,7 +304,7 @@ class Writer:
                     asks=attempt.asked if attempt.is_asking else 0,
                     tries=attempt.tries,
                     holdings=holdings,
-                    is_copying=attempt.held.is_copying,
+                    is_copying=attempt.held.reads_the_state or attempt.is_fetching,
                     state=attempt.state if holdings else StateHashes(),
                     opened=attempt.opened,
                 )

@@ -371,6 +371,21 @@ ShardId = tuple[str, int]
 """The name of a group of layer states, and the index of a shard among that group's."""
 
 
+class Holding(NamedTuple):
+    """The shards of a group of layer states that a worker holds. A group is named after its first layer state."""
+
+    group: str
+    own_from: int
+    own_count: int
+    held: bytes
+    """For each of the group's shards, 1 if the worker holds it, and otherwise 0."""
+
+    @property
+    def own(self) -> range:
+        """This worker's share."""
+        return range(self.own_from, self.own_from + self.own_count)
+
+
 class Opened(msgspec.Struct, frozen=True, array_like=True):
     """Writers remember this about a checkpoint attempt, so that the next coordinator can finish it."""
 
@@ -388,6 +403,19 @@ class Permit(_Message, frozen=True):
     shard: ShardId | None
     """None if that checkpoint attempt is over, so that the worker can free what it holds."""
     opened: Opened | None = None
+
+
+class CopyShards(_Message, frozen=True):
+    """Tells a worker to copy shards of the checkpoint attempt `seq` from the worker `source`."""
+
+    seq: SequenceNumber
+    source: str
+    address: str
+    shards: tuple[ShardId, ...]
+    holdings: tuple[Holding, ...]
+    """This and the next two are from the source's `Writing`."""
+    state: StateHashes
+    opened: Opened | None
 
 
 class TryStore(_Message, frozen=True):
@@ -556,25 +584,11 @@ class Shard(msgspec.Struct, frozen=True):
     """By layer state, the hash of each tensor in the file."""
 
 
-class Holding(NamedTuple):
-    """The shards of a group of layer states that a worker holds. A group is named after its first layer state."""
+class Written(_Message, frozen=True):
+    """Shards that other workers have made durable. The worker reports them too, so that a successor learns of them."""
 
-    group: str
-    shards: int
-    """How many the group has."""
-    own_from: int
-    own_count: int
-    copied_from: int
-    copied: int = 0
-    """The copies of the peer replicas' shards go on from the group's last shard to its first."""
-
-    @property
-    def own(self) -> range:
-        """This worker's share."""
-        return range(self.own_from, self.own_from + self.own_count)
-
-    def has(self, index: int) -> bool:
-        return index in self.own or (index - self.copied_from) % self.shards < self.copied
+    seq: SequenceNumber
+    shards: tuple[tuple[ShardId, Shard], ...]
 
 
 class Writing(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -582,7 +596,7 @@ class Writing(msgspec.Struct, frozen=True, omit_defaults=True):
 
     seq: SequenceNumber
     written: tuple[tuple[ShardId, Shard], ...] = ()
-    """The shards that it has made durable, in order."""
+    """The shards that it has made durable or was told of. The list only grows."""
     trouble: str = ""
     silent: bool = False
     """Whether the error in `trouble` is that the store has not answered for a deadline."""
@@ -810,6 +824,6 @@ class Proof(_Message, frozen=True):
 
 
 ToCoordinator = Report | Heartbeat | Disconnect | HostHeartbeat | StoreReply | ProofRequest
-_AboutTheStore = Permit | TryStore | StoreRequest
+_AboutTheStore = Permit | CopyShards | Written | TryStore | StoreRequest
 ToWorker = Quiesce | Assign | Work | Learn | Agreed | Probe | _AboutTheStore | Ping | Resend | Shutdown
 ToHost = EventBatch | Refusal | Resend

@@ -84,6 +84,17 @@ class _Piece(msgspec.Struct, tag=True, array_like=True):
     has_frame: bool = False
 
 
+class _Parcel(msgspec.Struct, tag=True, array_like=True):
+    """Bytes that belong to no generation. Nobody is told if they are lost."""
+
+    sender: str
+    receiver: str
+    data: bytes
+
+
+_Head = _Ping | _Piece | _Parcel
+
+
 @dataclass(frozen=True)
 class Message:
     tensors: Tensors
@@ -111,9 +122,11 @@ class Transport:
         """A peer from which a message of this generation was lost."""
         self.timeout_scale = 1.0
         """More than 1 in a large run: see comm/timings.py."""
+        self.take_parcel: Callable[[str, bytes], None] = lambda sender, data: None
+        """Is called on either thread, with the lock held."""
         self._connections = PeerConnections(network, deadline)
         self._deadline = deadline
-        self._codec = Codec[_Ping | _Piece](_Ping | _Piece)
+        self._codec = Codec[_Head](_Head)
         self._lock = threading.RLock()
         """Guards all fields, and the sockets."""
         self._wake_fd, self._asleep, self._epoll = os.eventfd(0), False, select.epoll()
@@ -238,6 +251,13 @@ class Transport:
             arrived = self._messages.pop(key, None)
         return (arrived or self.wait(generation, lambda: self._messages.pop(key, None)))(device)
 
+    # For any thread.
+
+    def send_parcel(self, peer: str, address: str, data: bytes) -> None:
+        with self._lock:
+            self._connect(peer, address)
+            self._connections.send(peer, [encode(_Parcel(self.me, peer, data))])
+
     # For the network thread.
 
     @property
@@ -335,11 +355,14 @@ class Transport:
                     self._early[head.sender, head.sent] = head, data
                     self._handle_early(head.sender)
         for head, data in messages:
-            if head:
+            if isinstance(head, _Parcel):
+                self._heard[head.sender] = self._now
+                self.take_parcel(head.sender, head.data)
+            elif head:
                 self._handle(head, data)
                 self._handle_early(head.sender)
 
-    def _pair(self, route: bytes, parts: list[Any]) -> tuple[_Ping | _Piece | None, list[Any]]:
+    def _pair(self, route: bytes, parts: list[Any]) -> tuple[_Head | None, list[Any]]:
         """Joins a header and its frame. If their connection breaks between them, the piece is lost like any other."""
         if waiting := self._headers.pop(route, None):
             return waiting, parts
@@ -348,7 +371,7 @@ class Transport:
             return None, []
         return head, parts[1:]
 
-    def _decode(self, header: Any) -> _Ping | _Piece | None:
+    def _decode(self, header: Any) -> _Head | None:
         """None for junk, and for another worker's message. Its receiver then reports the sender as unreachable."""
         head = self._codec.decode(header)
         return head if head and head.receiver == self.me else None

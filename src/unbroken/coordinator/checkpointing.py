@@ -14,7 +14,17 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from unbroken.checkpoint.manifest import Manifest, is_complete
-from unbroken.comm.messages import Opened, Permit, Report, SequenceNumber, StateHashes, Writing, timeline_of
+from unbroken.comm.messages import (
+    CopyShards,
+    Opened,
+    Permit,
+    Report,
+    SequenceNumber,
+    StateHashes,
+    Writing,
+    Written,
+    timeline_of,
+)
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.effects import CommitCheckpoint, EffectQueue
 from unbroken.coordinator.membership import Membership
@@ -32,6 +42,8 @@ _CLEAN_UP_PATIENCE = 2
 """A store that accepts writes, but cannot be cleaned up for this long, gets its checkpoints all the same."""
 _SLOW = 6
 """From when a checkpoint falls due until the run warns that it has none."""
+_REINFORCE_AFTER, _REINFORCE_EVERY = 1, 0.2
+"""From when, and how often, a slow attempt gets witnesses, and new holders in place of lost ones."""
 _WRITER_PATIENCE = 2
 """Before a stage that has no writer is given to other workers. It doubles until a checkpoint is committed."""
 _OUTAGE_START, _OUTAGE_END = 0.1, 0.4
@@ -79,7 +91,8 @@ class Checkpoint:
     uploads: Uploads = field(default_factory=Uploads)
     spared: set[str] = field(default_factory=set)
     """The writers that have had trouble with the store for so long that their peers write their shards."""
-    has_lost_writers: bool = False
+    has_lost_holders: bool = False
+    reinforce_at: float = 0.0
     digests: dict[str, Digests] | None = None
     """Set once the replicas agree on the step."""
     whole_hash: str = ""
@@ -210,7 +223,7 @@ class Checkpointing:
         self._overdue_since = now - max(writing.opened.overdue for writing in holders.values() if writing.opened)
 
         step = max(writing.state.step for writing in holders.values())
-        attempt = Checkpoint(seq, step, now, set(), set(), now, now, opened_at=now, has_lost_writers=True)
+        attempt = Checkpoint(seq, step, now, set(), set(), now, now, opened_at=now, has_lost_holders=True)
         attempt.agree({name: own for writing in holders.values() for name, own in writing.state.digests.items()})
         for worker, writing in holders.items():
             attempt.uploads.hear(worker, writing)
@@ -362,7 +375,7 @@ class Checkpointing:
         if not (attempt := self.checkpoint) or attempt.committing:
             return
         if attempt.waits_for(worker):
-            attempt.has_lost_writers, attempt.progress_at = True, self._membership.now
+            attempt.progress_at = self._membership.now
             self._late_uploads_until = attempt.progress_at + _LATE_UPLOADS * self._deadline
             if attempt.opened_at is not None:
                 self._lost_upload_since = attempt.opened_at
@@ -370,6 +383,7 @@ class Checkpointing:
         if worker in attempt.awaited:  # Nothing is written yet.
             self.abandon()
         elif worker in attempt.uploads.holders:
+            attempt.has_lost_holders = True
             attempt.uploads.lose(worker)
             self._abandon_if_stranded(attempt)
 
@@ -377,9 +391,28 @@ class Checkpointing:
         if not attempt.awaited and attempt.uploads.is_stranded():
             self.abandon()
 
+    def reinforce(self, workers: Iterable[str]) -> None:
+        """Prepares a slow attempt for losses. After one, those of `workers` that lack shards get copies."""
+        attempt, now, live = self.checkpoint, self._membership.now, self._membership.live
+        if not attempt or attempt.opened_at is None or attempt.committing or now < attempt.reinforce_at:
+            return
+        if now - min(self._overdue_since, attempt.started_at) < _REINFORCE_AFTER * self._deadline:
+            return
+        attempt.reinforce_at = now + _REINFORCE_EVERY * self._deadline
+        for witness, written in attempt.uploads.plan_witnesses().items():
+            self._out.send([witness], Written(attempt.seq, tuple(written)))
+        if not attempt.has_lost_holders:
+            return
+        unfit = attempt.spared | self.unable | self._membership.leaving | self._membership.suspected
+        for worker, source, shards in attempt.uploads.plan_copies(sorted((live.keys() & workers) - unfit)):
+            if (report := live.get(source)) and (held := report.writing):
+                address = report.peer.address
+                order = CopyShards(attempt.seq, source, address, shards, held.holdings, held.state, held.opened)
+                self._out.send([worker], order)
+
     def make_way_for_a_stop(self, step: int) -> None:
         """A stop has little time to save `step`. It does not wait while fewer writers finish an older checkpoint."""
-        if (attempt := self.checkpoint) and attempt.has_lost_writers and attempt.step < step and not attempt.committing:
+        if (attempt := self.checkpoint) and attempt.has_lost_holders and attempt.step < step and not attempt.committing:
             self.abandon()
 
     def abandon_if_unagreed(self) -> None:

@@ -6,6 +6,7 @@ It returns their effects for the server to carry out. It does no I/O itself, so 
 import math
 from collections.abc import Iterable
 from functools import cache
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -227,6 +228,8 @@ class Coordinator:
         checkpointing, command = self.checkpointing, self.command
         if self.stop.ends_training():
             checkpointing.make_way_for_a_stop(self.commit.state.step)
+        elif isinstance(command, m.Work):
+            checkpointing.reinforce(chain(self.round.members, self.catch_up.learners))
         unable = checkpointing.check_progress(self.balancer.layout, self._idle)
         if self.recovery.blame.has_unwritten and not self.recovery.can_do_without_writers(checkpointing.unable):
             self.recovery.blame.readmit_writers()  # The store is away for the others too.

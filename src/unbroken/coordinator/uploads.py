@@ -1,46 +1,82 @@
-"""Which shards of a checkpoint attempt are written, and who uploads each of the others.
+"""Which shards of a checkpoint attempt are written, who holds the others, and who uploads each.
 
 The replicas of a group of layer states all cut it into the same shards. Each shard is in one replica's share, and the
-other replicas hold copies of it (checkpoint/held_shards.py). When a replica is lost, the shards that it has written
+other replicas hold copies of it (checkpoint/held_shards.py). When a holder is lost, the shards that it has written
 still count. Its other shards become *orphans*, and each goes to the next holder of a copy that has nothing else to do.
+
+A successor learns what is written only from the holders' reports. So each written shard has several *witnesses* among
+them, which report its path and hashes.
 """
 
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from itertools import compress, count
+
 from unbroken.comm.messages import Holding, Shard, ShardId, Writing
+
+_WITNESSES = 8
+"""If a third of the hosts go at once, one written shard in 6,500 is forgotten, and has to be written again."""
+
+
+@dataclass
+class _Group:
+    """The shards of one group of layer states, by index."""
+
+    every: frozenset[int]
+    unwritten: set[int]
+    orphans: set[int]
+    """A shard is also an orphan until its owner has reported."""
+    held: dict[str, frozenset[int]] = field(default_factory=dict)
+    """By holder."""
+    witnessed: dict[str, set[int]] = field(default_factory=dict)
+    """By worker, the written shards that it reports."""
+
+    def held_by_nobody(self, indices: set[int], but: str = "") -> set[int]:
+        for worker, held in self.held.items():
+            if not indices:
+                break
+            indices = indices if worker == but else indices - held
+        return indices
 
 
 class Uploads:
     def __init__(self) -> None:
         self.written: dict[ShardId, Shard] = {}
         self.holders: dict[str, tuple[Holding, ...]] = {}
+        self._groups: dict[str, _Group] = {}
         self._unwritten_own: dict[str, list[ShardId]] = {}
         """By holder, the shards of its own share that it has not begun. Holders without any have no entry."""
         self._uploading: dict[str, ShardId] = {}
-        self._orphans: dict[str, set[int]] = {}
-        """By group. Every shard is an orphan until its owner has reported."""
         self._copying: set[str] = set()
         self._shards_heard: dict[str, int] = {}
+        self._turns = 0
 
     @property
     def is_done(self) -> bool:
-        return not (self._unwritten_own or self._uploading or any(self._orphans.values()))
+        """Whether all shards are written, and no holder is still uploading a duplicate."""
+        return not (self._uploading or any(group.unwritten for group in self._groups.values()))
 
     @property
     def writers(self) -> set[str]:
         """The holders that have a shard left to upload."""
-        busy = self._unwritten_own.keys() | self._uploading.keys()
-        return set(filter(self.has_work, self.holders)) if any(self._orphans.values()) else busy
+        if any(group.orphans for group in self._groups.values()):
+            return set(filter(self.has_work, self.holders))
+        return self._unwritten_own.keys() | self._uploading.keys()
 
     def has_work(self, worker: str) -> bool:
         return worker in self._uploading or worker in self._unwritten_own or self._orphan_for(worker) is not None
 
     def hear(self, worker: str, writing: Writing) -> bool:
         """Takes a worker's report. Returns whether the shards that it holds, or may come to hold, have changed."""
-        is_changed = writing.holdings != self.holders.get(worker) or writing.is_copying != (worker in self._copying)
-        for holding in writing.holdings if is_changed else ():
-            self._orphans.setdefault(holding.group, set(range(holding.shards)))
+        for holding in writing.holdings:
+            if holding.group not in self._groups:
+                indices = range(len(holding.held))
+                self._groups[holding.group] = _Group(frozenset(indices), set(indices), set(indices))
         for shard_id, shard in writing.written[self._shards_heard.get(worker, 0) :]:
             self._record(worker, shard_id, shard)
         self._shards_heard[worker] = len(writing.written)
+        is_changed = writing.holdings != self.holders.get(worker) or writing.is_copying != (worker in self._copying)
         if is_changed:
             self._hold(worker, writing)
         return is_changed
@@ -52,40 +88,83 @@ class Uploads:
                 self._uploading[worker] = own[0]
                 self._set_own(worker, own[1:])
             elif orphan := self._orphan_for(worker):
-                self._uploading[worker] = orphan
-                self._orphans[orphan[0]].remove(orphan[1])
+                self._take(worker, orphan)
         return self._uploading.get(worker)
 
     def lose(self, worker: str) -> None:
         """The worker's unwritten shards become orphans. If it reports again, it gets back those that still are."""
-        for shard_id in self._duties(worker):
-            if shard_id not in self.written:
-                self._orphans[shard_id[0]].add(shard_id[1])
+        for name, index in self._duties(worker):
+            if index in self._groups[name].unwritten:
+                self._groups[name].orphans.add(index)
+        for holding in self.holders.pop(worker, ()):
+            del self._groups[holding.group].held[worker]
         self._unwritten_own.pop(worker, None)
         self._uploading.pop(worker, None)
         self._copying.discard(worker)
-        self.holders.pop(worker, None)
 
     def can_do_without(self, worker: str) -> bool:
-        """Whether other holders have copies of the orphans, and of all that the worker has yet to write."""
-        orphans = [(group, index) for group, indices in self._orphans.items() for index in indices]
-        needed = self._duties(worker) + orphans
-        return worker in self.holders and all(self._is_held(shard_id, but=worker) for shard_id in needed)
+        """Whether other holders have copies of all the unwritten shards that this one has."""
+        groups = [self._groups[holding.group] for holding in self.holders.get(worker, ())]
+        return bool(groups) and not any(g.held_by_nobody(g.unwritten & g.held[worker], but=worker) for g in groups)
 
     def is_stranded(self) -> bool:
-        """Whether there is an orphan that nobody holds, and that nobody is still making a copy of."""
-        copied = {holding.group for worker in self._copying for holding in self.holders[worker]}
-        orphans = ((group, index) for group in self._orphans.keys() - copied for index in self._orphans[group])
-        return not all(map(self._is_held, orphans))
+        """Whether there is an orphan that nobody holds, in a group of which nobody is still making copies."""
+        groups = (group for group in self._groups.values() if group.orphans and self._copying.isdisjoint(group.held))
+        return any(group.held_by_nobody(group.orphans) for group in groups)
 
-    def _record(self, worker: str, shard_id: ShardId, shard: Shard) -> None:
-        self.written.setdefault(shard_id, shard)
-        self._orphans.get(shard_id[0], set()).discard(shard_id[1])
-        if self._uploading.get(worker) == shard_id:
-            del self._uploading[worker]
-        else:  # An earlier coordinator has permitted it, or this one did before it lost the worker.
-            for owner, own in list(self._unwritten_own.items()):
-                self._set_own(owner, [other for other in own if other != shard_id])
+    def plan_witnesses(self) -> dict[str, list[tuple[ShardId, Shard]]]:
+        """By holder, the written shards to tell it of, so that each has enough witnesses."""
+        plan: dict[str, list[tuple[ShardId, Shard]]] = {}
+        for name, group in self._groups.items():
+            holders = list(group.held)
+            witnesses = Counter(index for holder in holders for index in group.witnessed.get(holder, ()))
+            for index in sorted(group.every - group.unwritten):
+                if (lacking := min(_WITNESSES, len(holders)) - witnesses[index]) > 0:
+                    others = [holder for holder in holders if index not in group.witnessed.get(holder, ())]
+                    for turn in range(lacking):  # Far apart, since neighbours often share a host.
+                        holder = others[(index + turn * len(others) // lacking) % len(others)]
+                        plan.setdefault(holder, []).append(((name, index), self.written[name, index]))
+        return plan
+
+    def plan_copies(self, workers: Iterable[str]) -> Iterator[tuple[str, str, tuple[ShardId, ...]]]:
+        """For each of `workers` that lacks shards: that worker, a holder to copy from, and those shards.
+
+        A worker that holds nothing joins the group that has the most unwritten shards for each holder. It copies the
+        written shards too. If their witnesses are lost with the coordinator, the successor must write them again.
+        """
+        groups = {name: group for name, group in self._groups.items() if group.unwritten and group.held}
+        holders = Counter({name: len(group.held) for name, group in groups.items()})
+        for worker in (worker for worker in workers if worker not in self._copying and groups):
+            own = [name for name, group in groups.items() if worker in group.held]
+            names = [name for name in own if self._lacks(worker, name)]
+            if not own:
+                names = [max(groups, key=lambda name: len(groups[name].unwritten) / holders[name])]
+                holders.update(names)
+            if names and (source := self._source_for(worker, names[0])):
+                offered = [holding.group for holding in self.holders[source] if not own or holding.group in own]
+                yield worker, source, tuple(shard for name in offered for shard in self._to_copy(worker, source, name))
+
+    def _lacks(self, worker: str, name: str) -> frozenset[int]:
+        """The shards of which it has no copy, and does not know that they are written."""
+        group = self._groups[name]
+        return group.every.difference(group.held.get(worker, ()), group.witnessed.get(worker, ()))
+
+    def _source_for(self, worker: str, name: str) -> str | None:
+        """The holders take turns, so that none has to send much, and one that does not answer holds nothing up."""
+        lacking, held = self._lacks(worker, name), self._groups[name].held
+        holders = [holder for holder in held if holder not in self._copying] or list(held)
+        self._turns += 1
+        in_turn = (holders[(self._turns + offset) % len(holders)] for offset in range(len(holders)))
+        return next((holder for holder in in_turn if not lacking.isdisjoint(held[holder])), None)
+
+    def _to_copy(self, worker: str, source: str, name: str) -> list[ShardId]:
+        """Orphans come first, since they can be uploaded at once. Each worker begins with another one."""
+        group = self._groups[name]
+        lacking = self._lacks(worker, name) & group.held[source]
+        orphans = sorted(lacking & group.orphans)
+        first = self._turns % len(orphans) if orphans else 0
+        others = sorted(lacking - group.orphans, key=lambda index: (index not in group.unwritten, index))
+        return [(name, index) for index in (*orphans[first:], *orphans[:first], *others)]
 
     def _hold(self, worker: str, writing: Writing) -> None:
         uploading = self._uploading.get(worker)
@@ -93,13 +172,30 @@ class Uploads:
         self.holders[worker] = writing.holdings
         if writing.is_copying:
             self._copying.add(worker)
-        if uploading and _holds(writing.holdings, uploading):
-            self._uploading[worker] = uploading
-            self._orphans[uploading[0]].discard(uploading[1])
-        own = [(holding.group, index) for holding in writing.holdings for index in holding.own]
-        self._set_own(worker, [(group, index) for group, index in own if index in self._orphans[group]])
-        for group, index in own:
-            self._orphans[group].discard(index)
+        for holding in writing.holdings:
+            self._groups[holding.group].held[worker] = frozenset(compress(count(), holding.held))
+        if uploading and uploading[1] in self._groups[uploading[0]].held.get(worker, ()):
+            self._take(worker, uploading)
+        own = [(one.group, i) for one in writing.holdings for i in one.own if i in self._groups[one.group].orphans]
+        self._set_own(worker, own)
+        for name, index in own:
+            self._groups[name].orphans.remove(index)
+
+    def _record(self, worker: str, shard_id: ShardId, shard: Shard) -> None:
+        self.written.setdefault(shard_id, shard)
+        group, index = self._groups[shard_id[0]], shard_id[1]
+        group.witnessed.setdefault(worker, set()).add(index)
+        if self._uploading.get(worker) == shard_id:
+            del self._uploading[worker]
+        elif index in group.unwritten:  # Its permit is from before a failover, or before the worker was lost.
+            for owner in [owner for owner, own in self._unwritten_own.items() if shard_id in own]:
+                self._set_own(owner, [other for other in self._unwritten_own[owner] if other != shard_id])
+        group.unwritten.discard(index)
+        group.orphans.discard(index)
+
+    def _take(self, worker: str, orphan: ShardId) -> None:
+        self._uploading[worker] = orphan
+        self._groups[orphan[0]].orphans.discard(orphan[1])
 
     def _set_own(self, worker: str, shard_ids: list[ShardId]) -> None:
         self._unwritten_own[worker] = shard_ids
@@ -112,14 +208,7 @@ class Uploads:
 
     def _orphan_for(self, worker: str) -> ShardId | None:
         for holding in self.holders.get(worker, ()):
-            for index in self._orphans[holding.group]:
-                if holding.has(index):
-                    return holding.group, index
+            group = self._groups[holding.group]
+            if candidates := group.orphans & group.held[worker]:
+                return holding.group, min(candidates)
         return None
-
-    def _is_held(self, shard_id: ShardId, but: str = "") -> bool:
-        return any(worker != but and _holds(holdings, shard_id) for worker, holdings in self.holders.items())
-
-
-def _holds(holdings: tuple[Holding, ...], shard_id: ShardId) -> bool:
-    return any(holding.group == shard_id[0] and holding.has(shard_id[1]) for holding in holdings)

@@ -43,6 +43,7 @@ from unbroken.numerics.names import BETWEEN_CALLS, BUILDING, DATA_FILES, LOADING
 from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.worker.call_timer import CallTimer
 from unbroken.worker.coordinator_connection import CoordinatorConnection
+from unbroken.worker.courier import Courier
 from unbroken.worker.loading import CheckpointReader
 from unbroken.worker.protocol import Apply, Load, Task, WorkerProtocol
 from unbroken.worker.replica import Numerics, Replica
@@ -187,6 +188,7 @@ class _NetworkThread:
         self._protocol, self._inbox, self._training = protocol, inbox, training
         self._agent, self._watchdog, self._timer = agent, watchdog, timer
         self._deadline = trainer.settings.deadline
+        self._courier = Courier(self._transport, self._deadline, self._writer.lend)
         self._shortest_timeout = min(self._deadline, trainer.settings.call_timeout or math.inf)
         self._stall_timer = StallTimer(max(self._deadline, trainer.settings.call_timeout or 0))
         self._signals, self.signal_pipe = os.pipe2(os.O_NONBLOCK)
@@ -254,6 +256,10 @@ class _NetworkThread:
                     self._requests.start(partial(self._serve, message, connection))
                 case m.Permit():
                     self._writer.permit(message)
+                case m.Written():
+                    self._writer.witness(message)
+                case m.CopyShards():
+                    self._writer.copy_from_peer(message, self._courier.fetch)
                 case m.Quiesce() | m.Assign() | m.Work() | m.Learn():
                     tasks = self._protocol.obey(message)
                     self._transport.begin(self._protocol.seq.generation)
