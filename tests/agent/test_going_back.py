@@ -24,7 +24,6 @@ from unbroken.checkpoint.records import in_doubt, logs
 from unbroken.checkpoint.records.results import RecordedResults
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import first_generation, first_term
-from unbroken.comm.settings import KEPT
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import FindCheckpoint
 from unbroken.coordinator.storage_thread import StorageThread
@@ -303,7 +302,7 @@ def test_a_late_finding_frees_a_coordinator_that_has_read_the_history(monkeypatc
     found = SimpleQueue[object]()
     monkeypatch.setattr(machine, "must_reproduce", lambda results, _: binding.append(results))
     monkeypatch.setattr(machine, "found", found.put)
-    storage = StorageThread(files, machine, lambda call: call(), KEPT)
+    storage = StorageThread(files, machine, lambda call: call())
     for _ in range(2):  # A restore asks again when its workers have loaded the checkpoint.
         storage.submit(FindCheckpoint())
         found.get(timeout=PATIENCE)

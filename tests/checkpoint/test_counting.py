@@ -225,7 +225,8 @@ def test_a_coordinator_ends_its_commit_although_the_snapshot_has_no_room(monkeyp
     machine, committed, cleaned = CoordinatorHarness().machine, SimpleQueue[int](), SimpleQueue[object]()
     monkeypatch.setattr(machine, "checkpoint_committed", lambda _, step: committed.put(step))
     monkeypatch.setattr(machine, "cleaned_up", lambda _, error: cleaned.put(error))
-    storage = StorageThread(files, machine, lambda call: call(), KEPT)
+    attempts.remember_keep(files, KEPT)
+    storage = StorageThread(files, machine, lambda call: call())
     storage.clean_up(CleanUp(OLD, 270))
     cleaned.get(timeout=PATIENCE)
     storage.submit(CommitCheckpoint(written(files, 270, OLD), OLD))
@@ -252,7 +253,7 @@ def test_a_clean_up_mends_the_open_checks_after_a_late_write(monkeypatch: pytest
     save(files, 5)
     monkeypatch.setattr(files, "list", lambda _: [])  # Two threads write.
     monkeypatch.setattr(machine, "cleaned_up", lambda _, error: cleaned.put(error))
-    storage, lost = StorageThread(files, machine, lambda call: call(), KEPT), (OpenChecks("lost", 10, 0.0),)
+    storage, lost = StorageThread(files, machine, lambda call: call()), (OpenChecks("lost", 10, 0.0),)
     try:
         for _ in range(2):
             write_open_checks(files, ())

@@ -19,7 +19,7 @@ from tests.support.checkpoint_runs import start
 from tests.support.harness import PATIENCE
 from tests.support.servers import eventually
 from unbroken.agent import going_back
-from unbroken.checkpoint import catalog, ledger
+from unbroken.checkpoint import attempts, catalog, ledger
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.run import read_status
 from unbroken.checkpoint.store import StoreError, open_store
@@ -97,10 +97,11 @@ def test_so_it_is_if_all_the_other_hosts_were_killed_before_they_missed_it(tmp_p
 class Storage:
     """A real storage thread. The test is the coordinator's main thread."""
 
-    def __init__(self, files: Files, keep: int = KEPT) -> None:
+    def __init__(self, files: Files, keep: int | None = None) -> None:
         self.machine = CoordinatorHarness().machine
         self._calls: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
-        self.thread = StorageThread(files, self.machine, self._calls.put, keep)
+        attempts.remember_keep(files, keep)
+        self.thread = StorageThread(files, self.machine, self._calls.put)
 
     def until(self, condition: Callable[[], object]) -> None:
         deadline = time.monotonic() + PATIENCE
@@ -121,7 +122,7 @@ def test_a_fourth_checkpoint_is_kept_for_the_hosts_that_were_silent_for_over_an_
     files, entries = Files(), ()
     for step in range(50, 2001, 50):
         save(files, 0, step)
-        (machine := (storage := Storage(files, keep)).machine).out.wall = 10.0 * step
+        (machine := (storage := Storage(files, None if keep == KEPT else keep)).machine).out.wall = 10.0 * step
         machine.open_checks.add(entries)
         machine.open_checks.left([f"h{step}-0-0"] * (step in (50, 600, 1200)), step)
         machine.checkpointing.clean_up_if_due = partial(seq, 0, step + 1)

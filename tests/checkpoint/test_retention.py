@@ -2,13 +2,17 @@
 
 from collections.abc import Callable
 from itertools import accumulate
+from pathlib import Path
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from tests.simulation.test_findings import CoordinatorHarness
+from tests.support.checkpoint_runs import run as run_job
+from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.retention import reserve_for, safe_for, to_keep
+from unbroken.checkpoint.store import open_store
 from unbroken.comm.messages import HostChecks, OpenChecks
 from unbroken.comm.settings import DOUBT_STEPS, FEWEST_KEPT, KEPT
 
@@ -113,3 +117,13 @@ def test_a_checkpoint_is_left_for_the_finding_of_a_host_that_was_silent_for_over
     run.lose_a_host(run.step)
     run.train(1000)
     assert safe_for(run.kept, 1000)
+
+
+def test_a_run_remembers_what_it_was_told_to_keep(tmp_path: Path) -> None:
+    store = open_store(str(tmp_path))
+    run_job(tmp_path, "--save-every", 2, "--keep-saves", 6, steps=30)
+    assert len(saved_steps(store)) == 6
+    run_job(tmp_path, "--save-every", 2, steps=40)
+    assert len(saved_steps(store)) == 6 and saved_steps(store)[-1] == 40
+    run_job(tmp_path, "--keep-saves", FEWEST_KEPT, steps=41)
+    assert len(saved_steps(store)) == FEWEST_KEPT

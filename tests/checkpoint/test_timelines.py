@@ -170,7 +170,7 @@ def test_a_coordinator_that_was_left_behind_writes_nothing_and_resigns() -> None
     request = CommitCheckpoint(written(files, 30, seq(0, 30)), seq(0, 30))
     go_back(files, start(1, 20))
     before, machine, calls = dict(files.data), CoordinatorHarness().machine, SimpleQueue[Callable[[], None]]()
-    storage = StorageThread(files, machine, calls.put, KEPT)
+    storage = StorageThread(files, machine, calls.put)
     storage.record(Saved(0, 20, manifest_path(20)))
     storage.submit(request)
     while not any(isinstance(effect, Resign) for effect in machine.effects()):

@@ -7,14 +7,11 @@ from collections.abc import Callable
 
 import pytest
 
-from tests.checkpoint.test_timelines import clean, save
 from tests.simulation.arithmetic import Shape
 from tests.simulation.script import JITTERS, Script, is_grant, scenario
-from tests.simulation.store import Files
 from tests.simulation.test_disputes import allow_failure, spoil
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
-from unbroken.checkpoint.records.logs import Evidence, evidence_log
 from unbroken.comm import messages as m
 from unbroken.comm.settings import KEPT, Cadence
 from unbroken.coordinator.effects import Send
@@ -326,15 +323,6 @@ def test_room_for_four_checkpoints_is_enough_while_the_store_refuses_deletes(see
     script.declare("refuse_deletes")
     script.run.storage.deletes = False
     expect_room_for_one_more_to_do(script)
-
-
-def test_a_clean_up_keeps_the_logs_from_growing_for_ever(seed: int) -> None:
-    save(files := Files(), 0, 10**6 + seed)
-    log = evidence_log(files, "worker")
-    log.append(Evidence("worker", 1, 1, {}, {}, {}, {}))
-    log.flush()
-    clean(files)
-    expect(not files.list("evidence"), "the evidence of a step a million steps ago still takes room")
 
 
 def test_room_for_four_checkpoints_is_enough_while_both_sides_of_a_partition_train(seed: int) -> None:

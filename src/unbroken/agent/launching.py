@@ -28,6 +28,7 @@ from unbroken.agent.last_entry import LastEntry, Memory
 from unbroken.agent.launch_search import Glimpse, LaunchSearch, Outcome
 from unbroken.agent.resuming import Announcer
 from unbroken.checkpoint import ledger
+from unbroken.checkpoint.attempts import remember_keep
 from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
 from unbroken.checkpoint.ledger.changes import Launch
 from unbroken.checkpoint.records.run import read_status, record_later_rates
@@ -145,6 +146,7 @@ class Entrance:
         """Only a host that has passed every check gets here. Going back ends the launch, so it then looks again."""
         host = self._host
         record_later_rates(host.store, self._preflight)
+        remember_keep(host.store, host.settings.keep_saves)
         if host.settings.from_save is not None:
             self._went_back = resuming.go_back_if_due(host, self._started)
             return None

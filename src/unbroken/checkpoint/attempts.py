@@ -28,7 +28,7 @@ from unbroken.checkpoint.manifest import LARGEST_MANIFEST, Manifest, attempt_of,
 from unbroken.checkpoint.retention import to_keep
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.comm.messages import SequenceNumber, timeline_of
-from unbroken.comm.settings import KEPT
+from unbroken.comm.settings import FEWEST_KEPT, KEPT
 from unbroken.errors import Damaged
 from unbroken.numerics.digests import digest
 
@@ -37,7 +37,7 @@ ABORTED = 0
 
 
 class Retention(NamedTuple):
-    """The arguments of `to_keep`. The ledger's `Keep` may raise `keep`."""
+    """The arguments of `to_keep`. `keep` is for a run whose ledger has no `Keep`."""
 
     keep: int = KEPT
     open_checks: Collection[int] = ()
@@ -89,6 +89,12 @@ def commit_first(store: Store, manifest: Manifest) -> None:
     if not (state := ledger.update(lambda _: ())).highest_save:
         save = replace(_write_manifest(ledger, state, manifest, SequenceNumber(0, 0))[1], is_first=True)
         ledger.update(lambda state: [] if state.highest_save else [save])
+
+
+def remember_keep(store: Store, saves: int | None) -> None:
+    """Records `--keep-saves`, if it was given. From then on it holds for all hosts, and for every resume."""
+    if saves is not None:
+        Ledger(store).update(lambda state: [] if state.keep == c.Keep(saves) else [c.Keep(saves)])
 
 
 def clean_up(ledger: Ledger, current: SequenceNumber, retention: Retention = Retention()) -> None:  # noqa: B008
@@ -150,11 +156,12 @@ def _commit_again(ledger: Ledger, state: LedgerState, manifest: Manifest) -> Com
 
 def _pruning(state: LedgerState, retention: Retention) -> list[c.Prune]:
     """Checkpoints that were set aside count towards `keep`. The newest stays until the run has saved as far."""
-    keep = max(state.keep.saves if state.keep else 0, retention.keep)
+    keep = state.keep.saves if state.keep else retention.keep
+    reserve = retention.reserve if keep > FEWEST_KEPT else 0
     steps = [step for step in state.saved_steps if step != state.first_step]
     aside = [save.step for save in state.set_aside]
     kept_aside = aside[-max(1, keep - len(steps)) :]
-    kept = to_keep(steps, max(1, keep - len(kept_aside)), retention.open_checks, retention.reserve)
+    kept = to_keep(steps, max(1, keep - len(kept_aside)), retention.open_checks, reserve)
     pruned = tuple(step for step in (*steps, *aside) if step not in (*kept, *kept_aside))
     return [c.Prune(pruned)] if pruned else []
 

@@ -17,7 +17,7 @@ from unbroken.checkpoint.records.logs import Evidence, evidence_log
 from unbroken.checkpoint.records.traces import StepTrace, write_trace
 from unbroken.checkpoint.shards import write_shard
 from unbroken.checkpoint.spill import Payload, Spiller, read
-from unbroken.checkpoint.store import Store, StoreError
+from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.checkpoint.store.base import Data, Unreadable
 from unbroken.checkpoint.store.timeouts import ReadThreads, RepeatingStore, StoreWatchdog, request_seconds
 from unbroken.comm.messages import (
@@ -58,6 +58,7 @@ class _Attempt:
     permitted: ShardId | None = None  # The shard to upload next.
     opened: Opened | None = None
     tries: int = 0
+    refusals: int = 0
     is_fetching: bool = False
     is_over: bool = False
     is_standing_by: bool = False
@@ -250,6 +251,9 @@ class Writer:
                 attempt.unreadable, attempt.trouble = True, ""
                 attempt.held.clear()
             except (UnbrokenError, OSError) as error:
+                if isinstance(error, NoRoom):
+                    attempt.refusals += 1
+                    self._log.drop_backlog()  # It may never fit, and every checkpoint would wait for it.
                 self._report_trouble(attempt, str(error))
         if attempt.is_over:  # Clears any reported error, which would keep this worker out of later checkpoints.
             attempt.trouble, attempt.silence, attempt.is_asking, attempt.is_standing_by = "", "", False, True
@@ -303,6 +307,7 @@ class Writer:
                     silent=bool(attempt.silence),
                     asks=attempt.asked if attempt.is_asking else 0,
                     tries=attempt.tries,
+                    refusals=attempt.refusals,
                     holdings=holdings,
                     is_copying=attempt.held.reads_the_state or attempt.is_fetching,
                     state=attempt.state if holdings else StateHashes(),

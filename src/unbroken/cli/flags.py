@@ -88,7 +88,12 @@ def add_host_flags(parser: Parser) -> None:
     # --accept-doubt saves the steps of a run that has no checkpoint from before a failed spot check. It is off because
     # those steps may be wrong. Turn it on if they cost too much to compute again (journal/ledger.md).
     parser.switch("--accept-doubt", "with --from-save: go on from a checkpoint that a spot check has put in doubt")
-    option("--keep-saves N", at_least(FEWEST_KEPT), "number of checkpoints to keep", KEPT)
+    option(
+        "--keep-saves N",
+        at_least(FEWEST_KEPT),
+        "number of checkpoints to keep from now on",
+        unset=f"as before, or {KEPT}",
+    )
     option("--max-restarts N", at_least(0), "how many times a dead worker is restarted", unset="no limit")
     # `torch` sends all tensors through torch.distributed. It gained no speed: 50.2% of the ideal on 64 hosts, against
     # ZeroMQ's 53.4%. It is off because it is not encrypted, and ZeroMQ recovers from a fault 2 to 7 times as fast. Turn

@@ -26,7 +26,7 @@ from unbroken.comm.messages import (
     timeline_of,
 )
 from unbroken.coordinator.config import CoordinatorConfig
-from unbroken.coordinator.effects import CommitCheckpoint, EffectQueue
+from unbroken.coordinator.effects import CommitCheckpoint, EffectQueue, MakeRoom
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.uploads import Uploads
 from unbroken.errors import UnbrokenError
@@ -100,6 +100,7 @@ class Checkpoint:
     try_at: float = math.inf
     """When the next `TryStore` is due."""
     tries: dict[str, int] = field(default_factory=dict)
+    refusals: dict[str, int] = field(default_factory=dict)
     tried: Streak | None = None
     """When the first and the last write for a `TryStore` were reported."""
     holders: tuple[tuple[str, ...], ...] = ()
@@ -263,6 +264,9 @@ class Checkpointing:
             attempt.progress_at = attempt.heard_at = self._wrote_at[worker] = now
         if writing.asks or writing.trouble:
             attempt.unready.discard(worker)
+        if writing.refusals > attempt.refusals.get(worker, 0):
+            attempt.refusals[worker] = writing.refusals
+            self._out.request(MakeRoom())
 
         if not writing.holdings:
             if worker in uploads.holders:  # It has had to free its shards.

@@ -93,6 +93,10 @@ class CleanUp(Struct, frozen=True):
     """The steps of those that no longer do, since their hosts have been silent for too long."""
 
 
+class MakeRoom(Struct, frozen=True):
+    """Delete old evidence, since the store has refused a worker's write for lack of room."""
+
+
 class MarkInDoubt(Struct, frozen=True):
     """Mark a failed spot check in the store. The run has `reached` that step. Answered by `found_doubt`."""
 
@@ -116,7 +120,8 @@ class BorrowStore(Struct, frozen=True):
 
 
 _Lookup = FindCheckpoint | FindRival | FindDead
-_Request = _Lookup | Record | RecordEvidence | CommitCheckpoint | CleanUp | MarkInDoubt | BorrowStore | Resign
+_StoreRequest = Record | RecordEvidence | CommitCheckpoint | CleanUp | MakeRoom | MarkInDoubt
+_Request = _Lookup | _StoreRequest | BorrowStore | Resign
 Effect = Send | Emit | _Request
 
 

@@ -37,6 +37,7 @@ from unbroken.coordinator.effects import (
     FindCheckpoint,
     FindDead,
     FindRival,
+    MakeRoom,
     MarkInDoubt,
     Record,
     RecordEvidence,
@@ -161,7 +162,6 @@ class _Server:
             self._store,
             self._coordinator,
             self._inbox.post,
-            candidacy.settings.keep_saves,
             candidacy.credentials.launch,
         )
         self._dispatcher = Dispatcher(candidacy, self._coordinator, lease, self._listener, claim.address)
@@ -287,6 +287,8 @@ class _Server:
                     REAL_SYSTEM.start("knock", partial(self._find_dead, effect))
                 case CleanUp():
                     self._storage.clean_up(effect)
+                case MakeRoom():
+                    self._storage.evidence.make_room()
                 case BorrowStore():
                     self._store.lender, self._is_borrowing = self._store.lender or effect.worker, True
                 case Resign() if (

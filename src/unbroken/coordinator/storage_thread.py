@@ -20,7 +20,6 @@ from unbroken.checkpoint.records.status_writer import StatusWriter
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.checkpoint.store.timeouts import RepeatingStore, StoreWatchdog, request_seconds
 from unbroken.comm.messages import OpenChecks, SequenceNumber, timeline_of
-from unbroken.comm.settings import FEWEST_KEPT
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import (
     CleanUp,
@@ -31,6 +30,7 @@ from unbroken.coordinator.effects import (
     RecordEvidence,
 )
 from unbroken.coordinator.evidence import missing_from
+from unbroken.coordinator.evidence_thread import EvidenceThread
 from unbroken.errors import Damaged, Refused, UnbrokenError, WentBack, vital
 from unbroken.events import Event, Evicted, Failed, LaidOut, Pins, Stepped
 
@@ -48,10 +48,9 @@ class StorageThread:
         store: Store,
         coordinator: Coordinator,
         post: Callable[[Callable[[], None]], None],
-        keep: int,
         launch: str | None = None,
     ) -> None:
-        """`post` schedules a call on the coordinator's own thread. `keep` is `--keep-saves`."""
+        """`post` schedules a call on the coordinator's own thread."""
         self.status: Status | None = None
         """Written with the next flush."""
         self._timeline = timeline_of(coordinator.config.generation)
@@ -61,7 +60,7 @@ class StorageThread:
         self._store = FencedStore(self._ledger)
         self._clean_up_ledger = self._ledger.through(RepeatingStore(store, seconds))
         """Gives up on a request that keeps hanging, since checkpoints can go on without a clean-up."""
-        self._coordinator, self._post, self._keep = coordinator, post, keep
+        self._coordinator, self._post = coordinator, post
         self._log = history_log(self._store, coordinator.config.generation)
         self._pins = PinLog(self._store, coordinator.config.generation, self._found_pins)
         self._status_writer = StatusWriter(self._ledger)
@@ -81,6 +80,7 @@ class StorageThread:
         self._cleaning = threading.Lock()
         self._latest_clean_up = CleanUp(SequenceNumber(0, 0), 0)
         self._stored_checks: tuple[OpenChecks, ...] = ()
+        self.evidence = EvidenceThread(FencedStore(self._clean_up_ledger), lambda: self._logged)
         self._watchdog = StoreWatchdog(store, coordinator.config.deadline, self._report_silence)
         self._thread = threading.Thread(target=vital, args=(self._run,), name="storage", daemon=True)
         self._thread.start()
@@ -109,6 +109,7 @@ class StorageThread:
 
     def clean_up(self, request: CleanUp) -> None:
         self._latest_clean_up = request
+        self.evidence.prune()
         self._clean_up_due.set()
 
     def flush(self) -> threading.Event:
@@ -148,6 +149,8 @@ class StorageThread:
                 if closing:
                     return None
             except StoreError as error:
+                if isinstance(error, NoRoom):
+                    self.evidence.make_room()
                 if isinstance(error, NoRoom) and any(isinstance(request, CommitCheckpoint) for request in requests):
                     self._clean_up_due.set()  # The coordinator asks for none while it waits for a commit.
                 self._post(partial(self._coordinator.store_failed, error))
@@ -228,7 +231,7 @@ class StorageThread:
 
     def _retention(self, store: Store, request: CleanUp) -> attempts.Retention:
         open_checks = request.horizon, *(check.step for check in request.open_checks)
-        return attempts.Retention(self._keep, open_checks, read_reserve(store, self._keep))
+        return attempts.Retention(open_checks=open_checks, reserve=read_reserve(store))
 
     def _finish(self, request: _Request, answer: Callable[[], None]) -> None:
         with self._changed:
@@ -310,8 +313,8 @@ class StorageThread:
                     self._stored_checks = read_open_checks(store) if request.open_checks else self._stored_checks
                 if request.open_checks != self._stored_checks and write_open_checks(store, request.open_checks):
                     self._stored_checks = request.open_checks
-                if request.given_up and self._keep > FEWEST_KEPT:
-                    choose_reserve(store, self._keep, catalog.saved_steps(store), request.given_up)
+                if request.given_up:
+                    choose_reserve(store, catalog.saved_steps(store), request.given_up)
                 if failure := in_doubt.standing(ledger.read()):
                     self._post(partial(self._coordinator.found_doubt, failure))
                 else:

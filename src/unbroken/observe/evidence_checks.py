@@ -42,11 +42,12 @@ def _outvoted_for_good(events: Sequence[Event]) -> Iterator[tuple[str, int]]:
 class EvidenceCheck:
     """Streams the evidence records. It keeps one copy of what replicas agree on, so memory stays small."""
 
-    def __init__(self, run: RunRecord, events: Sequence[Event], steps: Mapping[int, Stepped]) -> None:
+    def __init__(self, run: RunRecord, events: Sequence[Event], steps: Mapping[int, Stepped], first: int = 0) -> None:
+        """Of the steps before `first`, some or all of the evidence has been deleted."""
         self.after: dict[int, dict[str, Digests]] = defaultdict(dict)  # By step and layer state name.
         self.updates = 0
         self.comparisons = 0  # How often a layer state's hashes were compared with a peer replica's.
-        self._run, self._steps = run, steps
+        self._run, self._steps, self._first = run, steps, first
         self._before: dict[tuple[int, str, Digests], str] = {}
         self._in_graphs: dict[int, dict[str, Digests]] = defaultdict(dict)  # Like `after`: see `Evidence.in_graphs`.
         self._of_format_2: set[tuple[int, str, Digests]] = set()  # Hashes of the same states, which those replaced.
@@ -69,7 +70,7 @@ class EvidenceCheck:
             # A corrupt worker's last update may be the one for which it was evicted.
             if continues or record.worker not in self._corrupt:
                 yield from self._take_hashes(record)
-            elif (record.worker, record.generation) in self._outvoted:
+            elif (record.worker, record.generation) in self._outvoted and record.step >= self._first:
                 rejected.append(record)
             yield from self._take_update(record)
         yield from self._merge_formats()

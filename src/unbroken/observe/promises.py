@@ -26,6 +26,8 @@ class Verification:
     witnessed: int = 0
     """Steps for which workers logged every layer state and micro-batch. A killed worker loses its last few entries."""
     compared: int = 0  # Steps that the --against run has computed too, for itself.
+    evidence_from: int = 0
+    """The run has deleted the evidence of earlier steps, to leave room for its checkpoints."""
 
     @property
     def ok(self) -> bool:
@@ -39,6 +41,11 @@ class Verification:
             lines += [f"      - {finding}" for finding in found[:_MAX_SHOWN]]
             lines += [f"      - and {len(found) - _MAX_SHOWN} more"] if len(found) > _MAX_SHOWN else []
         lines.append(f"{self.witnessed} of {self.steps} steps have full evidence from the workers.")
+        if self.evidence_from:
+            lines.append(
+                f"The run has deleted the workers' evidence from before step {self.evidence_from}, to leave room for "
+                "checkpoints. For those steps, only the history could be checked."
+            )
         if self.ok and self.compared < self.steps:
             lines.append(
                 f"{self.steps - self.compared} steps were not compared with an uninterrupted run. To compare them, "

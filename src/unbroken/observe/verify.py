@@ -11,6 +11,7 @@ from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records import fingerprints, in_doubt
 from unbroken.checkpoint.records.logs import changed_results, read_evidence, read_steps, retractions
+from unbroken.checkpoint.records.old_evidence import first_kept_step
 from unbroken.checkpoint.records.run import RunRecord, open_registered, read_bits
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.errors import Damaged, Refused
@@ -43,7 +44,7 @@ def _verify(directory: str, against: str | None) -> Verification:
     terms = terms_with_examples(store, run)
     events = [event for term in terms for event in term]
     steps = history_checks.first_reports(terms)
-    evidence = EvidenceCheck(run, events, steps)
+    evidence = EvidenceCheck(run, events, steps, evidence_from := first_kept_step(store))
     common = sorted(steps.keys() & other_steps.keys())
     # A report with the very same time is the same report: the other directory is this one, or a copy of it.
     independent = [step for step in common if steps[step].time != other_steps[step].time]
@@ -90,7 +91,7 @@ def _verify(directory: str, against: str | None) -> Verification:
         compared = f", {len(evaluations.keys() & other_evaluations.keys())} of them compared" if against else ""
         checked[Promise.EXACT] += f"; {len(evaluations)} evaluations{compared}"
     findings = {promise: [text for broken, text in found if broken is promise] for promise in Promise}
-    return Verification(findings, checked, len(steps), evidence.witnessed(), len(independent))
+    return Verification(findings, checked, len(steps), evidence.witnessed(), len(independent), evidence_from)
 
 
 def _doubts_of_parents(origin: Origin) -> Iterator[str]:

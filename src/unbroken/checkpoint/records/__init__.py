@@ -2,6 +2,7 @@
 
 run          the run's identity (job and arithmetic) and its current status
 logs         append-only logs: the coordinators' event history, and each worker's evidence for `unbroken verify`
+old_evidence deletes the oldest evidence, to leave room for checkpoints
 results      the recorded results that a resumed run must reproduce
 in_doubt     the steps that a failed spot check has put in doubt
 unmarked     failed spot checks that wait in notes until the store can be told

@@ -76,6 +76,11 @@ class Log:
             self._pending.clear()
             self._put(last=len(self._written) > _SEGMENT_BYTES)
 
+    def drop_backlog(self) -> None:
+        """After a failed flush, gives up the unwritten entries if there are many. Never call this for the history."""
+        if len(self._written) + sum(map(len, self._pending)) > 2 * _SEGMENT_BYTES:
+            self._segment, self._written, self._pending, self._write_failed = self._segment + 1, b"", [], False
+
     def _put(self, last: bool) -> None:
         self._write_failed = True
         repeated = self._store.put(f"{self._name}-{self._segment:06}.jsonl", self._written)
@@ -249,6 +254,15 @@ def read_evidence(store: Store) -> Iterator[Evidence]:
     retracted = ledger.read(store, with_history=True).retractions
     for path in _list(store, "evidence"):
         yield from (e for e in _read(store, path, Evidence) if e.step < _first_retracted(retracted, e.generation))
+
+
+def read_evidence_segment(store: Store, path: str) -> list[Evidence]:
+    return _read(store, path, Evidence)
+
+
+def evidence_segments(store: Store) -> list[list[str]]:
+    """The paths of each worker's log, oldest first."""
+    return [list(paths) for _, paths in groupby(_list(store, "evidence"), key=lambda path: path.rpartition("-")[0])]
 
 
 def last_evidence_segments(store: Store, workers: Sequence[str]) -> list[bytes | None]:

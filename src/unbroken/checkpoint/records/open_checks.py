@@ -12,7 +12,6 @@ import msgspec
 from unbroken.checkpoint.retention import reserve_for
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm.messages import OpenChecks
-from unbroken.comm.settings import FEWEST_KEPT
 from unbroken.errors import Damaged
 
 _PATH, _LARGEST = "open-checks.json", 16 << 20
@@ -33,15 +32,15 @@ def write_open_checks(store: Store, entries: tuple[OpenChecks, ...]) -> bool:
     return False
 
 
-def read_reserve(store: Store, keep: int) -> int:
-    """The step of the checkpoint that is kept for the hosts that never answered, or 0. Three leave no room for it."""
+def read_reserve(store: Store) -> int:
+    """The step of the checkpoint that is kept for the hosts that never answered, or 0."""
     with suppress(Damaged, msgspec.DecodeError, ValueError, RecursionError):
-        return msgspec.json.decode(store.get(_RESERVE, _LARGEST) or b"0", type=int) if keep > FEWEST_KEPT else 0
+        return msgspec.json.decode(store.get(_RESERVE, _LARGEST) or b"0", type=int)
     return 0
 
 
-def choose_reserve(store: Store, keep: int, saved: Sequence[int], given_up: Iterable[int]) -> None:
-    known = read_reserve(store, keep)
+def choose_reserve(store: Store, saved: Sequence[int], given_up: Iterable[int]) -> None:
+    known = read_reserve(store)
     if (reserve := reserve_for(saved, given_up, known)) != known:
         with suppress(StoreError):
             store.put(_RESERVE, msgspec.json.encode(reserve))
