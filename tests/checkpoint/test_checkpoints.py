@@ -71,7 +71,8 @@ def test_a_run_killed_during_a_checkpoint_resumes_on_other_workers_and_stages(
     assert verify(place).ok and status(place).state == "dead"
     manifest = read_manifest(store, saved_steps(store)[-1])
     names = [name for shard in manifest.shards for tensors in shard.tensors.values() for name in tensors]
-    assert len(manifest.shards) == 4 and len(names) == len(set(names)), "each replica writes a share of its own"
+    writers = {shard.path.rpartition("-")[0] for shard in manifest.shards}  # The tied weight has shards of its own.
+    assert len(writers) == 4 and len(names) == len(set(names)), "each replica writes a share of its own"
 
     steps = last(first, "step") + 12
     second = run(place, "--workers", 3, "--stages", 3, "--save-every", 2, steps=steps)

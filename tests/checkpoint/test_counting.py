@@ -15,7 +15,7 @@ from tests.checkpoint.test_timelines import Recording, go_back, seq, start
 from tests.simulation.store import Files
 from tests.simulation.test_findings import CoordinatorHarness
 from tests.support.harness import PATIENCE
-from unbroken.checkpoint import catalog
+from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.ledger.entries import SNAPSHOT, entry_path
 from unbroken.checkpoint.manifest import Manifest, decode_manifest, folder, manifest_path
 from unbroken.checkpoint.records.open_checks import read_open_checks, write_open_checks

@@ -14,9 +14,12 @@ from dataclasses import dataclass, field
 from itertools import compress, count
 
 from unbroken.comm.messages import Holding, Shard, ShardId, Writing
+from unbroken.numerics.digests import keyed
 
 _WITNESSES = 8
 """If a third of the hosts go at once, one written shard in 6,500 is forgotten, and has to be written again."""
+_SHARDS_AT_A_TIME = 64
+"""Of each group. A worker that has copied so many is told anew which shards are needed most."""
 
 
 @dataclass
@@ -158,13 +161,17 @@ class Uploads:
         return next((holder for holder in in_turn if not lacking.isdisjoint(held[holder])), None)
 
     def _to_copy(self, worker: str, source: str, name: str) -> list[ShardId]:
-        """Orphans come first, since they can be uploaded at once. Each worker begins with another one."""
-        group = self._groups[name]
+        """Orphans come first, since they can be uploaded at once, and written shards last.
+
+        In a large group no worker may get far, so each begins with another shard of each kind.
+        """
+        group, indices = self._groups[name], list[int]()
         lacking = self._lacks(worker, name) & group.held[source]
-        orphans = sorted(lacking & group.orphans)
-        first = self._turns % len(orphans) if orphans else 0
-        others = sorted(lacking - group.orphans, key=lambda index: (index not in group.unwritten, index))
-        return [(name, index) for index in (*orphans[first:], *orphans[:first], *others)]
+        for kind in (lacking & group.orphans, (lacking & group.unwritten) - group.orphans, lacking - group.unwritten):
+            if ordered := sorted(kind):
+                first = keyed(worker) % len(ordered)
+                indices += ordered[first:] + ordered[:first]
+        return [(name, index) for index in indices[:_SHARDS_AT_A_TIME]]
 
     def _hold(self, worker: str, writing: Writing) -> None:
         uploading = self._uploading.get(worker)
