@@ -53,7 +53,7 @@ class HeldShards:
 
     def __init__(self, groups: Sequence[Group] = (), room: int = 0, spiller: spill.Spiller | None = None) -> None:
         """Copies this worker's own share. What exceeds `room` bytes goes to the `spiller`, if there is one."""
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._shards: dict[ShardId, tuple[spill.Payload, Contents]] = {}
         self._own: dict[str, range] = {}
         self._marks: dict[str, bytearray] = {}
@@ -148,7 +148,7 @@ class HeldShards:
 
     def copy_from_state(self) -> None:
         """Runs in the background, until all shards are copied, the disk has no room, or the state is to change."""
-        with suppress(OSError, MemoryError):
+        with suppress(OSError, MemoryError, RuntimeError):  # PyTorch reports a lack of memory as the last.
             while waiting := self._uncopied[-1:]:
                 shard, states = waiting[0]
                 if _needs_a_large_temporary(states) or not self._has_room_for(_size(states)):
@@ -157,10 +157,9 @@ class HeldShards:
                 payload = spill.to_disk(parts, _size(states))
                 with self._lock:
                     if is_intact := bool(self._uncopied):
+                        self._keep(shard, payload, contents)
                         self._uncopied.pop()
-                if is_intact:
-                    self._keep(shard, payload, contents)
-                else:
+                if not is_intact:
                     spill.free(payload)
         self.leave_the_state()
 

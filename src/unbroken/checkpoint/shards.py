@@ -71,7 +71,7 @@ def serialise(states: LayerStates) -> Iterator[tuple[Data, Contents]]:
 def encode(shard: LayerStates) -> tuple[list[Any], Contents]:
     """A shard's file as a list of buffers: the header, and then the tensors' own memory if they are contiguous.
 
-    The safetensors library would copy each tensor twice, and hold the GIL meanwhile.
+    The safetensors library gives only a copy, and holds the GIL while it makes that.
     """
     contents = {name: owner for owner, state in shard.items() for name in state}
     tensors = {name: dense(shard[owner][name]).contiguous() for name, owner in contents.items()}

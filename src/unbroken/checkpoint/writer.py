@@ -298,6 +298,7 @@ class Writer:
     def _report(self, attempt: _Attempt) -> None:
         """Several threads report. The lock keeps an older report from overtaking a newer one."""
         with self._changed:
+            is_copying = attempt.held.reads_the_state or attempt.is_fetching  # Read first, to miss no last copy.
             holdings = attempt.held.holdings()
             self._send(
                 Writing(
@@ -309,7 +310,7 @@ class Writer:
                     tries=attempt.tries,
                     refusals=attempt.refusals,
                     holdings=holdings,
-                    is_copying=attempt.held.reads_the_state or attempt.is_fetching,
+                    is_copying=is_copying,
                     state=attempt.state if holdings else StateHashes(),
                     opened=attempt.opened,
                 )

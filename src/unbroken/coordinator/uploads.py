@@ -120,10 +120,14 @@ class Uploads:
         plan: dict[str, list[tuple[ShardId, Shard]]] = {}
         for name, group in self._groups.items():
             holders = list(group.held)
+            # Hosts that came together often go together, so those that came later are the better witnesses.
+            later = [holder for holder in holders if not any(one.own_count for one in self.holders[holder])]
             witnesses = Counter(index for holder in holders for index in group.witnessed.get(holder, ()))
             for index in sorted(group.every - group.unwritten):
                 if (lacking := min(_WITNESSES, len(holders)) - witnesses[index]) > 0:
-                    others = [holder for holder in holders if index not in group.witnessed.get(holder, ())]
+                    others = [holder for holder in later if index not in group.witnessed.get(holder, ())]
+                    if len(others) < lacking:
+                        others = [holder for holder in holders if index not in group.witnessed.get(holder, ())]
                     for turn in range(lacking):  # Far apart, since neighbours often share a host.
                         holder = others[(index + turn * len(others) // lacking) % len(others)]
                         plan.setdefault(holder, []).append(((name, index), self.written[name, index]))
