@@ -16,9 +16,9 @@ from itertools import compress, count
 from unbroken.comm.messages import Holding, Shard, ShardId, Writing
 from unbroken.numerics.digests import keyed
 
-_WITNESSES = 8
-"""If a third of the hosts go at once, one written shard in 6,500 is forgotten, and has to be written again."""
-_SHARDS_AT_A_TIME = 64
+_WITNESSES = 10
+"""If a third of the hosts go at once, one written shard in 59,000 is forgotten, and must be written again."""
+_SHARDS_AT_A_TIME = 16
 """Of each group. A worker that has copied so many is told anew which shards are needed most."""
 
 
@@ -34,6 +34,9 @@ class _Group:
     """By holder."""
     witnessed: dict[str, set[int]] = field(default_factory=dict)
     """By worker, the written shards that it reports."""
+
+    def lacked_by(self, worker: str) -> set[int]:
+        return self.unwritten.difference(self.held.get(worker, ()))
 
     def held_by_nobody(self, indices: set[int], but: str = "") -> set[int]:
         for worker, held in self.held.items():
@@ -134,44 +137,38 @@ class Uploads:
         return plan
 
     def plan_copies(self, workers: Iterable[str]) -> Iterator[tuple[str, str, tuple[ShardId, ...]]]:
-        """For each of `workers` that lacks shards: that worker, a holder to copy from, and those shards.
+        """For each of `workers` that lacks unwritten shards: that worker, a holder to copy from, and those shards.
 
-        A worker that holds nothing joins the group that has the most unwritten shards for each holder. It copies the
-        written shards too. If their witnesses are lost with the coordinator, the successor must write them again.
+        A worker that holds nothing joins the group that has the most unwritten shards for each holder.
         """
         groups = {name: group for name, group in self._groups.items() if group.unwritten and group.held}
         holders = Counter({name: len(group.held) for name, group in groups.items()})
         for worker in (worker for worker in workers if worker not in self._copying and groups):
             own = [name for name, group in groups.items() if worker in group.held]
-            names = [name for name in own if self._lacks(worker, name)]
+            names = [name for name in own if groups[name].lacked_by(worker)]
             if not own:
                 names = [max(groups, key=lambda name: len(groups[name].unwritten) / holders[name])]
                 holders.update(names)
-            if names and (source := self._source_for(worker, names[0])):
+            if names and (source := self._source_for(worker, groups[names[0]])):
                 offered = [holding.group for holding in self.holders[source] if not own or holding.group in own]
                 yield worker, source, tuple(shard for name in offered for shard in self._to_copy(worker, source, name))
 
-    def _lacks(self, worker: str, name: str) -> frozenset[int]:
-        """The shards of which it has no copy, and does not know that they are written."""
-        group = self._groups[name]
-        return group.every.difference(group.held.get(worker, ()), group.witnessed.get(worker, ()))
-
-    def _source_for(self, worker: str, name: str) -> str | None:
+    def _source_for(self, worker: str, group: _Group) -> str | None:
         """The holders take turns, so that none has to send much, and one that does not answer holds nothing up."""
-        lacking, held = self._lacks(worker, name), self._groups[name].held
-        holders = [holder for holder in held if holder not in self._copying] or list(held)
+        lacking, holders = group.lacked_by(worker), list(group.held)
         self._turns += 1
-        in_turn = (holders[(self._turns + offset) % len(holders)] for offset in range(len(holders)))
-        return next((holder for holder in in_turn if not lacking.isdisjoint(held[holder])), None)
+        first = keyed(self._turns) % len(holders)
+        for wanted in (lacking & group.orphans, lacking):
+            for holder in holders[first:] + holders[:first] if wanted else ():
+                if not wanted.isdisjoint(group.held[holder]):
+                    return holder
+        return None
 
     def _to_copy(self, worker: str, source: str, name: str) -> list[ShardId]:
-        """Orphans come first, since they can be uploaded at once, and written shards last.
-
-        In a large group no worker may get far, so each begins with another shard of each kind.
-        """
+        """Orphans come first, since they can be uploaded at once. In a large group, each worker begins with another."""
         group, indices = self._groups[name], list[int]()
-        lacking = self._lacks(worker, name) & group.held[source]
-        for kind in (lacking & group.orphans, (lacking & group.unwritten) - group.orphans, lacking - group.unwritten):
+        lacking = group.lacked_by(worker) & group.held[source]
+        for kind in (lacking & group.orphans, lacking - group.orphans):
             if ordered := sorted(kind):
                 first = keyed(worker) % len(ordered)
                 indices += ordered[first:] + ordered[:first]
