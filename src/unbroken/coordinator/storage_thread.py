@@ -30,7 +30,7 @@ from unbroken.coordinator.effects import (
     RecordEvidence,
 )
 from unbroken.coordinator.evidence import missing_from
-from unbroken.coordinator.evidence_thread import EvidenceThread
+from unbroken.coordinator.pruning_thread import PruningThread
 from unbroken.errors import Damaged, Refused, UnbrokenError, WentBack, vital
 from unbroken.events import Event, Evicted, Failed, LaidOut, Pins, Stepped
 
@@ -80,7 +80,7 @@ class StorageThread:
         self._cleaning = threading.Lock()
         self._latest_clean_up = CleanUp(SequenceNumber(0, 0), 0)
         self._stored_checks: tuple[OpenChecks, ...] = ()
-        self.evidence = EvidenceThread(FencedStore(self._clean_up_ledger), lambda: self._logged)
+        self.old_evidence = PruningThread(FencedStore(self._clean_up_ledger), lambda: self._logged)
         self._watchdog = StoreWatchdog(store, coordinator.config.deadline, self._report_silence)
         self._thread = threading.Thread(target=vital, args=(self._run,), name="storage", daemon=True)
         self._thread.start()
@@ -109,7 +109,7 @@ class StorageThread:
 
     def clean_up(self, request: CleanUp) -> None:
         self._latest_clean_up = request
-        self.evidence.prune()
+        self.old_evidence.prune()
         self._clean_up_due.set()
 
     def flush(self) -> threading.Event:
@@ -150,7 +150,7 @@ class StorageThread:
                     return None
             except StoreError as error:
                 if isinstance(error, NoRoom):
-                    self.evidence.make_room()
+                    self.old_evidence.make_room()
                 if isinstance(error, NoRoom) and any(isinstance(request, CommitCheckpoint) for request in requests):
                     self._clean_up_due.set()  # The coordinator asks for none while it waits for a commit.
                 self._post(partial(self._coordinator.store_failed, error))

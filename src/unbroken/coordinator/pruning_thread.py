@@ -13,12 +13,12 @@ _PAUSE_SECONDS = 1.0
 """After making room. The writes that were refused are tried again meanwhile."""
 
 
-class EvidenceThread:
+class PruningThread:
     def __init__(self, store: Store, reached: Callable[[], int]) -> None:
         """`reached` gives the run's latest step."""
         self._pruner, self._reached = EvidencePruner(store), reached
         self._is_due, self._lacks_room = threading.Event(), False
-        threading.Thread(target=vital, args=(self._run,), name="evidence", daemon=True).start()
+        threading.Thread(target=vital, args=(self._run,), name="pruning", daemon=True).start()
 
     def prune(self) -> None:
         self._is_due.set()
