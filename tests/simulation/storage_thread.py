@@ -16,7 +16,7 @@ from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import history_log, read_recorded_results
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.timeouts import ReadThreads, RepeatingStore, request_seconds
-from unbroken.comm.messages import SequenceNumber, timeline_of
+from unbroken.comm.messages import Permit, SequenceNumber, timeline_of
 from unbroken.comm.settings import KEPT
 from unbroken.coordinator.effects import (
     CleanUp,
@@ -211,6 +211,9 @@ class StorageThread:
             with suppress(WentBack):
                 attempts.commit(ledger, commit.manifest, commit.seq, attempts.Retention(KEPT, [self._horizon]))
 
+        # A successor adopts an attempt that still has its writers. Only without them does it abort the attempt.
+        for worker in self._leader.run.workers.values() if storage.world.chance(0.75) else ():
+            worker.trainer.writer.permit(Permit(commit.seq, 0, None))
         storage.holds_a_commit = False
         storage.delayed.append(finish)
         self._leader.kill()

@@ -14,7 +14,7 @@ from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.checkpoint import catalog, shards
 from unbroken.checkpoint.held_shards import HeldShards
-from unbroken.comm.settings import Cadence
+from unbroken.comm.settings import KEPT, Cadence
 from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.effects import Send
 from unbroken.plan.layout import LayoutConfig
@@ -128,3 +128,12 @@ def test_a_run_warns_that_a_save_is_overdue_although_each_attempt_is_young(seed:
     run.churn(every=3 * DEADLINE, rounds=5)
     warnings = [event.message for event in run.events(events.Warned) if "has been due for" in event.message]
     assert not run.events(events.Saved) and len(warnings) >= 2
+
+
+def test_checkpoints_outlive_their_writers_in_a_store_that_refuses_deletes(seed: int, monkeypatch: Any) -> None:
+    """The capacity check lets the store overflow only for an attempt whose clean-up has failed."""
+    run = SlowRun(seed, monkeypatch.setattr, hosts=3, seconds=12)
+    run.declare("refuse_deletes")
+    run.run.storage.deletes = False
+    run.churn(every=25, rounds=8)
+    assert run.world.paths["saved in a store that cannot be cleaned up"] and len(run.events(events.Saved)) > KEPT + 1

@@ -57,7 +57,7 @@ def go_wrong_in_step_9(machine: str, monkeypatch: pytest.MonkeyPatch) -> None:
 def test_runs_with_wrong_hosts_end_and_report_no_wrong_bit() -> None:
     """The last two have a tied weight that outvotes one side, and a side that wins against another wrong host."""
     paths = Counter[str]()
-    for result in map(simulate, [*WRONG_HOSTS[:60], WRONG_HOSTS[83], WRONG_HOSTS[442], WRONG_HOSTS[1039]]):
+    for result in map(simulate, [*WRONG_HOSTS[:60], *(WRONG_HOSTS[index] for index in (83, 129, 442, 1039))]):
         assert not result.check, str(result)
         paths += result.paths
     assert all(paths[path] for path in ("wrong update alone", "wrong sum beside another host", "fault: kill_host"))

@@ -328,12 +328,7 @@ def test_a_hiccup_that_begins_at_the_end_of_an_election_evicts_nobody(stages: in
         assert not script.evicted()
 
 
-_STILL_EVICTED = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/hiccup-at-the-end-of-an-election.md"
-)
-
-
-@pytest.mark.parametrize("seed", [0, pytest.param(1, marks=_STILL_EVICTED), 2])
+@pytest.mark.parametrize("seed", JITTERS)
 def test_nor_does_it_if_the_election_is_held_back_a_little(seed: int) -> None:
     expect_no_eviction_for_a_hiccup(seed, 0.35)
 

@@ -114,7 +114,6 @@ def test_the_invariants_hold_in_a_sample_that_reaches_the_required_paths(
         ("lose_store", "resigned because it lacks the store", 0.05),
         ("hang_store", "warning: cannot write", 0.2),
         ("hang_store", "resigned because it lacks the store", 0.05),
-        ("refuse_deletes", "saved in a store that cannot be cleaned up", 0.03),
         ("hold_commit", "a lost coordinator's checkpoint aborted", 0.1),
         ("raise_once", "a transient error in a layer", 0.2),
         ("lose_mount", "evicted: errors keep recurring", 0.4),

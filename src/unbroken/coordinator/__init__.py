@@ -11,7 +11,7 @@
     balancer/         worker speeds, micro-batch quotas and better layouts
     recovery.py       how the run continues after a fault, with repair.py and restore.py
     blame.py          which hosts are left out for their faults; failure_counter.py decides when the job is to blame
-    checkpointing.py  when a checkpoint is written and committed
+    checkpointing.py  when a checkpoint is written and committed; uploads.py says who writes which shard
 
 server.py runs them in a process. It adds sockets (dispatcher.py), the store (storage_thread.py) and etcd (lease.py).
 """
