@@ -92,7 +92,7 @@ PHASES = {
     "decided": Point(
         "unbroken.worker.protocol:WorkerProtocol", "obey", lambda _, command: getattr(command, "decision", None)
     ),
-    "applying": Point("torch.optim:AdamW", "step", after=True),
+    "applying": Point("unbroken.numerics.update.sealed:SealedUpdate", "_step_optimizers", after=True),
     "copying": Point("unbroken.checkpoint.writer:Writer", "save"),
     "saving": Point("unbroken.checkpoint.writer", "write_shard", after=True),
     "quiescing": Point("unbroken.worker.trainer:Trainer", "_leave_stage"),

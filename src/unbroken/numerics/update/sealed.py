@@ -83,9 +83,7 @@ class SealedUpdate:
             ):
                 if rate is not None:
                     self._set_rate(rate)
-                with self._guard(), self._hiding_sparse_stand_ins() if self._stand_ins else nullcontext():
-                    for optimizer in self.optimizers:
-                        optimizer.step()
+                self._step_optimizers()
             self.step_schedulers(number)
             if self.runs_job_code:
                 self._clear_gradients(number)
@@ -236,6 +234,11 @@ class SealedUpdate:
 
     def _guard(self, allows_draws: bool = False) -> AbstractContextManager[object]:
         return guarded(allows_draws) if self._stand_ins else nullcontext()
+
+    def _step_optimizers(self) -> None:
+        with self._guard(), self._hiding_sparse_stand_ins() if self._stand_ins else nullcontext():
+            for optimizer in self.optimizers:
+                optimizer.step()
 
     def _set_rate(self, rate: float) -> None:
         for optimizer in self.optimizers:
