@@ -50,6 +50,12 @@ def test_a_bad_checkpoint_gets_one_message_and_nothing_is_written(
     assert contents(tmp_path) == before and not (tmp_path / "fork").exists()
 
 
+def test_a_host_that_is_refused_leaves_no_directory(forks: Forks, tmp_path: Path) -> None:
+    flip_a_bit(parent := forks.parent(tmp_path / "parent"))
+    refused = unbroken("run", JOB, "--dir", tmp_path / "new" / "fork", "--init-from", parent, status=2)
+    assert "does not match its checksum" in refused.errors and not (tmp_path / "new").exists()
+
+
 def test_a_flag_that_does_not_fit_the_directory_is_refused(forks: Forks, tmp_path: Path) -> None:
     parent, other = forks.parent(tmp_path / "parent"), forks.parent(tmp_path / "other", optimizer="own")
     forks.reference(fork := tmp_path / "fork", "--init-from", parent)

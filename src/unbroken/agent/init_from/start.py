@@ -53,8 +53,10 @@ def _is_within(directory: str, parent: str) -> bool:
 
 
 def _remove_if_empty(folders: list[Path]) -> None:
-    """So that a fork which is refused leaves nothing behind."""
+    """So that a fork which is refused leaves nothing behind. `folders` has --dir, and then those above it."""
     with suppress(OSError):
+        if len(entries := list(folders[0].iterdir())) == 1:  # The check of the store leaves its folder of drafts.
+            entries[0].rmdir()
         for folder in folders:
             folder.rmdir()
 
