@@ -12,7 +12,7 @@ from tests.support.harness import sets, unbroken
 from tests.support.inprocess import load, path, probe, train
 from unbroken.errors import Refused
 from unbroken.exports import load_export
-from unbroken.numerics.batch_hashes import contents_digest
+from unbroken.numerics.update.frozen import outline
 
 
 def exported(forms: str, folder: Path) -> tuple[nn.Sequential, list[str], str]:
@@ -99,9 +99,9 @@ def test_it_may_hold_a_constant_that_a_checkpoint_cannot() -> None:
 
 
 def test_an_attribute_that_is_added_later_counts_as_a_change() -> None:
-    before = contents_digest(box := Box())
+    before = outline(box := Box(), all_attributes=True)
     box.gain = 0.5
-    assert contents_digest(box) != before
+    assert outline(box, all_attributes=True) != before
 
 
 class Box:

@@ -4,7 +4,6 @@ Runs have stored these hashes, so they must not change.
 """
 
 from collections.abc import Iterator, Mapping, Set
-from contextlib import suppress
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 
 import numpy
@@ -50,13 +49,6 @@ def part_hashes(value: object, name: str) -> dict[str, int]:
     else:
         return {name: batch_hash(value)}
     return {full: hashed for part, item in parts.items() for full, hashed in part_hashes(item, part).items()}
-
-
-def contents_digest(value: object) -> str:
-    """Of all that `pickle` would store. Empty if that cannot be read."""
-    with suppress(*_UNHASHABLE):
-        return _Deep()(value)
-    return ""
 
 
 def example_digest(value: object) -> str:

@@ -19,8 +19,7 @@ from unbroken.numerics.digests import Digests
 from unbroken.numerics.extra_state import ExtraState
 from unbroken.numerics.input_use import InputUses
 from unbroken.numerics.layer_state import LayerState, Trainable, hash_states
-from unbroken.numerics.names import BUILDING, layer_name
-from unbroken.numerics.names import describe_state as describe_state
+from unbroken.numerics.names import BUILDING, describe_state, layer_name
 from unbroken.numerics.planned_optimizer import plain_names, plan_of
 from unbroken.numerics.rate_hashes import CarriedRates, RateHashes
 from unbroken.numerics.state import State

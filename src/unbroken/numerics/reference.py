@@ -7,7 +7,8 @@ from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.batches import data_order
 from unbroken.numerics.digests import Digests
 from unbroken.numerics.evaluation import Evaluation
-from unbroken.numerics.model import Model, describe_state
+from unbroken.numerics.model import Model
+from unbroken.numerics.names import describe_state
 from unbroken.numerics.step import Step
 from unbroken.numerics.step_result import StepResult, combine_step_stats, evaluation_loss, nondeterminism_error
 

@@ -18,7 +18,8 @@ from unbroken.events import Saved, Stepped
 from unbroken.numerics.calls import open_job
 from unbroken.numerics.digests import Digests, model_hash
 from unbroken.numerics.job_file import JobFile
-from unbroken.numerics.model import Model, describe_state, empty_model
+from unbroken.numerics.model import Model, empty_model
+from unbroken.numerics.names import describe_state
 from unbroken.numerics.planned_optimizer import with_plan
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.numerics.reference import build_whole, train

@@ -7,7 +7,8 @@ from unbroken.comm.messages import StateHashes
 from unbroken.errors import UnbrokenError
 from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.evaluation import Evaluation
-from unbroken.numerics.model import Model, describe_state
+from unbroken.numerics.model import Model
+from unbroken.numerics.names import describe_state
 from unbroken.numerics.samples import Sampler
 from unbroken.numerics.step import Step
 from unbroken.numerics.step_result import StepResult

@@ -12,7 +12,8 @@ from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.digests import combine
 from unbroken.numerics.evaluation import Evaluation
 from unbroken.numerics.layer_state import LayerState, ties_as_built
-from unbroken.numerics.model import Model, describe_state
+from unbroken.numerics.model import Model
+from unbroken.numerics.names import describe_state
 from unbroken.numerics.samples import Named, PassSample, Sample, Sampler, UpdateSample, tensors_of
 from unbroken.numerics.state import State
 from unbroken.numerics.step import Step
