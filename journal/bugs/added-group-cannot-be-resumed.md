@@ -8,6 +8,6 @@ Severity: lost work. Status: fixed.
 
 **Fix.** They are saved once they differ from those that the optimizer began with.
 
-**Test.** `tests/checkpoint/test_optimizer_state.py::test_a_new_or_a_used_optimizer_resumes_with_the_same_bits`
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** An earlier checkpoint with an added group lacks its members, and is refused with that reason.

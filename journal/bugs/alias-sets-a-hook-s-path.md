@@ -10,6 +10,6 @@ Severity: security. Status: fixed.
 
 **Fix.** An alias of a plain value is ignored, and rebuilt values are checked too. Objects that all layers share are never restored. If a hook's attribute began as an absolute path or a `Path`, no string is saved or restored there. Other strings remain the writer's to choose, as SECURITY.md says.
 
-**Test.** `tests/checkpoint/test_held_state.py::test_an_alias_cannot_make_a_key_into_a_path`, `tests/checkpoint/test_held_state.py::test_a_writer_of_the_store_cannot_give_a_hook_a_path`
+**Test.** `tests/checkpoint/test_optimizer_state.py::test_a_forged_checkpoint_gives_an_optimizer_nothing_that_its_code_does_not_name`
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Severity: crash or hang. Status: fixed.
 
 **Fix.** It counts as done from the start.
 
-**Test.** `tests/preflight/test_other_layers.py::test_a_confined_trial_may_collect_a_pool_s_tasks_as_they_complete`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** None.

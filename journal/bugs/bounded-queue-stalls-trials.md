@@ -10,6 +10,6 @@ Severity: crash or hang. Status: fixed.
 
 **Fix.** In a trial, `put` does nothing.
 
-**Test.** `tests/preflight/test_other_layers.py::test_a_confined_trial_may_call_torch_save_and_fill_a_queue`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ these could replace a function that `step` calls, along with its arguments. Any 
 
 **Fix.** A dtype must be one. A class must be an enum, a named tuple, or defined outside the standard library and installed packages. An attribute that holds an absolute path, a path that leaves the working directory, or the name of a file of code is neither saved nor restored.
 
-**Test.** `tests/checkpoint/test_optimizer_state.py::test_a_forged_checkpoint_gives_an_optimizer_no_function_library_object_or_path`
+**Test.** `tests/checkpoint/test_optimizer_state.py::test_a_forged_checkpoint_gives_an_optimizer_nothing_that_its_code_does_not_name`
 
 **Cost.** A library's own subclass of `dict` or `list` comes back as a plain one, and the preflight refuses the job if that matters. A run stops if an update changes an attribute to such a path only late.

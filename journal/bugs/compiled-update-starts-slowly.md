@@ -10,6 +10,6 @@ Severity: broken promise. Status: fixed.
 
 **Fix.** Those trials run in eager mode. They compare miniatures only with each other.
 
-**Test.** `test_late_trials_compile_nothing_and_reach_no_helper` in `tests/preflight/test_other_layers.py`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** None. Two costs of the trials remain: a hook that waits for the network there takes up to 20 s for each trial, and a scheduler whose step takes longer the later it is added 28 s to the start of a million steps.

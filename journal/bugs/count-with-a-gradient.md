@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** The job is refused if the count has a gradient for the last layer's weights. If it has one only for that layer's inputs, it may be a mask that travels with the activations, so the preflight warns.
 
-**Test.** `test_the_preflight_refuses_only_what_acts_within_the_run` in `tests/preflight/test_other_layers.py`.
+**Test.** `tests/preflight/test_preflight.py::test_a_count_that_depends_on_the_weights_must_be_detached`
 
 **Cost.** Such a run resumes only once the job detaches the count, which keeps its bits.

@@ -8,6 +8,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** Twins have their own names, a rate that is not 0, and huge gradients. Updates of miniatures under one optimizer for the whole model are compared with those under one for each layer, at three sizes of gradient. If updates draw random numbers, the number of parameters that move is compared. Since an independent audit showed that a little dithering hid any other difference, so are the weights, against the spread between two seeds. Spot checks no longer skip optimizers with hooks.
 
-**Test.** `tests/preflight/test_whole_optimizer.py::test_what_would_differ_from_the_plain_loop_is_refused`
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** The preflight takes up to about three seconds more for an optimizer that is not PyTorch's own. Those are seconds of processor time, so a busy host makes the same trials as the others.

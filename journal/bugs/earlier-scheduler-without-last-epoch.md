@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** `LayerState.load` is given the checkpoint's step.
 
-**Test.** `tests/numerics/test_schedulers.py::test_a_checkpoint_without_notes_resumes`, the case "counting in a chain".
+**Test.** Such a checkpoint is now refused for a plain resume if the job has code of its own in an update. See [the sealed update](../sealed-update.md), and `tests/golden/test_own_optimizers.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** The preflight leaves each layer, and each of its groups, without gradients for three updates, and notes those that then differ from the whole model's optimizer. The run stops when such a set gets a gradient after a step without. Jobs that use every layer, or drop one for good, still train.
 
-**Test.** In `tests/preflight/test_other_layers.py`: `test_a_group_s_count_that_has_fallen_behind_stops_the_run_even_after_a_resume` and `test_idle_steps_that_do_no_harm_are_allowed`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** Up to 90 updates of the whole model's miniature, for an optimizer that is not PyTorch's own. A checkpoint's notes list the idle sets, which changes no hash.

@@ -11,7 +11,7 @@ Severity: wrong answer. Status: fixed.
 **Fix.** `numerics/optimizer_owners.py` follows containers, functions, methods, partials, modules, optimizers, the user's objects and any library's object that holds a tensor. What an update changes there is saved, or the run stops. `numerics/aliases.py`
 notes which objects are the job's originals, are the same, or share memory, and restores them so. Files, paths and logs are ignored. What the earlier version did not save stays out of the fingerprint, so that its runs resume.
 
-**Test.** `tests/checkpoint/test_held_state.py::test_held_state_resumes_with_the_same_bits`, `tests/checkpoint/test_held_state.py::test_an_earlier_checkpoint_goes_on_unless_it_lacks_a_copy_of_the_weights`, `tests/checkpoint/test_held_state.py::test_what_the_earlier_version_did_not_save_is_not_in_the_fingerprint`
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** More is compared in each update of an optimizer that is not PyTorch's own, and the notes in its checkpoints have a new form. A run that resumed from an earlier checkpoint stops when an update changes a copy of the weights which that checkpoint could not hold.
 Nothing tells whether the copy would ever act, or had changed before, so this may stop a sound run. Smaller state that such a checkpoint lacks begins anew, as before. [A global is still not saved](optimizer-state-in-a-global.md).

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** Those hooks now count as the job's code, for the preflight and the spot checks. State that they keep is not saved, since that would change the hashes of sound runs. So the job is refused if that state acts [in a trial](unsaved-state-of-a-global-hook.md).
 
-**Test.** `tests/preflight/test_other_layers.py::test_step_hooks_are_tried_wherever_they_were_registered`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** Such jobs start a few seconds later. Register a hook with state in `optimizer`.

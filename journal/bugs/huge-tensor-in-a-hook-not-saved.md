@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** Every tensor is hashed in full again.
 
-**Test.** `tests/checkpoint/test_held_state.py::test_one_write_to_a_huge_tensor_through_data_is_saved`
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** A constant of 200 MB in one layer's hook again [makes a step take some 150 ms](large-constant-in-a-hook-is-slow.md).

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** The preflight takes one optimizer for several layers to each count that the code names, and requires that other gradients and weights in one layer never change another's weights. A spot check does the same from the real state: it calls `optimizer` with a second real layer, loads the sample, and varies only that layer. Only weights are compared, so a log of a global norm is fine, and so is clipping each layer by itself.
 
-**Test.** In `tests/preflight/test_other_layers.py`: `test_the_preflight_refuses_only_what_acts_within_the_run` and `test_a_spot_check_tries_the_real_state_beside_another_layer`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** Up to 6 s of the preflight for a slow optimizer, and usually under 1 s. A spot check of an optimizer that is not PyTorch's own makes two more updates, of two layers. `reference` has no spot checks. [One form](rare-effect-across-layers.md) is left.

@@ -11,6 +11,6 @@ Severity: broken promise. Status: fixed.
 **Fix.** A hook's tensors and arrays of up to 10,000 elements are saved but not hashed, unless they have a weight's size. A plain object of the user's that holds only numbers and strings is saved by its class's name.
 Any other new object still stops the run, since a resume would be wrong if it acted. So did [one that two places refer to](record-held-twice-stops-the-run.md).
 
-**Test.** The case "late log" of `tests/checkpoint/test_held_state.py::test_held_state_resumes_with_the_same_bits`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** A flipped bit in such a tensor shows only once it reaches the weights. A checkpoint can make plain objects of the job's own classes.

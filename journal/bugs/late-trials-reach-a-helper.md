@@ -10,6 +10,6 @@ Severity: broken promise. Status: fixed.
 
 **Fix.** They keep only the pipe for their own results.
 
-**Test.** `test_late_trials_compile_nothing_and_reach_no_helper` in `tests/preflight/test_other_layers.py`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** A trial is left out if the update needs an answer from such a helper.

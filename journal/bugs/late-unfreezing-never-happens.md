@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** A miniature of the whole model, with its scheduler, is taken to each count that the job's code names (`preflight/checks/other_layers.py`). The job is refused if such a layer then moves. If that trial saw no new group at all, the run also stops when an update adds a group with none of its own layer's parameters (`numerics/lone_updates.py`).
 
-**Test.** In `tests/preflight/test_other_layers.py`: `test_the_preflight_refuses_only_what_acts_within_the_run` and `test_a_group_that_no_trial_saw_added_stops_the_run`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** Up to 3 s of the preflight, for a job with such a layer. [One form](rare-effect-across-layers.md) is left.

@@ -14,6 +14,6 @@ An optimizer that kept a list by position then failed at step 1 with a traceback
 The updates of a function that goes by its first name are not compared with the whole model's, on purpose. It is written for one layer at a time, so it means the plain loop with an optimizer for each layer, and it trains as that
 does even if it counts its parameters (`test_an_optimizer_that_chooses_by_its_layer_may_also_count_the_layer_s_parameters`). The comparison would refuse that sound job.
 
-**Test.** `tests/preflight/test_whole_optimizer.py::test_a_recipe_trains_as_in_the_plain_loop`, `tests/golden/test_older_runs.py`, `tests/preflight/test_whole_optimizer.py::test_an_optimizer_may_choose_by_its_layer`
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** Building a layer makes the whole model's optimizer, which takes 0.12 s with 744 groups. The preflight does that about a dozen times for each layer. Up to 64 empty groups are kept and hashed.

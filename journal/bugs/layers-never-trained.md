@@ -8,6 +8,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** The preflight compares each layer's optimizer with one for the whole model, on stand-ins with no memory. If they differ, each layer gets its part of the whole model's (`numerics/planned_optimizer.py`). If the job has none for the whole model, a layer with an empty list is refused.
 
-**Test.** `tests/preflight/test_whole_optimizer.py::test_a_recipe_trains_as_in_the_plain_loop`, `tests/preflight/test_whole_optimizer.py::test_what_would_differ_from_the_plain_loop_is_refused`, `tests/golden/test_older_runs.py`
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** Such a job's layers are probed twice, and its earlier runs are refused.

@@ -8,6 +8,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** The job is refused if trial updates show that the rate has no effect on a held group. A holder that passes the rate on in `step` still trains, and so does a constant rate.
 
-**Test.** `tests/preflight/test_whole_optimizer.py::test_learning_rate_must_reach_the_optimizers_that_one_holds`
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** None.

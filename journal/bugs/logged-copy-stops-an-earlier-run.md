@@ -11,6 +11,6 @@ Severity: lost work. Status: fixed.
 **Fix.** The preflight overwrites a miniature's copies with 0, with 10,000 and with NaN, before the updates [at which the code may act](optimizer-state-in-a-global.md). If no weight changes, and those updates have run all of the job's code that loads a value, a checkpoint may lack the copies.
 A hook with a branch that no trial takes still stops the run, on purpose: that branch may roll the weights back.
 
-**Test.** `tests/checkpoint/test_held_state.py::test_an_earlier_checkpoint_may_lack_a_copy_that_is_only_logged`
+**Test.** Such a checkpoint is now refused for a plain resume if the job has code of its own in an update. See [the sealed update](../sealed-update.md), and `tests/golden/test_own_optimizers.py`.
 
 **Cost.** The logged average begins anew at that resume, as it did in the earlier version. A job with such copies has one more process for each of the first three layers of a kind.

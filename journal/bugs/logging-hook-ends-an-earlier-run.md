@@ -10,6 +10,6 @@ Severity: lost work. Status: fixed.
 
 **Fix.** The preflight takes each such attribute away before each update of a miniature, at the start and around a round count. If no hash changes, a checkpoint may lack it. [A copy that is carried on has a fix of its own](logged-copy-stops-an-earlier-run.md).
 
-**Test.** `tests/checkpoint/test_held_state.py::test_an_earlier_checkpoint_goes_on_unless_it_lacks_a_copy_of_the_weights`, the cases "ratio" and "rewind".
+**Test.** Such a checkpoint is now refused for a plain resume if the job has code of its own in an update. See [the sealed update](../sealed-update.md), and `tests/golden/test_own_optimizers.py`.
 
 **Cost.** Up to 14 more trial updates for each such attribute. If the last update's copy acts only at a count that no trial has, and that is the first step after an earlier version's checkpoint, its loss goes unnoticed, as in that version.

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** If that trial fails, the run watches for new groups. The trial of idle steps uses no false count, so it is no longer confined.
 
-**Test.** `tests/preflight/test_other_layers.py::test_nor_does_it_switch_off_what_the_run_watches_for`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** One more process in the preflight, for an optimizer of the user's. A job with such a hook and a layer in no group is stopped if it adds a group that is empty for some layer.

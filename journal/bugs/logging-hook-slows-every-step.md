@@ -10,6 +10,6 @@ Severity: broken promise. Status: fixed.
 
 **Fix.** A list or dictionary with over 100 small entries is looked at only when the state is saved, sent or spot-checked. A large constant was then only sampled. That [gave wrong bits](huge-tensor-in-a-hook-not-saved.md), and was undone.
 
-**Test.** `tests/checkpoint/test_held_state.py::test_an_update_does_not_copy_a_long_log`, and the case "history" of `test_held_state_resumes_with_the_same_bits`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** A long log is still in every checkpoint, but is not hashed. A large constant in one layer's hook is still hashed twice in each update.

@@ -11,6 +11,6 @@ Severity: wrong answer. Status: fixed.
 **Fix.** Stand-ins have the parameter's class, and its containers, enums, NumPy numbers and tensors (`numerics/marks.py`). Each layer's settings on stand-ins are also compared with those that its real parameters got.
 If they differ, as with a table of parameters, the comparison is made [on real parameters](whole-model-optimizer-missed.md).
 
-**Test.** `tests/preflight/test_whole_optimizer.py::test_a_recipe_trains_as_in_the_plain_loop`, `tests/golden/test_older_runs.py`
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** Such a job's layers are probed twice, and its earlier runs are refused.

@@ -10,6 +10,6 @@ Severity: broken promise. Status: fixed.
 
 **Fix.** A fingerprint does not enter what is saved elsewhere.
 
-**Test.** `tests/checkpoint/test_held_state.py::test_held_state_resumes_with_the_same_bits`, the case "late method".
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** None.

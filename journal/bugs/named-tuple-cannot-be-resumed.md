@@ -8,6 +8,6 @@ Severity: lost work. Status: fixed.
 
 **Fix.** Named tuples and Python's other containers keep their types (`numerics/containers.py`). A trial in which only the resumed optimizer raises refuses the job.
 
-**Test.** `tests/checkpoint/test_optimizer_state.py::test_a_new_or_a_used_optimizer_resumes_with_the_same_bits`, `tests/checkpoint/test_optimizer_state.py::test_state_that_would_not_come_back_is_refused`
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** An earlier run of such a job is refused with the reason. Its weights can be exported.

@@ -17,6 +17,6 @@ A second audit showed that a late timer in whole nanoseconds, or the step of the
 (`tests/preflight/test_whole_optimizer.py::test_a_count_in_a_global_dictionary_is_refused_if_it_would_act_late`). And a worker whose layers all had more than 32 MiB of state had no update checked, without a word. Now its smallest
 is checked if there is memory, and otherwise it warns (`tests/worker/test_trainer.py::test_a_large_update_by_the_user_s_optimizer_is_checked_or_else_reported`).
 
-**Test.** `tests/checkpoint/test_optimizer_state.py::test_a_new_or_a_used_optimizer_resumes_with_the_same_bits`, `tests/checkpoint/test_optimizer_state.py::test_the_run_stops_at_the_update_that_first_changes_what_cannot_be_saved`
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** Constant attributes are hashed twice in each update. An earlier run is refused if such an attribute has an effect.

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** If `torch.nn.init` looks at a stand-in, that counts as a write. The job now trains as in the plain loop.
 
-**Test.** `test_an_orthogonal_initialisation_is_that_of_the_whole_model` in `tests/preflight/test_other_layers.py`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** A run that was begun with the wrong weights cannot be resumed.

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** As in [the loss of held state](held-state-lost-at-resume.md). The preflight no longer leaves out a copy of the weights that updates carry on. If layers share one, it tries a resume at a round count of updates.
 
-**Test.** `tests/checkpoint/test_held_state.py::test_held_state_resumes_with_the_same_bits`, `tests/checkpoint/test_held_state.py::test_a_copy_of_the_weights_that_cannot_be_saved_is_refused`
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** A helper with such a copy is refused if an update makes it, even if it only logs. Make it together with the optimizer.

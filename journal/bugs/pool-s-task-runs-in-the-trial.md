@@ -10,6 +10,6 @@ Severity: crash or hang. Status: fixed.
 
 **Fix.** They run it only when its result is asked for.
 
-**Test.** `tests/preflight/test_other_layers.py::test_a_confined_trial_runs_no_task_that_nobody_waits_for`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Severity: lost work. Status: fixed.
 
 **Fix.** During the preflight's trial updates, what would replace an existing file goes to memory (`preflight/overwrites.py`). That covers calls by the names `open`, `os.replace`, `os.rename` and `torch.save`, and `safetensors.torch`. [Other changes to files](trials-delete-a-hook-s-files.md) remain.
 
-**Test.** `tests/preflight/test_overwrites.py::test_saved_files_are_not_overwritten`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** Up to 64 such files are held in memory while a layer is tried.

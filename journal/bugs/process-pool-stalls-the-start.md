@@ -10,6 +10,6 @@ Severity: crash or hang. Status: fixed.
 
 **Fix.** There, such a pool calls the function in the confined process itself, when the result is asked for. A hook that waits for another process in some other way still costs each trial its 20 s.
 
-**Test.** `tests/preflight/test_other_layers.py::test_a_confined_trial_does_not_wait_for_a_pool_of_processes`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** None.

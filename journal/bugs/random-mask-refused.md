@@ -10,6 +10,6 @@ Severity: broken promise. Status: fixed.
 
 **Fix.** The spread is estimated from how the squares vary among elements, rows and columns, and the sample is pooled over all parameters of one shape.
 
-**Test.** `tests/preflight/test_whole_optimizer.py::test_a_random_mask_is_not_taken_for_a_difference`
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** A difference in the size of random values must be larger to show: about a fifth in a matrix of 64 by 64, and more with a mask.

@@ -10,6 +10,6 @@ Severity: broken promise. Status: fixed.
 
 **Fix.** If only the effects on the parameters differ, 16 seeds are tried. A norm's margin is then at least twice the largest deviation among them, and another effect that varies for a parameter is not compared for it.
 
-**Test.** `tests/preflight/test_whole_optimizer.py::test_a_parameter_that_is_zeroed_at_random_is_not_taken_for_a_difference`
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** Such a job's preflight builds its parameters, cut to 8 million elements, 16 more times. An outcome so rare that no seed shows it can still cause a refusal.

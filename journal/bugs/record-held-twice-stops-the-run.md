@@ -10,6 +10,6 @@ Severity: broken promise. Status: fixed.
 
 **Fix.** The code that restores shared lists and tensors now looks into such records too. An optimizer's own attributes may hold them as well.
 
-**Test.** The cases "one record twice" and "late records" of `tests/checkpoint/test_held_state.py::test_held_state_resumes_with_the_same_bits`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** A checkpoint's aliases may lead into a record.

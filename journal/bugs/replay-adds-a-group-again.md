@@ -10,6 +10,6 @@ Severity: lost work. Status: fixed.
 
 **Fix.** If the groups have changed and the replay fails, it is made once more from the first groups. The checkpoint's come first, since it may be the optimizer that adds a group which the scheduler needs. Existing checkpoints resume.
 
-**Test.** `test_a_restore_gives_the_same_bits` in `tests/preflight/test_other_layers.py`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** Such a restore replays up to twice as many steps.

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** A layer state notes the flags that an update or a scheduler has changed. If there are any, they are hashed, saved, and sent to the checker with the weights.
 
-**Test.** `tests/checkpoint/test_held_state.py::test_held_state_resumes_with_the_same_bits`, `tests/checkpoint/test_held_state.py::test_a_layer_s_weights_say_which_are_frozen_even_if_it_is_built_around_a_tied_one`
+**Test.** `tests/checkpoint/test_optimizer_state.py::test_a_layer_s_weights_say_which_are_frozen_even_if_it_is_built_around_a_tied_one`, and the case "Freezing" of `tests/numerics/test_sealed_update.py`.
 
 **Cost.** None for other jobs. An earlier checkpoint has no trace of the flags, so it still resumes with those that the job begins with.

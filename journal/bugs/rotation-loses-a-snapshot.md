@@ -10,6 +10,6 @@ Severity: lost work. Status: fixed.
 
 **Fix.** That is now 2 s. A file that a live run has written in those seconds [can still be lost](trials-delete-a-hook-s-files.md).
 
-**Test.** `tests/preflight/test_overwrites.py::test_saved_files_are_not_overwritten`, whose files are now 10 s old.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** If a file server's clock is off, trials can leave temporary files behind.

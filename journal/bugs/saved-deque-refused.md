@@ -10,6 +10,6 @@ Severity: broken promise. Status: fixed.
 
 **Fix.** The lengths of saved attributes are not tried.
 
-**Test.** `test_the_preflight_refuses_only_what_acts_within_the_run` in `tests/preflight/test_other_layers.py`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** `torch.save` is discarded as other writes are. A spot check also compares the weights if both of its updates raise.
 
-**Test.** `tests/preflight/test_other_layers.py::test_a_hook_that_fails_when_it_is_confined_hides_no_dependence` and `tests/preflight/test_other_layers.py::test_a_confined_trial_may_call_torch_save_and_fill_a_queue`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** None. A hook that fails before the weights change still hides a dependence from these trials.

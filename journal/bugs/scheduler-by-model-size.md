@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** Those layers are compared too, on stand-ins of the real sizes: at 4,096 steps, and then at samples and at the counts that the code names.
 
-**Test.** `test_the_preflight_refuses_only_what_acts_within_the_run` in `tests/preflight/test_other_layers.py`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** Under a second of the preflight for a quick scheduler that runs the job's code.

@@ -11,6 +11,6 @@ Severity: wrong answer. Status: fixed.
 **Fix.** If a layer's groups have other positions than in the whole model's optimizer, `whole_scheduler.py` compares the schedulers through the job's steps. If they differ, each layer gets its part of the whole model's optimizer, with all groups.
 With over 64 groups, which a layer does not keep, the job is refused. PyTorch's schedulers with equal arguments need no trial. [A limit remains.](scheduler-beyond-its-trials.md)
 
-**Test.** In `tests/numerics/test_schedulers.py`: `test_a_scheduler_may_go_by_the_positions_of_the_whole_model_s_groups`, `test_layers_get_all_groups_only_if_a_rate_depends_on_them` and `test_positions_among_too_many_groups_are_refused`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** Up to some 10 s at the start of such a job, and more if its kinds of group differ. A run whose layers lack the groups is refused at a resume, also if only a larger `steps` makes it need them.

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** Both checks of [late coupling](late-coupling-accepted.md) step the scheduler too. The preflight tries six multiples of each count, since such a scheduler must see several periods.
 
-**Test.** In `tests/preflight/test_other_layers.py`: `test_the_preflight_refuses_only_what_acts_within_the_run` and `test_a_spot_check_tries_the_real_state_beside_another_layer`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** One more short process in the preflight of a job with an `lr_scheduler`. A spot check of a scheduler that is not PyTorch's own makes four more updates.

@@ -10,6 +10,6 @@ Severity: lost work. Status: fixed.
 
 **Fix.** After a replay, the weights and the optimizer are loaded again. Existing checkpoints resume.
 
-**Test.** `test_a_restore_gives_the_same_bits` in `tests/preflight/test_other_layers.py`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** A second copy from memory, beside the replay.

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** They are also watched around a scheduler that runs the job's code. What cannot be saved is ignored there, as before.
 
-**Test.** `test_what_a_scheduler_sets_in_the_optimizer_is_saved` in `tests/preflight/test_other_layers.py`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** If both the optimizer and the scheduler run the job's code, unchanged attributes are compared twice in each step.

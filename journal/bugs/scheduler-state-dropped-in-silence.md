@@ -11,6 +11,6 @@ Severity: wrong answer. Status: fixed.
 **Fix.** Whenever the state is saved or sent, these are compared with what they were at first. Those that changed go into notes, which are not hashed, so a run keeps its hashes.
 If one cannot be written down, a restore builds a new scheduler and steps it through all earlier steps. It is refused if that gives other rates than were saved.
 
-**Test.** In `tests/numerics/test_schedulers.py`: the cases "a deque", "phases" and "counting by itself", and `test_a_checkpoint_without_notes_resumes`.
+**Test.** Such a checkpoint is now refused for a plain resume if the job has code of its own in an update. See [the sealed update](../sealed-update.md), and `tests/golden/test_own_optimizers.py`.
 
 **Cost.** One more small tensor for each scheduler. Stepping again takes some 40 s for each layer and million steps, in a spot check too, and repeats what the scheduler logs. The first resume of an earlier run with a scheduler class of its own does it too.

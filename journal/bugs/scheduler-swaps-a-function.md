@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** A scheduler class of the job's is taken to the counts that its code names. The job is refused if a hook, or a function in the optimizer or its groups, has then changed, and a resume has other bits.
 
-**Test.** `test_the_preflight_refuses_only_what_acts_within_the_run` in `tests/preflight/test_other_layers.py`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** One more short process for each kind of scheduled optimizer. [One form](function-swapped-by-a-gradient.md) is left.

@@ -11,6 +11,6 @@ Severity: wrong answer. Status: fixed.
 **Fix.** A scheduler that takes an item out of a container in one of its attributes goes on with a copy, and the container is filled again. Any other change to something shared is refused: the table of rates is computed with a second scheduler beside the first. [A limit remains.](scheduler-beyond-its-trials.md)
 A checkpoint of an earlier version is refused if such a scheduler, run again, gives other rates than were saved.
 
-**Test.** In `tests/numerics/test_schedulers.py`: the cases "a shared list" and "a shared closure", and `test_a_run_whose_schedulers_took_each_other_s_milestones_is_refused`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** The table takes up to twice as long for each step, if the scheduler runs the job's code.

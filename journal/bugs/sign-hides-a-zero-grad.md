@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** They have both signs, and are also tried as sparse ones.
 
-**Test.** `tests/preflight/test_other_layers.py::test_the_preflight_refuses_only_what_acts_within_the_run`, with the optimizer that accumulates signs.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** None.

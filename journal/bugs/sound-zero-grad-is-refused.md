@@ -10,6 +10,6 @@ Severity: crash or hang. Status: fixed.
 
 **Fix.** It adds in place, and compares only the weights.
 
-**Test.** `tests/preflight/test_other_layers.py::test_the_preflight_refuses_only_what_acts_within_the_run`, with master weights.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** None.

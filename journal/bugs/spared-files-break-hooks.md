@@ -10,6 +10,6 @@ Severity: crash or hang. Status: fixed.
 
 **Fix.** A layer's real first update is not turned aside, and an error in any other only ends a trial. `safetensors.torch` reads the copy. Empty and fresh files count as the trial's own, and links are renamed as usual.
 
-**Test.** The passing tests in `tests/preflight/test_overwrites.py`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** A hook that saves in the first update overwrites its file, as before.

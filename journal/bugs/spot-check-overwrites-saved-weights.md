@@ -10,6 +10,6 @@ Severity: lost work. Status: fixed.
 
 **Fix.** That trial runs in a fork that can change no file, and has no socket or pipe.
 
-**Test.** `test_a_spot_check_lets_no_hook_save_the_other_layer` in `tests/preflight/test_other_layers.py`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** A fork for each such check, with one thread and no compiler. The trial is left out if it fails there, as when a builder needs the network. A checker gives it up once one has slept for a second.

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** That fix was undone, so the run stops at the thaw again.
 
-**Test.** `tests/preflight/test_other_layers.py::test_so_does_a_thaw_into_a_group_that_has_counted_on`. The tester's script stops at the thaw too.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** The sound job of that fix is stopped too.

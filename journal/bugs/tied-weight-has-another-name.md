@@ -8,6 +8,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** Revision 2 gives `optimizer` the name in the earliest layer. Checkpoints keep the other name.
 
-**Test.** `tests/preflight/test_whole_optimizer.py::test_a_recipe_trains_as_in_the_plain_loop`, `tests/golden/test_older_runs.py`
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** An earlier run is refused if the name changes a setting.

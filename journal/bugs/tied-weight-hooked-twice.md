@@ -10,6 +10,6 @@ Severity: broken promise. Status: fixed.
 
 **Fix.** The second call's hooks replace the first's, and a weight that the first call froze is unfrozen before it. A weight that `optimizer` hooks also gets its initial value on every stage, since the hook may keep a mask made from it.
 
-**Test.** `tests/preflight/test_whole_optimizer.py::test_a_tied_weight_has_the_optimizer_s_hook_once_on_every_stage`
+**Test.** `tests/numerics/test_update_rules.py::test_a_tied_weight_s_optimizer_is_the_same_on_every_stage`
 
 **Cost.** A stage that shares such a weight briefly builds the layer that initializes it.

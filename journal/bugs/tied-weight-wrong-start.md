@@ -8,6 +8,6 @@ Severity: crash or hang. Status: fixed.
 
 **Fix.** Unless the optimizer is PyTorch's own, the weight first gets its value from the layer of its first use.
 
-**Test.** `tests/preflight/test_whole_optimizer.py::test_the_optimizer_of_a_tied_weight_sees_its_initial_value_on_every_stage`
+**Test.** `tests/numerics/test_update_rules.py::test_a_tied_weight_s_optimizer_is_the_same_on_every_stage`
 
 **Cost.** Such a stage builds that layer once, and drops it again.

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** They also resume after each count, and compare what new hooks do to a gradient. Only effects count, so a function that logs may be swapped.
 
-**Test.** `test_the_preflight_refuses_only_what_acts_within_the_run` in `tests/preflight/test_other_layers.py`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** One more short process for each kind of layer with such an optimizer. [One form](function-swapped-by-a-gradient.md) is left.

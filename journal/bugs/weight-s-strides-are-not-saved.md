@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** If updates have changed a weight's strides, those are part of the layer's state. A first form kept only the order of the dimensions. An independent tester broke that with 1x1 convolutions, which choose their kernel by the other strides.
 
-**Test.** `tests/preflight/test_other_layers.py::test_a_restore_lays_the_weights_out_as_they_were`, and the test after it.
+**Test.** `tests/checkpoint/test_optimizer_state.py::test_a_restore_lays_the_weights_out_as_they_were`, and the test after it.
 
 **Cost.** One more small tensor in such a job's checkpoints and state hashes. An earlier checkpoint [lacks it](earlier-checkpoint-lacks-state.md).

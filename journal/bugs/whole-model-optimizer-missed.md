@@ -15,6 +15,6 @@ No process may hold a large model, so beyond 8 million elements the real paramet
 A change of values that is made only above some absolute size does not show on cut parameters.
 The calls on the stand-ins then differ, and a warning says that the comparison could not be made. So it does if `optimizer` fails on the cut parameters.
 
-**Test.** `tests/preflight/test_whole_optimizer.py::test_a_recipe_trains_as_in_the_plain_loop`, `tests/preflight/test_whole_optimizer.py::test_what_would_differ_from_the_plain_loop_is_refused`, `tests/preflight/test_whole_optimizer.py::test_a_large_model_is_compared_on_corners_of_its_parameters`
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** For such an `optimizer`, the preflight builds each layer about six more times, and more often if it chooses by layer. Earlier runs that trained wrongly are refused.

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** If `zero_grad` is not PyTorch's, the preflight makes up to 53 updates of a miniature with it, and without. It refuses the job if the weights differ. [One that acts later](zero-grad-that-acts-late.md) remains.
 
-**Test.** `tests/preflight/test_other_layers.py::test_the_preflight_refuses_only_what_acts_within_the_run`.
+**Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
 
 **Cost.** Such a job is refused, even if its plain loop calls the model's `zero_grad`.

@@ -16,6 +16,7 @@ from unbroken.errors import Damaged, Refused
 from unbroken.job import Job
 from unbroken.numerics import reference
 from unbroken.numerics.digests import Digests
+from unbroken.numerics.layer_state import LayerState, Trainable, ties_as_built
 from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.state import DTYPES, State, read_json, write_json
 
@@ -136,3 +137,37 @@ def test_another_shape_or_type_of_an_optimizer_s_tensor_in_a_shard_is_damage(
     store.put("shard", data.replace(was, now))
     with pytest.raises(Damaged, match="does not match its checksum"):
         read_tensors(store, shard)
+
+
+def test_a_restore_lays_the_weights_out_as_they_were(tmp_path: Path) -> None:
+    def strides(model: Model) -> list[tuple[int, ...]]:
+        return [one.parameter.stride() for state in model.layer_states.values() for one in state.trainables]
+
+    hashes(model := empty_model(job := planned(load("across", optimizer="transposes in memory", at=3))), 0, 2)
+    built, early = strides(model), checkpoint(model, tmp_path / "early")
+    hashes(model, 2, 4)
+    resumed = restored(empty_model(job), checkpoint(model, tmp_path / "late"))
+    assert strides(resumed) == strides(model) != built and hashes(resumed, 4, 6) == hashes(model, 4, 6)
+    assert strides(restored(model, early)) == built
+
+
+def test_so_it_does_if_they_differ_only_in_dimensions_of_one_element() -> None:
+    def built() -> LayerState:
+        weight = torch.nn.Parameter(torch.ones(4, 4, 1, 1))
+        return LayerState("0", {"0.weight": weight}, dict, [Trainable("0.weight", weight)], None)
+
+    with (state := built()).switching():
+        state.trainables[0].parameter.data = torch.ones(4, 4, 1, 1).to(memory_format=torch.channels_last)
+    (resumed := built()).load(state.state())
+    assert resumed.trainables[0].parameter.stride() == (4, 1, 4, 4) and resumed.digests() == state.digests()
+
+
+def test_a_layer_s_weights_say_which_are_frozen_even_if_it_is_built_around_a_tied_one() -> None:
+    hashes(model := empty_model(job := planned(load("held", optimizer="Freezing", tied=True))), 0, 4)
+    checker = empty_model(job)
+    for index in range(4):
+        with ties_as_built(checker.layer_states.values()):
+            checker.build(index, at_start=False)
+        for name, state in checker.layer_states.items():
+            state.load_weights(model.layer_states[name].weights())
+    assert all(p.requires_grad == (p.ndim == 1) for layer in checker.layers.values() for p in layer.parameters())

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from tests.device.test_arithmetic import needs_avx2
-from tests.golden.record_own_optimizers import ARCHIVE, CASES, last_hashes, train
+from tests.golden.record_own_optimizers import ARCHIVE, CASES, LATER_STEPS, last_hashes, train
 from tests.golden.test_golden import extracted
 from tests.support.harness import unbroken
 
@@ -27,3 +27,4 @@ def test_a_checkpoint_that_may_lack_state_is_refused_and_can_be_forked(tmp_path:
     refused = train("run", INCOMPLETE, directory, "--workers", 1, status=2)
     assert "--init-from" in refused.errors and not refused.all("step")
     unbroken("export", directory, tmp_path / "weights")
+    assert len(train("reference", INCOMPLETE, tmp_path / "fork", "--init-from", directory).all("step")) == LATER_STEPS

@@ -52,6 +52,11 @@ def test_an_audited_optimizer_drops_its_stand_ins_before_the_first_update(recipe
     assert not any(parameter.is_meta for group in groups for parameter in group["params"])
 
 
+def test_a_layer_does_not_keep_very_many_empty_groups() -> None:
+    reference.build_whole(model := empty_model(planned(load("usual", recipe="layer-wise decay", depth=12))))
+    assert all(len(state.update.groups()) <= len(state.trainables) + 1 for state in model.layer_states.values())
+
+
 def test_a_hook_that_uses_files_is_refused_before_it_touches_one(tmp_path: Path) -> None:
     ways = ["torch", "safetensors", "delete"]
     for way in ways:

@@ -115,3 +115,8 @@ def test_a_gradient_beyond_the_range_of_the_sum_gets_one_warning(command: str, r
     assert len(warnings) == (ratio < 1e-13) and all(
         "50% of the elements of the gradient of 1.weight" in w for w in warnings
     )
+
+
+def test_a_count_that_depends_on_the_weights_must_be_detached() -> None:
+    found = outcomes(path("across"), {count: {"count": count, "steps": 4} for count in ("learnt", "detached")})
+    assert found["learnt"][0] == 2 and "count.detach()" in found["learnt"][1] and found["detached"] == (0, "")
