@@ -3,10 +3,11 @@
 import torch
 
 from unbroken.device.cpu import least_squares
+from unbroken.device.interface import default_device
 
 
 def test_it_is_repeatable_and_solves_a_problem_of_low_rank() -> None:
-    least_squares.install()
+    least_squares.install(default_device().older_bits)
     a, b = torch.randn(40, 20, dtype=torch.float64), torch.randn(40, 3, dtype=torch.float64)
     a[:, 0], solutions = a[:, 1], set()
     for _ in range(100):

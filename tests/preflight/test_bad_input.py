@@ -58,8 +58,7 @@ FAILURES = {
 
 def assert_one_message(done: Command, pattern: str) -> None:
     """`wait` has checked that no process is left."""
-    message = re.sub(r"^Warning: each pass changes calls .*\n", "", done.errors)  # The faulty layer counts its calls.
-    assert message.startswith("unbroken: ") and done.errors.count("unbroken: ") == 1, done.errors
+    assert done.errors.startswith("unbroken: ") and done.errors.count("unbroken: ") == 1, done.errors
     assert re.search(pattern, done.errors, re.DOTALL), done.errors
     assert str(ROOT / "src") not in done.errors and done.errors.count("Traceback") <= 1, done.errors
 

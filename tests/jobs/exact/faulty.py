@@ -49,7 +49,7 @@ class Middle(nn.Module):
         self.register_buffer("seen", torch.zeros(()))
 
     def forward(self, x: Tensor) -> Any:
-        self.calls += 1
+        self.calls += self.fault == "counts"
         fault, gain = self.fault, self.gain
         if fault == "raises at once":
             raise ValueError("a bug of mine")

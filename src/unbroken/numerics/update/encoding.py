@@ -259,7 +259,7 @@ class Decoder:
                 made[number] = nn.Parameter(empty, False) if self._thing(label) is nn.Parameter else empty
                 self.fields.set(made[number], self.named(fields))
             case ["object", label, limit, items, fields] if is_transparent(kind := self._thing(label)):
-                made[number] = new_object(kind, limit)
+                made[number] = new_instance(kind, limit)
                 set_items(made[number], self.items(items))
                 self.fields.set(made[number], self.named(fields))
             case _:
@@ -278,7 +278,7 @@ def new_tuple(kind: Any, items: list[Any]) -> Any:
     return tuple.__new__(kind, items)
 
 
-def new_object(kind: Any, limit: int | None = None) -> Any:
+def new_instance(kind: Any, limit: int | None = None) -> Any:
     """An empty instance. `limit` is a deque's `maxlen`."""
     base = next((one for one in (defaultdict, SimpleNamespace) if issubclass(kind, one)), container_of(kind) or object)
     made = base.__new__(kind)

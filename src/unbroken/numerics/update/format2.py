@@ -21,7 +21,7 @@ from unbroken.numerics.names import describe_state
 from unbroken.numerics.state import State, read_json, unflatten
 from unbroken.numerics.update.audited import is_stock
 from unbroken.numerics.update.contents import attributes_of, items_of, set_attributes, set_items
-from unbroken.numerics.update.encoding import new_object, new_tuple
+from unbroken.numerics.update.encoding import new_instance, new_tuple
 from unbroken.numerics.update.format2_owners import KIND, Owners
 from unbroken.numerics.update.sealed import SealedUpdate
 from unbroken.numerics.update.stock_state import other_optimizer
@@ -156,7 +156,7 @@ class _Reader:
         if issubclass(kind, tuple):
             return new_tuple(kind, content[:-1])
         *items, attributes = [content] if isinstance(content, dict) else content
-        made = new_object(kind)
+        made = new_instance(kind)
         set_items(made, [part for pair in items for part in pair] if isinstance(made, dict) else items)
         set_attributes(made, attributes)
         return made
