@@ -12,6 +12,6 @@ With seed 6000000764, four relays were lost within 5 s, and a worker of one got 
 
 **Fix.** None was attempted.
 
-**Test.** `tests/simulation/test_regressions.py::test_a_seed_with_many_quick_faults_has_only_the_evictions_that_are_owed` is expected to fail.
+**Test.** `tests/simulation/test_regressions.py::test_a_seed_with_many_quick_faults_has_only_the_evictions_that_are_owed` has these seeds. They pass since [the ledger](../ledger.md) made fewer requests to the store, which changed their faults. Nothing was fixed, and no seed that fails now is known yet.
 
 **Cost.** `make simulate` fails at those seeds.

@@ -277,7 +277,6 @@ def test_a_dead_worker_is_reported_although_only_a_frozen_one_knew_of_it(checkpo
     assert {"h0-0-0", "h0-1-0"} <= script.evicted()
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bugs/seeds-with-wrong-evictions.md")
 @pytest.mark.parametrize("seed", [8000000583, 8000002322, 10000001634])
 def test_a_seed_with_many_quick_faults_has_only_the_evictions_that_are_owed(seed: int) -> None:
     assert not (result := simulate(seed)).check, str(result)
