@@ -24,13 +24,14 @@ from unbroken.agent.host import Host, retry_until_available
 from unbroken.agent.launch_search import Glimpse, LaunchSearch, Outcome
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger import Ledger
-from unbroken.checkpoint.ledger.changes import Keep
+from unbroken.checkpoint.ledger.changes import End, Keep
 from unbroken.checkpoint.records.run import Status, write_status
 from unbroken.checkpoint.store import StoreError, borrowed, open_store
 from unbroken.comm.etcd import Etcd, EtcdAway
 from unbroken.comm.shared_flags import shared_flags
 from unbroken.comm.sockets import Keys
 from unbroken.errors import Refused, Superseded
+from unbroken.events import Failed
 
 PREFLIGHT_SECONDS = 4.0
 
@@ -367,6 +368,22 @@ def test_a_restart_waits_only_as_long_as_the_last_launch_may_be_alive(
             founder.store.delete("status.json")
         watcher = watch(steps=STEPS + 1)
         assert (watcher.look_for(30), watcher.now - PREFLIGHT_SECONDS) == (Outcome.LAUNCH, seconds)
+
+
+def test_a_stop_is_not_the_end_while_other_hosts_wait_for_etcd(live: StandInCoordinator, watch: Watch) -> None:
+    freeze(live)
+    live.write_status("stopped")
+    watcher, signal = watch(), beacon_of(live)
+    signal()
+    assert watcher.look_for(6, signal) is Outcome.WAIT
+    assert watcher.look_for(3) is Outcome.LAUNCH
+
+
+def test_a_restart_after_a_failure_does_not_join_a_host_that_has_missed_it(
+    live: StandInCoordinator, watch: Watch
+) -> None:
+    Ledger(live.store).append(End("failed", time.time(), 0, 5, STEPS, 0, failure=Failed(time.time(), "It failed.", 1)))
+    assert watch().look_for(0) is Outcome.LAUNCH
 
 
 def test_an_outage_of_etcd_does_not_count_as_silence(

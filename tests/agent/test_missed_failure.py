@@ -12,8 +12,9 @@ from msgspec.structs import replace
 from tests.support.checkpoint_runs import run, start
 from tests.support.fault_trial import DEADLINE, Trial, settled
 from tests.support.servers import EtcdCluster, eventually
-from unbroken.agent.last_failure import resume_after_failure, shared_failure
+from unbroken.agent.last_failure import shared_failure
 from unbroken.checkpoint.ledger import Ledger
+from unbroken.checkpoint.ledger.changes import Launch
 from unbroken.checkpoint.records.run import Status, read_status, standing_failure
 from unbroken.checkpoint.records.status_writer import StatusWriter
 from unbroken.checkpoint.store import Store, open_store
@@ -45,15 +46,15 @@ def test_a_failure_of_one_partition_lapses_if_another_goes_on(progress: dict[str
 
 
 def test_only_a_host_that_was_launched_before_the_failure_shares_in_it(store: Store) -> None:
-    assert shared_failure(store, launched=999.0) == FAILURE and shared_failure(store, launched=1001.0) is None
-    assert resume_after_failure(store) == FAILURE
+    assert shared_failure(store, began=999.0) == FAILURE and shared_failure(store, began=1001.0) is None
+    Ledger(store).append(Launch("the restart", 1001.0, "etcd"))
     StatusWriter(Ledger(store)).write(PAUSED)
-    assert read_status(store) == PAUSED and shared_failure(store, launched=999.0) is None
+    assert read_status(store) == PAUSED and shared_failure(store, began=999.0) is None
 
 
 def test_a_clock_that_is_behind_does_not_prevent_a_restart(store: Store) -> None:
     StatusWriter(Ledger(store)).write(replace(FAILED, failure=replace(FAILURE, time=time.time() + 3600)))
-    assert shared_failure(store, launched=time.time()) is None
+    assert shared_failure(store, began=time.time()) is None
 
 
 @pytest.mark.parametrize("after_a_command", [False, True])
@@ -63,8 +64,8 @@ import os, time
 time.sleep(0.1)
 {"os.system('true')" if after_a_command else ""}
 now = time.time()
-from unbroken.cli.train import _launch_time
-print(_launch_time() > now)
+from unbroken.cli.train import _start_time
+print(_start_time() > now)
 """
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == f"{after_a_command}\n"
 

@@ -216,7 +216,7 @@ def test_a_request_that_was_repeated_finds_its_own_entry() -> None:
             super().create(path, data)
             return False
 
-    assert Ledger(Repeating()).append(c.Resume()).head.number == 1
+    assert Ledger(Repeating()).append(c.Keep(4)).head.number == 1
 
 
 def test_an_entry_that_a_cached_mount_hides_is_waited_for() -> None:

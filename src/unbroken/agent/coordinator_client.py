@@ -180,7 +180,7 @@ class CoordinatorClient:
         """See stop_election.py. Any thread may call this."""
 
         def follow() -> None:
-            if self.lacks_etcd and self._is_on_this_timeline(claim.generation):
+            if self.lacks_etcd:
                 self._record_term(claim)
                 self._connect(claim.address)
 
@@ -202,8 +202,6 @@ class CoordinatorClient:
         """Returns a batch's unseen events. A batch that does not follow on from the last one is ignored."""
         if isinstance(message, m.Refusal):
             raise Refused(message.message)
-        if not self._is_on_this_timeline(message.after.generation):
-            return ()
         if not self.connections.answered(address, message, self._now):
             return ()
         self._heard, self._incumbent = self._now, ""
@@ -367,8 +365,6 @@ class CoordinatorClient:
         if not self._lost.is_set():
             return None
         claim = leadership.claim
-        if claim is not None and not self._is_on_this_timeline(claim.generation):
-            return self._stand(leadership.revision)
         if claim is None and self._incumbent and self.silence < min(self._deadline, _INCUMBENT_SECONDS):
             return self._connect(self._incumbent)
         if claim is not None:
@@ -419,15 +415,9 @@ class CoordinatorClient:
         )
         self.candidates.append(self._fork_client.start(CandidateRole(candidacy)))
 
-    def _is_on_this_timeline(self, generation: int) -> bool:
-        """False for a coordinator from before the run went back. Raises if this host is the one left behind."""
-        if m.timeline_of(generation) > self._candidacy.timeline:
-            raise WentBack
-        return m.timeline_of(generation) == self._candidacy.timeline
-
     def _record_term(self, claim: Claim) -> None:
-        if not self._is_on_this_timeline(claim.generation):
-            return
+        if m.timeline_of(claim.generation) > self._candidacy.timeline:
+            raise WentBack  # This host's own candidate says so once the ledger has fenced it.
         term = max(self._candidacy.term, m.term_of(claim.generation))
         self._candidacy = msgspec.structs.replace(self._candidacy, term=term)
 

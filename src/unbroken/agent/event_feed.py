@@ -127,8 +127,6 @@ class FinishWatcher:
 
     def __init__(self, store: Store, settings: Settings, steps: int) -> None:
         self.event: Finished | Failed | None = None
-        self.resumes: Failed | None = None
-        """The failure after which this host was started."""
         self.paused = False
         self.last_step: Stepped | None = None
         self._store, self._settings, self._steps = store, settings, steps
@@ -149,7 +147,7 @@ class FinishWatcher:
 
     def _check_for_failure(self) -> None:
         status, step = standing_failure(self._store), self.last_step
-        if status and status.failure != self.resumes and not (step and status.is_overtaken_by(step.step, step.time)):
+        if status and not (step and status.is_overtaken_by(step.step, step.time)):
             self.event = status.failure
 
     def check_store(self) -> None:

@@ -34,7 +34,8 @@ from unbroken.comm.sockets import Keys, Network
 from unbroken.coordinator.election import Claim, Election, has_claim, lease_seconds
 from unbroken.errors import Refused, UnbrokenError
 
-_KILLED_SECONDS, _GONE_SECONDS, _FROZEN_SECONDS = 3.0, 5.0, 10.0
+_STILL_SECONDS = 3.0  # A live launch changes its status or its beacon within this time.
+_GONE_SECONDS, _FROZEN_SECONDS = 5.0, 10.0
 _EXPIRY_SECONDS = 1.5  # How long etcd may take to remove an entry whose lease has expired.
 _SHORTEST_LOOK, _LONGEST_LOOK = 0.05, 1.0
 """Seconds. Between these a look takes a quarter of the time waited so far, so that 1,000 hosts do not flood etcd."""
@@ -88,7 +89,10 @@ class _Signs:
 
     @property
     def has_ended(self) -> bool:
-        return self.claim is None and self.status is not None and not self.status.live
+        """A host that has missed a failure may still elect itself. It is not joined, since the failure stands."""
+        if self.status is None or self.status.live:
+            return False
+        return self.claim is None or self.status.failure is not None
 
     @property
     def coordinator(self) -> str:
@@ -139,6 +143,7 @@ class LaunchSearch:
         self._is_alive = False
         """Whether the launch has ever shown life to this search."""
         self._writes_seen = 0
+        self._beacon, self._beacon_changed_at = glimpse.writes.beacon if glimpse.writes else b"", -math.inf
         self._ports: Knock | None = None
         self._warnings: set[str] = set()
 
@@ -153,7 +158,7 @@ class LaunchSearch:
         if verdict is Verdict.NOT_SHARED and not (signs.is_own_cluster or self._is_alive):
             return Outcome.LAUNCH  # This is a copy with an etcd of its own.
         self._take_note(signs, verdict)
-        if signs.has_ended:
+        if signs.has_ended and not self._has_outlived_a_stop(signs):
             return Outcome.LAUNCH
         if verdict is Verdict.SILENCE and self._has_other_token():
             return Outcome.WAIT
@@ -210,6 +215,8 @@ class LaunchSearch:
             self._verdict, clocks.answered = verdict, now
         if verdict is not Verdict.SILENCE or has_written or self._is_renewed(signs.claim, last.claim):
             self._is_alive, clocks.showed_life = True, now
+        if signs.writes.beacon not in (b"", self._beacon):
+            self._beacon, self._beacon_changed_at = signs.writes.beacon, now
         if signs.claim and not signs.claim.weak:
             clocks.was_well_led = now
         self._last, self._writes_seen = signs, self._writes_seen + has_written
@@ -220,6 +227,11 @@ class LaunchSearch:
             return False
         is_new = last is None or last.generation != claim.generation
         return is_new or _since(self._clocks.began) > 2 * lease_seconds(self._deadline) + _EXPIRY_SECONDS
+
+    def _has_outlived_a_stop(self, signs: _Signs) -> bool:
+        """A coordinator that leaves while etcd is away stops the run, and the other hosts then wait to elect again."""
+        is_stopped = signs.status is not None and signs.status.state == "stopped"
+        return is_stopped and _since(self._beacon_changed_at) < _STILL_SECONDS
 
     def _is_dead(self, signs: _Signs) -> bool:
         silence, status = _since(self._clocks.showed_life), signs.status
@@ -235,7 +247,7 @@ class LaunchSearch:
         match self._ports:
             case Knock.REFUSED:
                 unchanged = _since(self._glimpse.at) if self._glimpse.writes == signs.writes else 0
-                return all(map(self._is_local, addresses)) or max(silence, unchanged) > _KILLED_SECONDS
+                return all(map(self._is_local, addresses)) or max(silence, unchanged) > _STILL_SECONDS
             case Knock.UNANSWERED:
                 return silence > min(self._deadline, _GONE_SECONDS)
             case Knock.ACCEPTED:

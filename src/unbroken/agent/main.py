@@ -30,6 +30,7 @@ from unbroken.checkpoint.notes import HostNotes
 from unbroken.checkpoint.records import unmarked
 from unbroken.checkpoint.records.run import stored_run
 from unbroken.checkpoint.store.probe import require_exclusive_create
+from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.messages import Finding
 from unbroken.comm.settings import Settings
@@ -49,11 +50,11 @@ def run_agent(
     show: Callable[[events.Event], None],
     fork_client_type: type[ForkClient] = ForkClient,
     dashboard: str | None = None,
-    launched: float = math.inf,
+    began: float = math.inf,
 ) -> int:
     """Returns the exit status. With no `settings.etcd` this is `run`, which starts its own etcd on loopback.
 
-    `launched` is the Unix time at which the command began.
+    `began` is the Unix time at which the command began.
     """
     signals = StopSignals(settings.stop_timeout)
     with ExitStack() as stack:
@@ -74,7 +75,7 @@ def run_agent(
 
         # Join the live launch, or make one.
         _check_the_network(host)
-        membership = Entrance(host, memory, run.id, preflight, announcer, glimpse, launched).enter()
+        membership = Entrance(host, memory, run.id, preflight, announcer, glimpse, began).enter()
         if not isinstance(membership, Membership):
             host.retry(announcer.announce)
             return _report_the_end(host, membership)
@@ -90,7 +91,7 @@ def run_agent(
 
 def _wait_for_the_store(host: Host, memory: Memory) -> None:
     directory = host.settings.directory
-    host.retry(partial(require_configured_mounts, directory))
+    host.retry(partial(for_host(host.store).ask, "find", directory, partial(require_configured_mounts, directory)))
     checks.claim_directory(host.store, directory, host.stack, alone=host.is_local)
     if not host.is_local:
         host.retry(partial(_check_what_is_remembered, host, memory))
@@ -176,7 +177,6 @@ def _assemble(
         client.try_first(membership.coordinator)
     checkers = CheckDispatcher(partial(fork_client.start, checker), connections.poller, settings, warn)
     finish = FinishWatcher(host.store, settings, preflight.profile.steps)
-    finish.resumes = start.resumes
     if not host.is_local:
         finish.watch(lambda: client.silence)
     marker = _marker(host, candidacy, lambda: [*start.coordinators, *client.followed])

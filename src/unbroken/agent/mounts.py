@@ -18,10 +18,11 @@ def require_configured_mounts(directory: str) -> None:
     """Raises `StoreError` if this machine is set up to mount something at or above --dir, and has not done so."""
     if directory.startswith("s3://"):
         return
-    path = Path(os.path.realpath(directory))
-    mounted = {Path(mount.mountpoint) for mount in psutil.disk_partitions(all=True)}
+    paths = Path(os.path.abspath(directory)), Path(os.path.realpath(directory))
+    folders = {folder for path in paths for folder in (path, *path.parents[:-1])}
+    mounted = {mount.mountpoint for mount in psutil.disk_partitions(all=True)}
     for point, source in _configured_mounts():
-        if point in (path, *path.parents[:-1]) and point not in mounted:
+        if point in folders and os.path.realpath(point) not in mounted:  # Other mounts may hang, so none is touched.
             raise StoreError(
                 f"{directory} lies on {point}, which is in {source} but not mounted: check that it is mounted. "
                 "To use the disk beneath it, take it out of that file."
@@ -42,17 +43,11 @@ def _configured_mounts() -> Iterator[tuple[Path, Path]]:
     for fields in map(str.split, _lines(_FSTAB)):
         if len(fields) > 1 and not fields[0].startswith("#") and fields[1].startswith("/"):
             point = re.sub(r"\\([0-7]{3})", lambda escape: chr(int(escape[1], 8)), fields[1])
-            yield _resolved(point), _FSTAB
+            yield Path(point), _FSTAB
     for unit in (*_SYSTEMD_UNITS.glob("*.wants/*.mount"), *_SYSTEMD_UNITS.glob("*.requires/*.mount")):
         for name, _, point in (line.partition("=") for line in _lines(unit)):
             if name.strip() == "Where":
-                yield _resolved(point.strip()), unit
-
-
-def _resolved(point: str) -> Path:
-    """Follows links without touching the mount point itself, since an unrelated mount may hang."""
-    parent, name = os.path.split(os.path.normpath(point))
-    return Path(os.path.realpath(parent), name)
+                yield Path(point.strip()), unit
 
 
 def _lines(file: Path) -> list[str]:

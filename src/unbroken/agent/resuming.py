@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from unbroken import events
-from unbroken.agent import going_back, last_failure
+from unbroken.agent import going_back
 from unbroken.agent.host import Host
 from unbroken.checkpoint import catalog, ledger
 from unbroken.checkpoint.manifest import describe_beyond_the_end
@@ -27,8 +27,6 @@ class Start:
     """The highest term that the store shows."""
     coordinators: list[int]
     """The first generations of the run's coordinators so far."""
-    resumes: events.Failed | None
-    """The failure after which this host was started."""
 
 
 def check_from_save(host: Host) -> None:
@@ -84,9 +82,8 @@ def go_back_if_due(host: Host, started: events.Started) -> events.Started | None
 
 
 def take_up_the_run(host: Host, started: events.Started, timeline: int) -> Start:
-    """The last stage before the workers start. It makes a recorded failure a thing of the past."""
-    term, earlier = _highest_term(host.store, timeline), coordinators(host.store)
-    return Start(started, timeline, term, earlier, last_failure.resume_after_failure(host.store))
+    """The last stage before the workers start."""
+    return Start(started, timeline, _highest_term(host.store, timeline), coordinators(host.store))
 
 
 def _highest_term(store: Store, timeline: int) -> int:

@@ -72,7 +72,7 @@ def _token() -> str:
     return os.environb.get(b"UNBROKEN_TOKEN", b"").decode(errors="backslashreplace")
 
 
-def _launch_time() -> float:
+def _start_time() -> float:
     """The Unix time at which this process began, unless it has run other commands, as a shell may before an `exec`."""
     if not resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt:
         with suppress(OSError, ValueError, IndexError):
@@ -82,7 +82,7 @@ def _launch_time() -> float:
 
 
 def _run_agent(args: Namespace, token: str) -> int:
-    launched = _launch_time()
+    began = _start_time()
     from unbroken.agent.main import run_agent
     from unbroken.agent.memory_limit import memory_share
     from unbroken.observe.sidecars import sidecars
@@ -94,7 +94,7 @@ def _run_agent(args: Namespace, token: str) -> int:
         display(args.json) as print_event,
         sidecars(settings.directory, args.dashboard, args.tensorboard, print_event) as (show, url),
     ):
-        return run_agent(settings, token, show, dashboard=url, launched=launched)
+        return run_agent(settings, token, show, dashboard=url, began=began)
     # A new process keeps nothing of a timeline or keys that the run has left, and loads and checks the job afresh.
     os.dup2(stdout, sys.stdout.fileno())
     return os.execv(sys.executable, [sys.executable, "-P", "-m", "unbroken", *sys.argv[1:]])

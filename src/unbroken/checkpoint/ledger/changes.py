@@ -121,8 +121,4 @@ class End(_Change, frozen=True, tag="end"):
     """Not set for a failed spot check, which is a `Doubt`."""
 
 
-class Resume(_Change, frozen=True, tag="resume"):
-    """A host was started to resume the run after its failure."""
-
-
-Change = Launch | Save | Prune | Abort | Keep | GoBack | Reinstate | Doubt | AcceptDoubt | Mismatch | Bar | End | Resume
+Change = Launch | Save | Prune | Abort | Keep | GoBack | Reinstate | Doubt | AcceptDoubt | Mismatch | Bar | End

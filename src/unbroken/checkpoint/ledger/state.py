@@ -80,7 +80,7 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
     ending: c.End | None = None
     """The last, even if the run has been resumed since."""
     failure: c.End | None = None
-    """The ending with which the run failed, until a host is started to resume it."""
+    """The ending with which the run failed, until the next launch."""
     old_retractions: tuple[Retraction, ...] = ()
     old_goings_back: tuple[int, ...] = ()
     """What versions without timelines retracted, and the steps that they went back to."""
@@ -140,7 +140,7 @@ def apply(state: LedgerState, change: c.Change) -> LedgerState:
     """The state after `change`. Its `head` is left to the caller."""
     match change:
         case c.Launch():
-            return replace(state, launch=change)
+            return replace(state, launch=change, failure=None)
         case c.Save():
             return _save(state, change)
         case c.Prune():
@@ -163,8 +163,6 @@ def apply(state: LedgerState, change: c.Change) -> LedgerState:
             return replace(state, bars=(*(bar for bar in state.bars if bar.scope != change.scope), change))
         case c.End():
             return replace(state, ending=change, failure=change if change.failure else state.failure)
-        case c.Resume():
-            return replace(state, failure=None)
         case _:
             assert_never(change)
 

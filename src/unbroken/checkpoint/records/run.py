@@ -8,8 +8,7 @@ import msgspec
 
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.catalog import LARGEST_RECORD, RUN_RECORD, saved_steps
-from unbroken.checkpoint.ledger import Ledger
-from unbroken.checkpoint.ledger.changes import End, Resume
+from unbroken.checkpoint.ledger.changes import End
 from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records import checked_json
 from unbroken.checkpoint.records.model_record import record_model
@@ -152,11 +151,6 @@ def standing_failure(store: Store) -> Status | None:
     """The status with which the run failed, unless it has been resumed, or has gone on in another partition."""
     status = _status_of(store, state) if (state := ledger.read(store)).failure else None
     return status if status and status.failure else None
-
-
-def forget_failure(store: Store) -> None:
-    if ledger.read(store).failure:
-        Ledger(store).update(lambda state: [Resume()] if state.failure else [])
 
 
 def write_status(store: Store, status: Status) -> None:
