@@ -86,10 +86,12 @@ def test_a_run_reads_the_same_before_and_after_its_conversion(
     store, before = opened(name, tmp_path), contents(directory := tmp_path / name)
     assert_reads_as_recorded(directory, tmp_path / "out")
     assert contents(directory) == before
+    Ledger(store).append()
+    assert bool(standing_failure(store)) == (name in ("2-failed", "2-going-back-refused", "2-late-finding-stands"))
     Ledger(store).append(Launch("new", 0, ""))
     clean(store)
     assert_reads_as_recorded(directory, tmp_path / "out")
-    assert bool(standing_failure(store)) == (name in ("2-failed", "2-going-back-refused", "2-late-finding-stands"))
+    assert standing_failure(store) is None
 
 
 @pytest.mark.parametrize("name", ["1-gone-back", "2-killed-returning", "2-late-finding-stands"])
