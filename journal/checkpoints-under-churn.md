@@ -43,7 +43,7 @@ With 512, only `Uploads` is real: a model stands in for the workers, with two st
 
 With 512 hosts, `Uploads` took 2% of a core, and its longest call 80 ms.
 
-**Copies alone were our first design, and they are not enough.** Only the replicas that had the step can write it, so each loss slows the rest. If the oldest hosts go first, those replicas
+**Copies without newcomers were our first design (5b77389), and they are not enough.** Only the replicas that had the step can write it, so each loss slows the rest. If the oldest hosts go first, those replicas
 have 20 s of uploading left on average, and need 30. With six real hosts, the reproducer saved once in 120 s. So once an attempt is slow and has lost a holder, members and learners that lack
 its shards copy them from a holder (`worker/courier.py`). That moves a stage for each newcomer, as its catching up does. Calm runs move nothing.
 

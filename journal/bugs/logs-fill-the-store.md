@@ -8,7 +8,7 @@ Severity: broken promise. Status: fixed.
 
 **Cause.** The logs were never pruned. examples/gpt.py on two workers writes 8.7 kB of evidence a step, and 1.5 kB of history.
 
-**Fix.** The coordinator deletes evidence that is over 10,000 steps old. When the store refuses a write for lack of room, it deletes the older half, and keeps no more than the rest from then on
+**Fix.** The coordinator deletes evidence that is over 10,000 steps old. When the store refuses a write for lack of room, it deletes the older half, and keeps no more than the rest for an hour
 (`checkpoint/records/old_evidence.py`). A worker drops a large backlog of evidence, which might never fit. `verify` names the step before which it had only the history.
 
 **Cost.** The history still grows, since it must have every step. Deleted evidence cannot be had back, and an S3 server that fails writes without a cause counts as full. `reference` deletes none.

@@ -16,7 +16,6 @@ from unbroken.checkpoint.records.logs import Evidence, evidence_log, read_eviden
 from unbroken.checkpoint.records.old_evidence import KEPT_STEPS, EvidencePruner, first_kept_step
 from unbroken.checkpoint.store import NoRoom, Store
 from unbroken.coordinator.effects import CleanUp
-from unbroken.events import Stepped
 from unbroken.observe.verify import verify
 
 _STEPS_IN_A_SEGMENT = 10
@@ -37,15 +36,14 @@ def test_a_clean_up_keeps_the_logs_from_growing_for_ever() -> None:
     save(files := Files(), 0, reached := 10**6)
     record(files, "old", range(1, 2))
     record(files, "new", range(reached - KEPT_STEPS + 1, reached - KEPT_STEPS + 2))
-    (storage := Storage(files)).thread.record(Stepped(0.0, reached, 1.0, 1.0, 1, "", 1.0))
-    assert storage.thread.flush().wait(PATIENCE)
+    (storage := Storage(files)).machine.log.saved = reached
     storage.thread.clean_up(CleanUp(seq(0, 2), reached))
     eventually(lambda: not any("old" in path for path in files.data.copy() if "evidence/" in path), "the deletion")
     storage.thread.close(PATIENCE)
     assert steps_of(files, "new") and first_kept_step(files) == reached - KEPT_STEPS + 1
 
 
-def test_a_full_store_loses_the_older_half_of_its_evidence_each_time_and_then_keeps_no_more(
+def test_a_full_store_loses_the_older_half_of_its_evidence_each_time_and_keeps_no_more_for_a_while(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     def put_if_there_is_room(path: str, data: bytes) -> None:
@@ -55,13 +53,18 @@ def test_a_full_store_loses_the_older_half_of_its_evidence_each_time_and_then_ke
 
     record(files := Files(), "dead", range(1, 31))
     record(files, "live", range(1, 201))
-    room, put, pruner = len(files.data), files.put, EvidencePruner(files)
+    now = 0.0
+    room, put, pruner = len(files.data), files.put, EvidencePruner(files, lambda: now)
     monkeypatch.setattr(files, "put", put_if_there_is_room)
+    pruner.make_room(0)
     for first in (101, 151):
         pruner.make_room(200)
         assert steps_of(files, "live") == list(range(first, 201)) and first_kept_step(files) == first
     assert not steps_of(files, "dead")
     pruner.prune(200 + _STEPS_IN_A_SEGMENT)
+    assert steps_of(files, "live")[0] == 151 + _STEPS_IN_A_SEGMENT
+    now = 4000.0
+    pruner.prune(1000)
     assert steps_of(files, "live")[0] == 151 + _STEPS_IN_A_SEGMENT
 
 

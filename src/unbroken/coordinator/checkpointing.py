@@ -5,7 +5,7 @@ the store has been cleaned up, so it holds at most one unfinished checkpoint. On
 the hashes that the replicas agree on, the manifest is written, which commits the checkpoint.
 
 An attempt outlives its writers, for as long as every unwritten shard has a holder (uploads.py). It outlives its
-coordinator too: the holders report all that a successor needs to finish it.
+coordinator too: the holders report all that a successor needs to finish it (adoption.py).
 """
 
 import math
@@ -25,6 +25,7 @@ from unbroken.comm.messages import (
     Written,
     timeline_of,
 )
+from unbroken.coordinator.adoption import find_unfinished
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.effects import CommitCheckpoint, EffectQueue, MakeRoom
 from unbroken.coordinator.membership import Membership
@@ -213,26 +214,19 @@ class Checkpointing:
 
     def _adopt(self, unsaved: range) -> None:
         """Carries on with the latest attempt of an earlier coordinator, if its writers hold all that is missing."""
-        membership, now = self._membership, self._membership.now
-        reports = {worker: report for worker, report in membership.live.items() if worker not in membership.suspected}
-        writings = {worker: report.writing for worker, report in sorted(reports.items()) if report.writing}
-        permitted = {w.seq: w.opened for w in writings.values() if w.opened and w.state.step in unsaved}
-        if not permitted or timeline_of(max(permitted).generation) != timeline_of(self._config.generation):
+        live, suspected, now = self._membership.live, self._membership.suspected, self._membership.now
+        writings = {worker: one.writing for worker, one in live.items() if one.writing and worker not in suspected}
+        if not (found := find_unfinished(writings, unsaved, timeline_of(self._config.generation))):
             return
-        seq = max(permitted)
-        holders = {worker: writing for worker, writing in writings.items() if writing.seq == seq and writing.holdings}
-        self._overdue_since = now - max(writing.opened.overdue for writing in holders.values() if writing.opened)
-
-        step = max(writing.state.step for writing in holders.values())
-        attempt = Checkpoint(seq, step, now, set(), set(), now, now, opened_at=now, has_lost_holders=True)
-        attempt.agree({name: own for writing in holders.values() for name, own in writing.state.digests.items()})
-        for worker, writing in holders.items():
-            attempt.uploads.hear(worker, writing)
+        self._overdue_since = now - found.overdue
         # The last evaluation must be in the history before the last checkpoint, and may have been lost.
-        precedes_evaluation = self._config.profile.held_out is not None and step >= self._config.profile.steps
-        is_whole = attempt.whole_hash == permitted[seq].agreed and not attempt.uploads.is_stranded()
-        if is_whole and not precedes_evaluation:
-            self.checkpoint, self._last_seq, self._last_start, self._lost_upload_since = attempt, seq, now, now
+        profile, step = self._config.profile, found.state.step
+        if not found.can_be_finished or (profile.held_out is not None and step >= profile.steps):
+            return
+        attempt = self.checkpoint = Checkpoint(found.seq, step, now, set(), set(), now, now, uploads=found.uploads)
+        attempt.agree(found.state.digests)
+        attempt.opened_at, attempt.has_lost_holders = now, True
+        self._last_seq, self._last_start, self._lost_upload_since = found.seq, now, now
 
     def updated_in(self, seconds: float) -> None:
         """A stop can neither interrupt an update nor outwait one so long. So the steps are saved as they come."""

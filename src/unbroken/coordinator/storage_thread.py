@@ -80,7 +80,7 @@ class StorageThread:
         self._cleaning = threading.Lock()
         self._latest_clean_up = CleanUp(SequenceNumber(0, 0), 0)
         self._stored_checks: tuple[OpenChecks, ...] = ()
-        self.old_evidence = PruningThread(FencedStore(self._clean_up_ledger), lambda: self._logged)
+        self.old_evidence = PruningThread(FencedStore(self._clean_up_ledger), lambda: coordinator.log.progress)
         self._watchdog = StoreWatchdog(store, coordinator.config.deadline, self._report_silence)
         self._thread = threading.Thread(target=vital, args=(self._run,), name="storage", daemon=True)
         self._thread.start()
