@@ -19,6 +19,10 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 |---|---|
 | [gradient-sum.md](gradient-sum.md) | Gradients are summed as integers, so the order of the additions does not matter. |
 | [one-optimizer-per-layer.md](one-optimizer-per-layer.md) | Each layer has its own optimizer, so the result cannot depend on how the model was cut into stages. |
+| [sealed-update.md](sealed-update.md) | An update reads no other layer's values, and all that it can reach is saved or never changes. |
+| [pinned-data.md](pinned-data.md) | Data is pinned by its contents when it is first used, so an edit cannot change the bits. |
+| [one-arithmetic.md](one-arithmetic.md) | Only the newest arithmetic is kept. An older run resumes with its bits, or goes on as a fork. |
+| [huggingface.md](huggingface.md) | Each layer of a Hugging Face decoder runs its part of the model's own `forward`. |
 | [preflight.md](preflight.md) | Before step 1, the layers are compared with a plain PyTorch loop, and a job that differs is refused. |
 | [spot-checks.md](spot-checks.md) | A fresh process recomputes samples of each step, to find inexact jobs and faulty machines. |
 | [chain-check.md](chain-check.md) | A spot check also runs a layer together with the next ones, if they could tell its outputs from copies. |
@@ -46,6 +50,9 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | entry | subject |
 |---|---|
 | [checkpoints.md](checkpoints.md) | A checkpoint with many writers counts completely or not at all. |
+| [ledger.md](ledger.md) | One chain of entries in the store decides who may write and what was saved. |
+| [checkpoints-under-churn.md](checkpoints-under-churn.md) | A checkpoint outlives its writers and its coordinator. |
+| [forks.md](forks.md) | A new run begins from another's checkpoint, with a changed recipe. |
 | [edited-resumes.md](edited-resumes.md) | Refusing a resume whose data or code has changed where the preflight does not look. |
 | [store-trouble.md](store-trouble.md) | Two bugs: checkpoints stopped when two hosts lost the store, and a full store was reported late. |
 

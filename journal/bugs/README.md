@@ -42,9 +42,11 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A restart within a minute replaced a hook's newest snapshot with a miniature](rotation-loses-a-snapshot.md) | fixed |
 | [A restore replayed the scheduler on the restored state, and so never had the agreed hash](scheduler-replay-ruins-the-restore.md) | fixed |
 | [A resume believed a listing that lacked the newest checkpoint](short-listing-restores-an-older-save.md) | fixed |
+| [A resume without `--keep-saves` deletes checkpoints, and lost hosts leave no recent one but the newest](resume-forgets-keep-saves.md) | fixed |
 | [A run from before commit eed2d49 was refused by later versions](runs-of-early-commits.md) | fixed |
 | [A run that a cut between two workers has paused is stopped without a checkpoint](stop-after-a-cut-saves-nothing.md) | fixed |
 | [A run that failed on a bad example could not go on, if the fingerprint had sampled that example](mended-example-is-refused.md) | fixed |
+| [A run that loses hosts more often than a checkpoint takes never saves, and never warns](steady-churn-prevents-every-checkpoint.md) | fixed |
 | [A scheduler with hidden state that added a parameter group could not be restored](replay-adds-a-group-again.md) | fixed |
 | [A short stop gave up the load that would have let it save](stop-gives-up-the-load-that-would-save.md) | fixed |
 | [A spent --retract was obeyed again after a refused going back](spent-retract-acts-again.md) | fixed |
@@ -352,7 +354,6 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [An isolated host that wins a second time reports the healthy workers](isolated-host-wins-again.md) | **open** |
 | [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **open** |
 | [In four simulated runs, an eviction is needless or late](seeds-with-wrong-evictions.md) | **open** |
-| [The logs grow until a small store takes no checkpoint](logs-fill-the-store.md) | **open** |
 | [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | cannot be fixed |
 | [A killer that strikes only within one call is taken for a memory limit](killer-that-acts-as-a-memory-limit.md) | cannot be fixed |
 | [If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk](late-mount-and-an-emptied-etcd.md) | cannot be fixed |
@@ -393,6 +394,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A process id or a host's name in a batch's own dictionaries or tensors was taken for other data](process-id-outside-an-object.md) | fixed |
 | [A rank, a folder or a random id that collate put into a batch's own dictionary was taken for other data](other-mark-of-a-process-in-a-batch.md) | fixed |
 | [A refused `--from-save` closed a run to the earlier release](refused-from-save-leaves-the-marker.md) | fixed |
+| [A repaired step's `seconds` leaves out the time before the repair](repaired-step-understates-its-time.md) | fixed |
 | [A restarted worker held the run up while it computed every rate since its host had started](restarted-worker-recomputes-rates.md) | fixed |
 | [A run that ended on a borrowed store was shown as dead, and its history lacked the end](borrowed-store-misses-the-end.md) | fixed |
 | [A run whose `steps` was lowered to its saved step finished without evaluating it](lowering-steps-skips-the-last-evaluation.md) | fixed |
@@ -452,6 +454,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [The documented alert never fired for a run that had never saved](no-alert-before-the-first-save.md) | fixed |
 | [The export of a model with `checkpoint_wrapper` did not load into that model](export-of-wrapped-layers.md) | fixed |
 | [The history has a gap if the run returns to steps whose mark was deleted](gap-after-deleted-marks.md) | fixed |
+| [The logs grow until a small store takes no checkpoint](logs-fill-the-store.md) | fixed |
 | [The trials at late counts sent false entries to a helper process](late-trials-reach-a-helper.md) | fixed |
 | [Under an S3 prefix with a backslash, a run seemed to have no history](s3-prefix-with-a-backslash.md) | fixed |
 | [What a data set put into its own objects in only some loads was taken for a cache](attribute-taken-for-a-cache.md) | fixed |

@@ -1,6 +1,6 @@
 # A repaired step's `seconds` leaves out the time before the repair
 
-Severity: cosmetic. Status: fixed.
+Severity: broken promise. Status: fixed.
 
 **How it showed.** The step that a fault had interrupted looked like the quickest of the run.
 

@@ -1,6 +1,6 @@
 # A resume without `--keep-saves` deletes checkpoints, and lost hosts leave no recent one but the newest
 
-Severity: lost files. Status: fixed.
+Severity: lost work. Status: fixed.
 
 **How it showed.** A resume without the flag pruned six checkpoints to three. After many faults, another run had those of steps 2178, 2568 and 20000.
 

@@ -3,4 +3,4 @@
 from unbroken.job import Job
 
 __all__ = ["Job"]
-__version__ = "0.2.0"
+__version__ = "0.3.0"
