@@ -8,13 +8,19 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from tests.checkpoint.test_in_doubt import Storage
+from tests.checkpoint.test_timelines import save, seq
+from tests.simulation.store import Files
 from tests.simulation.test_findings import CoordinatorHarness
 from tests.support.checkpoint_runs import run as run_job
+from tests.support.harness import PATIENCE
 from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.retention import reserve_for, safe_for, to_keep
 from unbroken.checkpoint.store import open_store
 from unbroken.comm.messages import HostChecks, OpenChecks
 from unbroken.comm.settings import DOUBT_STEPS, FEWEST_KEPT, KEPT
+from unbroken.coordinator import storage_thread
+from unbroken.coordinator.effects import CleanUp
 
 _GAPS = st.lists(st.integers(1, 130), min_size=1, max_size=200)
 _COUNTS = st.integers(FEWEST_KEPT, 6)
@@ -127,3 +133,17 @@ def test_a_run_remembers_what_it_was_told_to_keep(tmp_path: Path) -> None:
     assert len(saved_steps(store)) == 6 and saved_steps(store)[-1] == 40
     run_job(tmp_path, "--keep-saves", FEWEST_KEPT, steps=41)
     assert len(saved_steps(store)) == FEWEST_KEPT
+
+
+@pytest.mark.parametrize("told", [None, KEPT])
+def test_a_store_that_stays_full_keeps_one_fewer_unless_the_run_was_told_how_many(
+    told: int | None, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    save(files := Files(), 0, 1, 2, 3, 4)
+    (storage := Storage(files, told)).thread.clean_up(CleanUp(seq(0, 5), 5))
+    storage.thread.make_room()
+    assert storage.thread.flush().wait(PATIENCE) and len(saved_steps(files)) == KEPT, "old evidence goes first"
+    monkeypatch.setattr(storage_thread, "_FULL_SECONDS", 0.0)
+    storage.thread.make_room()
+    storage.thread.close(PATIENCE)
+    assert saved_steps(files) == ([1, 2, 3, 4] if told else [2, 3, 4])

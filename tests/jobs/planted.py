@@ -31,15 +31,15 @@ def _skip_an_example(real: Any, order: DataOrder, step: int, micro_batch: int) -
     return real(order, step, micro_batch)[(step, micro_batch) == (3, 1) :]
 
 
-def _copy_late(real: Any, writer: Writer, seq: Any, step: int, *arguments: Any) -> None:
+def _copy_late(real: Any, writer: Writer, seq: Any, state: Any, *arguments: Any) -> None:
     """The checkpoint of step 2 loses its race with the next update, as any checkpoint without a copy could."""
-    if step != 2:
-        return real(writer, seq, step, *arguments)
+    if state.step != 2:
+        return real(writer, seq, state, *arguments)
 
     def after_the_next_update(evidence: Any) -> None:
         del writer.record_evidence
         writer.record_evidence(evidence)
-        real(writer, seq, step, *arguments)
+        real(writer, seq, state, *arguments)
 
     writer.record_evidence = after_the_next_update
     return None

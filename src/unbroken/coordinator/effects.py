@@ -17,6 +17,7 @@ Topic = Literal[
     "store silent",
     "store slow",
     "clean-up",
+    "room",
     "spared",
     "no writer",
     "left out",

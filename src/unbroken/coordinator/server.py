@@ -288,7 +288,7 @@ class _Server:
                 case CleanUp():
                     self._storage.clean_up(effect)
                 case MakeRoom():
-                    self._storage.old_evidence.make_room()
+                    self._storage.make_room()
                 case BorrowStore():
                     self._store.lender, self._is_borrowing = self._store.lender or effect.worker, True
                 case Resign() if (

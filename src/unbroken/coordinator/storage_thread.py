@@ -1,5 +1,6 @@
 """The coordinator's requests to the store: history, status and checkpoints. They run in background threads."""
 
+import math
 import threading
 import time
 from collections.abc import Callable
@@ -12,6 +13,7 @@ from unbroken.checkpoint.ledger.changes import Reinstate
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import history_log, read_recorded_results, retractions
+from unbroken.checkpoint.records.old_evidence import TIGHT_SECONDS
 from unbroken.checkpoint.records.open_checks import choose_reserve, read_open_checks, read_reserve, write_open_checks
 from unbroken.checkpoint.records.pins import PinLog
 from unbroken.checkpoint.records.results import unbound
@@ -20,6 +22,7 @@ from unbroken.checkpoint.records.status_writer import StatusWriter
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.checkpoint.store.timeouts import RepeatingStore, StoreWatchdog, request_seconds
 from unbroken.comm.messages import OpenChecks, SequenceNumber, timeline_of
+from unbroken.comm.settings import FEWEST_KEPT, KEPT
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import (
     CleanUp,
@@ -36,6 +39,12 @@ from unbroken.events import Event, Evicted, Failed, LaidOut, Pins, Stepped
 
 _FLUSH_SECONDS = 1.0
 _RETRY_SECONDS = 0.5
+_FULL_SECONDS = 10.0
+"""For so long, only old evidence is deleted to make room."""
+_NO_ROOM = (
+    "Checkpoints are delayed, since the store has no room for another. Unless it was given --keep-saves, the run now "
+    f"keeps {FEWEST_KEPT}, and none for the spot checks of a host that is long silent. Give the store more room."
+)
 _MAX_INCOMPLETE = 3
 """The run fails once this many checkpoint attempts in a row have had shards that the coordinator cannot see."""
 
@@ -80,7 +89,9 @@ class StorageThread:
         self._cleaning = threading.Lock()
         self._latest_clean_up = CleanUp(SequenceNumber(0, 0), 0)
         self._stored_checks: tuple[OpenChecks, ...] = ()
-        self.old_evidence = PruningThread(FencedStore(self._clean_up_ledger), lambda: coordinator.log.progress)
+        self._full_since, self._keeps_fewer_until = math.inf, -math.inf
+        """Since when the store has refused writes with no commit between, and until when that limits what is kept."""
+        self._old_evidence = PruningThread(FencedStore(self._clean_up_ledger), lambda: coordinator.log.progress)
         self._watchdog = StoreWatchdog(store, coordinator.config.deadline, self._report_silence)
         self._thread = threading.Thread(target=vital, args=(self._run,), name="storage", daemon=True)
         self._thread.start()
@@ -109,8 +120,19 @@ class StorageThread:
 
     def clean_up(self, request: CleanUp) -> None:
         self._latest_clean_up = request
-        self.old_evidence.prune()
+        self._old_evidence.prune()
         self._clean_up_due.set()
+
+    def make_room(self) -> None:
+        """The store has refused a write. Old evidence goes first, and then the fourth checkpoint of the default."""
+        self._old_evidence.make_room()
+        now = time.monotonic()
+        self._full_since = min(self._full_since, now)
+        knows_open_checks = self._latest_clean_up.horizon > 0
+        if now - self._full_since > _FULL_SECONDS and knows_open_checks:
+            self._keeps_fewer_until = now + TIGHT_SECONDS
+            self._clean_up_due.set()
+            self._post(partial(self._coordinator.out.warn, "room", _NO_ROOM))
 
     def flush(self) -> threading.Event:
         """The result is set once all that `close` would write now has been written."""
@@ -150,7 +172,7 @@ class StorageThread:
                     return None
             except StoreError as error:
                 if isinstance(error, NoRoom):
-                    self.old_evidence.make_room()
+                    self.make_room()
                 if isinstance(error, NoRoom) and any(isinstance(request, CommitCheckpoint) for request in requests):
                     self._clean_up_due.set()  # The coordinator asks for none while it waits for a commit.
                 self._post(partial(self._coordinator.store_failed, error))
@@ -188,6 +210,7 @@ class StorageThread:
                 committed = attempts.commit(self._ledger, commit.manifest, commit.seq, retention)
             if committed.newest == attempts.ABORTED and self._ends_in_doubt([commit]):
                 continue
+            self._full_since = math.inf
             self._clean_up_due.set()
             self._finish(commit, partial(self._coordinator.checkpoint_committed, *committed))
         if self._refused:
@@ -231,7 +254,8 @@ class StorageThread:
 
     def _retention(self, store: Store, request: CleanUp) -> attempts.Retention:
         open_checks = request.horizon, *(check.step for check in request.open_checks)
-        return attempts.Retention(open_checks=open_checks, reserve=read_reserve(store))
+        keep = FEWEST_KEPT if time.monotonic() < self._keeps_fewer_until else KEPT
+        return attempts.Retention(keep, open_checks, read_reserve(store))
 
     def _finish(self, request: _Request, answer: Callable[[], None]) -> None:
         with self._changed:

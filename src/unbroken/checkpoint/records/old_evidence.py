@@ -13,8 +13,8 @@ from unbroken.checkpoint.store import Store, StoreError
 from unbroken.errors import Damaged
 
 KEPT_STEPS = 10_000
-_TIGHT_SECONDS = 3600.0
-"""For how long after a refused write less evidence is kept. Something else may have filled the store for a while."""
+TIGHT_SECONDS = 3600.0
+"""For how long after a refused write less is kept. Something else may have filled the store for a while."""
 _MARK = "evidence-from.json"
 
 
@@ -35,7 +35,7 @@ class EvidencePruner:
 
     def prune(self, reached: int) -> None:
         """For a run whose history has `reached` that step. Most calls do nothing, which saves listing the logs."""
-        if self._clock() > self._refused_at + _TIGHT_SECONDS:
+        if self._clock() > self._refused_at + TIGHT_SECONDS:
             self._kept_steps = KEPT_STEPS
         if reached > self._kept_steps and reached >= self._pruned_at + self._kept_steps // 10:
             self._delete_before(reached + 1 - self._kept_steps)
