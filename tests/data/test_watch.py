@@ -4,6 +4,7 @@ import configparser
 import errno
 import gc
 import json
+import mmap
 import os
 import shutil
 import tempfile
@@ -250,6 +251,13 @@ def test_what_a_layer_maps_is_no_data(folder: Path) -> None:
     weights = torch.load(folder / "3.pt", mmap=True)
     worker.watch.ignore_other_files()
     assert weights.sum() and names_in(worker.step(1), folder) == {"0.bin"}
+
+
+def test_memory_where_a_mapping_used_to_be_is_left_alone() -> None:
+    memory = numpy.frombuffer(mmap.mmap(-1, 1 << 20, mmap.MAP_PRIVATE), numpy.uint8)
+    memory[:], start = 1, memory.ctypes.data
+    mappings._unmap_pages(mappings.Mapping(start, start + memory.size, "r--s", 0, 1, "/ended"), start, start + 4096)
+    assert memory.all()
 
 
 def test_data_files_that_do_not_exist_are_refused(folder: Path) -> None:

@@ -80,6 +80,7 @@ READERS: dict[str, tuple[str, Callable[[Path], Rows]]] = {
     "torch mmap": (".pt", lambda path: torch.load(path.with_suffix(".pt"), mmap=True).__getitem__),
     "safetensors": (".safetensors", from_safetensors),
     "safetensors on first use": (".safetensors", on_first_use(from_safetensors)),
+    "safetensors for each example": (".safetensors", lambda path: lambda row: from_safetensors(path)(row)),
     "memmap on first use": (".bin", on_first_use(lambda path: mapped(path).__getitem__)),
     "memmap for each example": (".bin", lambda path: lambda row: mapped(path)[row].copy()),
     "only the latest memmap": (".bin", lambda path: lambda row: _latest(path)[row].copy()),
@@ -111,7 +112,8 @@ class Shards:
         return self.rows * len(self.shards)
 
     def __getitem__(self, index: int) -> tuple[Tensor, Tensor]:
-        row = torch.tensor(self.shards[index // self.rows](index % self.rows).tolist())
+        row = self.shards[index // self.rows](index % self.rows)
+        row = row if isinstance(row, Tensor) else torch.tensor(row)
         return torch.cat([torch.tensor([index]), row]), row[:1]
 
 

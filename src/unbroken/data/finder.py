@@ -102,6 +102,7 @@ class FileFinder:
             self._kept_alive += [value for value in variables if type(value) is mmap.mmap]
             if self._mapped_by_python or pages != mapped_pages():
                 self._take_up_new_mappings()
+                self._scan_due = 0.0  # A new mapping may end with its examples.
             if descriptor != _free_descriptor():
                 self._look_for_held_files()
             if time.monotonic() >= self._scan_due:

@@ -132,6 +132,12 @@ def _read_entries(pagemap: int, mapping: Mapping) -> Iterator[tuple[int, int]]:
 
 
 def _unmap_pages(mapping: Mapping, start: int, end: int) -> None:
+    """The mapping may have ended unnoticed, and other memory at its addresses must not be dropped."""
+    try:
+        if not os.readlink(f"/proc/self/map_files/{mapping.start:x}-{mapping.end:x}").startswith(mapping.path):
+            return
+    except OSError:
+        return
     if mapping.mode != "rw-p":  # Otherwise the neighbouring pages may hold this process's own changes.
         start, end = max(start - start % _TABLE_BYTES, mapping.start), min(end + -end % _TABLE_BYTES, mapping.end)
     _LIBC.madvise(ctypes.c_void_p(start), ctypes.c_size_t(end - start), mmap.MADV_DONTNEED)
