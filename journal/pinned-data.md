@@ -40,6 +40,9 @@ An edit that is undone between the load and the vote leaves the right hash. The 
 ## Wrong guesses
 
 - The page table was first read only before the vote. But rewriting a file truncates it, which empties the table, and so can a lack of memory. It is now also read after each load, if that takes under 1% of the time.
+- Spot checks were forgotten. When all shards were overwritten during a run, the checker read the edit before any worker voted in 2 of 3 runs, and put up to 100 sound steps in doubt.
+  A sample now carries its step's pins, and a difference counts only if the checker's files match them.
+- Dropping a whole page table's range was unsafe: a mapping may end unnoticed, and the heap may take its place. Each mapping is now confirmed first.
 - Data in memory was first compared as a set of hashes that the host had to contain. `TensorDataset(x, x)` then matched `TensorDataset(x, edited)`.
 - A module counted as the job's own unless it was under `site-packages`. A library that was installed with `--target` then had all its globals hashed.
 

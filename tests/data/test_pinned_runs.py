@@ -94,6 +94,29 @@ def test_steps_go_on_without_the_store_and_their_pins_reach_it_before_a_checkpoi
         run.wait()
 
 
+def test_a_spot_check_that_reads_the_edit_first_blames_no_machine(tmp_path: Path) -> None:
+    """The checker waits to load the job until the rows of steps 1 to 4 have been edited. The last step waits for its answers."""
+    data, hold = write_shards(tmp_path / "data"), hold_at(tmp_path, 40)
+    environment = {"DATA": str(data), "HOLD": str(hold)}
+    words = (
+        "run",
+        JOB,
+        "--dir",
+        tmp_path / "run",
+        "--json",
+        "--workers",
+        1,
+        *PATIENT,
+        *sets(steps=10, late_checker=True),
+    )
+    with Command(*words, env=environment) as run:
+        run.wait_for("step", lambda event: event["step"] == 5)
+        for row in range(32):
+            edit(data / "0.bin", shard=0, row=row)
+        hold.unlink()
+        assert max(run.wait().bits()) == 10 and not run.all("warning")
+
+
 def test_an_edit_stops_a_reference_too(tmp_path: Path, right: Bits) -> None:
     data, hold = write_shards(tmp_path / "data"), hold_at(tmp_path, 16)
     with Command(

@@ -128,7 +128,9 @@ class Waiting(nn.Linear):
         return super().forward(x[:, 1:])
 
 
-def job(folder: str = "", reader: str = "memmap", steps: int = 40, first_use: bool = False) -> Job:
+def job(
+    folder: str = "", reader: str = "memmap", steps: int = 40, first_use: bool = False, late_checker: bool = False
+) -> Job:
     """With `first_use`, the shards are pinned as if there were too many for a start to hash."""
     if first_use:
         from unbroken.agent.preflight_runner import data_check
@@ -137,6 +139,9 @@ def job(folder: str = "", reader: str = "memmap", steps: int = 40, first_use: bo
 
         watch._START_SECONDS = data_check._AHEAD_SECONDS = data_check._TRIAL_SECONDS = data_check._RESUME_SECONDS = -1
         dataset._SAMPLES = 1
+    is_checker = Path("/proc/self/comm").read_text() == "ub-checker\n"
+    while late_checker and is_checker and os.path.exists(os.environ["HOLD"]):
+        time.sleep(0.01)
     path = Path(folder or os.environ["DATA"])
     return Job(
         layers=[partial(Waiting, WIDTH, 8), partial(nn.Linear, 8, 1)],

@@ -130,7 +130,9 @@ def run_role(role: Role, agent: socket.socket, descriptors: list[int]) -> None:
             load = partial(
                 open_profiled, settings.job, profiled, _call_timeout(settings), settings.memory, restarted=True
             )
-            check_samples(load, profiled.profile, int(_CHECKER_SHARE * settings.memory), agent)
+            check_samples(
+                load, profiled.profile, int(_CHECKER_SHARE * settings.memory), agent, DataWatch(profiled.data)
+            )
         case fork_client.CandidateRole():
             stand(role.candidacy, agent)
         case fork_client.RelayRole():

@@ -102,6 +102,11 @@ def agree_with_other_hosts(host: Host, preflight: PreflightResult) -> PreflightR
     return replace(preflight, profile=profile, data=host.data_plan)
 
 
+def with_data_plan(checker: CheckerRole, host: Host) -> CheckerRole:
+    """A checker must find the host's data too. It needs no pins, since each sample has its own."""
+    return replace(checker, preflight=replace(checker.preflight, data=replace(host.data_plan, pins={})))
+
+
 def preflight_job(fork_client: ForkClient, settings: Settings, saved_step: int = 0) -> PreflightResult:
     """Runs the preflight in a child process, and raises the error that stopped it, if any."""
     if not (data := fork_client.run(PreflightRole(settings, saved_step))):

@@ -175,6 +175,7 @@ def _assemble(
     client.may_stand = membership.may_stand
     if membership.coordinator:
         client.try_first(membership.coordinator)
+    checker = job_checks.with_data_plan(checker, host)
     checkers = CheckDispatcher(partial(fork_client.start, checker), connections.poller, settings, warn)
     finish = FinishWatcher(host.store, settings, preflight.profile.steps)
     if not host.is_local:

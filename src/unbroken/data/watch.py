@@ -27,6 +27,7 @@ from unbroken.numerics.digests import keyed
 
 Found = Iterator[tuple[str, Pin]]
 
+_UNKNOWN = Pin(1, 0)
 _START_SECONDS = 1.0
 """How long a start may hash files that no step has used yet."""
 
@@ -78,6 +79,17 @@ class DataWatch:
         self._unconfirmed.update(self.pins_of_keys(key for key in disputed if key not in self._unconfirmed))
         self._loading_since = None
         return DataUsed(dict(self._unconfirmed), min(changed_keys(self._of_run, self._unconfirmed), default=""))
+
+    def pins_for_samples(self) -> Pins:
+        """Those of the last `report`. If a file has changed meanwhile, the passes may have had other contents."""
+        return {key: _UNKNOWN if self._changed_meanwhile else pin for key, pin in self._unconfirmed.items()}
+
+    def has_had(self, pins: Pins, since: float) -> bool:
+        """Whether this host's copies have had these contents ever since that Unix time."""
+        self._loading_since, self._changed_meanwhile = since, False
+        keys = [key for key in pins if not is_written(key, pins)]
+        found = dict(self.pins_of_keys(keys))
+        return all(key in found for key in keys) and not changed_keys(pins, found) and not self._changed_meanwhile
 
     def confirm(self, new: Mapping[str, Pin]) -> None:
         """Call it with each decision's pins."""

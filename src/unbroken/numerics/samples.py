@@ -12,6 +12,7 @@ import torch
 from torch import Tensor, nn
 
 from unbroken.device.host import tensor_digest
+from unbroken.events import Pins
 from unbroken.numerics.digests import keyed
 from unbroken.numerics.step_result import StepResult
 from unbroken.numerics.tensors import Tensors
@@ -31,6 +32,8 @@ class PassSample(msgspec.Struct, frozen=True, tag=True):
     """Hashes of what the worker computed, by a description such as "output 0", in the order of computation."""
     held_out: bool = False
     """Whether this is a forward pass of the evaluation of `step`."""
+    files: Pins = {}
+    """For a layer that loads the batch, those of the step's data files. A checker with other data proves nothing."""
 
     @property
     def subject(self) -> str:

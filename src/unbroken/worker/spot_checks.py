@@ -37,6 +37,7 @@ from unbroken.comm.spot_checks import (
 from unbroken.comm.transport import Abandoned, Key, Message, Transport
 from unbroken.device.host import memory_of
 from unbroken.device.interface import get_device
+from unbroken.events import Pins
 from unbroken.numerics.digests import keyed
 from unbroken.numerics.names import describe_state, layer_name
 from unbroken.numerics.samples import Named, PassSample, Sample, Sampler, UpdateSample, chosen_micro_batch
@@ -98,6 +99,8 @@ class SpotChecks:
         self, profile: JobProfile, transport: Transport, host: socket.socket, post: Callable[[Callable[[], None]], None]
     ) -> None:
         """`host` leads to this host's agent, which runs the checkers. `post` runs a call on the network thread."""
+        self.files: Pins = {}
+        """For `PassSample.files`, of the step that is being voted on."""
         self._profile, self._transport, self._host, self._post = profile, transport, host, post
         self._ids = itertools.count()
         self._checks: dict[int, _Check] = {}
@@ -169,7 +172,8 @@ class SpotChecks:
             names = self._profile.layer_states((layer,))
             weights = {name: replica.state_hashes.digests[name].weights for name in names}
             tensors = {key: t for name in names for key, t in replica.model.layer_states[name].weights().items()}
-            sample = PassSample(step, layer, micro_batch, weights, recording.results, held_out)
+            files = self.files if layer in (0, len(self._profile.layers) - 1) else {}
+            sample = PassSample(step, layer, micro_batch, weights, recording.results, held_out, files)
             if not (recording.complete and self._has_memory(named := recording.tensors | tensors, layer)):
                 continue
             if others and sampler.first.get(layer) == micro_batch:

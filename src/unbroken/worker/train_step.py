@@ -48,6 +48,7 @@ def train_step(
         stats = step.stats()
         replica.verify()
     with trace("commit", "spot checks"):
+        spot_checks.files = data.pins_for_samples()
         spot_checks.submit(step, replica, task.seq.generation, stage.peers, stage.layout)
         if task.evaluate:
             spot_checks.submit_evaluation(replica, task.seq.generation)

@@ -178,10 +178,11 @@ class Trainer:
     def _evaluate_only(self, stage: StageRuntime, task: Compute) -> m.Vote:
         """The evaluation after the last step. Earlier ones are part of the following step."""
         losses, checksums, batches = stage.evaluate(task.seq, task.disputed)
+        data = self.data.report(task.disputed.files if task.disputed else ())
         self.replica.verify()
+        self.spot_checks.files = self.data.pins_for_samples()
         self.spot_checks.submit_evaluation(self.replica, task.seq.generation)
         stats = StepStats({}, {}, {}, fits=True, finite=True, non_finite=None)
-        data = self.data.report(task.disputed.files if task.disputed else ())
         return m.Vote(stats, 0.0, for_vote(checksums), held_out=losses, held_out_batches=batches, data=data)
 
     def _snapshot(self, stage: StageRuntime, task: Snapshot) -> None:

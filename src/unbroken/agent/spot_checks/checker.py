@@ -18,6 +18,7 @@ from unbroken.comm import frames
 from unbroken.comm.sample_files import read_samples
 from unbroken.comm.sockets import encode
 from unbroken.comm.spot_checks import SpotCheck, SpotCheckResult, Unchecked, receive_with_file
+from unbroken.data.watch import DataWatch
 from unbroken.errors import UnbrokenError
 from unbroken.job import Job
 from unbroken.numerics.digests import keyed
@@ -34,7 +35,9 @@ _Chain = tuple[str, frames.Forms, list[bytes], dict[str, object]]
 """A layer's name, its serialized outputs, and the results of the later layers."""
 
 
-def check_samples(load: Callable[[], Job], profile: JobProfile, memory: int, host: socket.socket) -> None:
+def check_samples(
+    load: Callable[[], Job], profile: JobProfile, memory: int, host: socket.socket, data: DataWatch
+) -> None:
     """Answers the agent's requests on `host` until the agent closes it. `memory` bounds cached layers, in bytes."""
     with suppress(OSError):  # If the host runs out of memory, the kernel should kill this process first.
         Path("/proc/self/oom_score_adj").write_text("1000")
@@ -54,7 +57,7 @@ def check_samples(load: Callable[[], Job], profile: JobProfile, memory: int, hos
                     return
                 recomputer, loading = Recomputer(model, profile, memory), _unqueued_seconds() - began
             known = set(recomputer.side_effects)
-            answer = _check(recomputer, file, model.device.torch_device)
+            answer = _check(recomputer, data, file, model.device.torch_device)
             if recomputer.omission:
                 host.send(encode(Unchecked(recomputer.omission)))
                 recomputer.omission = ""
@@ -165,14 +168,16 @@ def _in_a_fork(compute: Callable[[], object], kind: Any) -> Any:
         return msgspec.msgpack.decode(data, type=kind) if (data := result.read()) else None
 
 
-def _check(recomputer: Recomputer, file: int, device: torch.device) -> SpotCheckResult:
+def _check(recomputer: Recomputer, data: DataWatch, file: int, device: torch.device) -> SpotCheckResult:
     """Recomputes the samples in `file`. An error in the user's code may be transient, so it only skips a sample."""
     result, raised = SpotCheckResult(0), {}
     try:
         for sample, tensors in read_samples(file, device):
-            raised[sample.subject] = True
+            raised[sample.subject], began = True, time.time()
             try:
                 if difference := recomputer.difference(sample, tensors):
+                    if isinstance(sample, PassSample) and not data.has_had(sample.files, since=began):
+                        raise CorruptSample  # No machine is to blame, and the pins stop any step that uses the edit.
                     return SpotCheckResult(0, difference)
                 raised[sample.subject] = False
             except Inexact as error:
