@@ -25,7 +25,7 @@ from typing import Any
 
 from unbroken.data.accesses import Accesses
 from unbroken.data.data_paths import DataPaths
-from unbroken.data.mappings import Mapping, MappingTable, mapped_pages, parse_maps, read_maps
+from unbroken.data.mappings import Mapping, MappingTable, parse_maps, read_maps
 from unbroken.data.pins import BLOCK_BYTES
 
 _WRITING = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND
@@ -68,6 +68,7 @@ class FileFinder:
         """Of `mmap`. All three are of the current load."""
         self._kept_alive: list[mmap.mmap] = []
         """What those callers have mapped. A data set may map its file anew for each example."""
+        self._sizes = open("/proc/self/statm", "rb", buffering=0)  # noqa: SIM115
         self._lines, self._scan_due = read_maps(), 0.0
         mapped = (mapping for mapping in parse_maps(self._lines) if paths.may_be_data(mapping.path))
         self._set_mappings(mapping for mapping in mapped if mapping.mode != "rw-s" or mapping.path in writable)
@@ -91,7 +92,7 @@ class FileFinder:
     @contextmanager
     def loading(self) -> Iterator[None]:
         """Goes around the calls of the data set and of `collate`."""
-        pages, descriptor = mapped_pages(), _free_descriptor()
+        pages, descriptor = self._mapped_pages(), _free_descriptor()
         self._loader = threading.get_ident()
         try:
             yield
@@ -100,7 +101,7 @@ class FileFinder:
             self._may_hold_more |= bool(self._opened)
             variables = (value for frame in self._callers for value in frame.f_locals.values())
             self._kept_alive += [value for value in variables if type(value) is mmap.mmap]
-            if self._mapped_by_python or pages != mapped_pages():
+            if self._mapped_by_python or pages != self._mapped_pages():
                 self._take_up_new_mappings()
                 self._scan_due = 0.0  # A new mapping may end with its examples.
             if descriptor != _free_descriptor():
@@ -143,6 +144,10 @@ class FileFinder:
                 self._used.written |= {path, os.path.realpath(path)}
             else:
                 self._opened[path] = None
+
+    def _mapped_pages(self) -> bytes:
+        """The size of the address space, which is much cheaper to read than the maps."""
+        return os.pread(self._sizes.fileno(), 32, 0).partition(b" ")[0]
 
     def _set_mappings(self, mappings: Iterable[Mapping]) -> None:
         self._mappings = {mapping.start: mapping for mapping in mappings}

@@ -65,15 +65,6 @@ def starts_of_mappings_with(figure: bytes) -> set[int]:
     return {int(start, 16) for start in re.findall(_SMAPS_ENTRY % figure, Path("/proc/self/smaps").read_bytes())}
 
 
-def mapped_pages() -> int:
-    """The size of this process's address space. It is much cheaper to read than the maps."""
-    descriptor = os.open("/proc/self/statm", os.O_RDONLY)
-    try:
-        return int(os.read(descriptor, 64).split()[0])
-    finally:
-        os.close(descriptor)
-
-
 class MappingTable:
     def __init__(self, mappings: Iterable[Mapping]) -> None:
         self.mappings = sorted(mappings)
