@@ -95,7 +95,7 @@ def test_steps_go_on_without_the_store_and_their_pins_reach_it_before_a_checkpoi
 
 
 def test_a_spot_check_that_reads_the_edit_first_blames_no_machine(tmp_path: Path) -> None:
-    """The checker waits to load the job until the rows of steps 1 to 4 have been edited. The last step waits for its answers."""
+    """The checker waits to load the job until the rows of steps 1 to 4 have been edited."""
     data, hold = write_shards(tmp_path / "data"), hold_at(tmp_path, 40)
     environment = {"DATA": str(data), "HOLD": str(hold)}
     words = (
