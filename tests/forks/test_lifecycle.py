@@ -11,10 +11,14 @@ import pytest
 from tests.forks.forking import FORKED_AT, JOB, Forks, after_the_fork, contents
 from tests.support.harness import Command, bits_of, sets, unbroken
 from tests.support.servers import EtcdCluster, S3Server
+from unbroken.agent.init_from.parent import find_parent, refuse_if_in_doubt
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.ledger import Ledger
-from unbroken.checkpoint.ledger.changes import Doubt
+from unbroken.checkpoint.ledger.changes import Doubt, GoBack
 from unbroken.checkpoint.store import open_store
+from unbroken.comm.settings import InitFrom
+from unbroken.errors import Refused
+from unbroken.events import Started
 
 
 def put_in_doubt(directory: Path, first: int) -> None:
@@ -101,6 +105,20 @@ def test_the_commands_show_the_lineage_and_a_later_doubt(forks: Forks, tmp_path:
 
     put_in_doubt(parent, 3)
     assert f"{parent}@4" in forks.command("verify", second, status=1).output
+    assert f"{parent}@4" in forks.reference(tmp_path / "third", "--init-from", second, status=2).errors
+
+
+def test_a_checkpoint_that_the_parent_retracts_fails_the_fork_before_it_is_computed_again(
+    forks: Forks, tmp_path: Path
+) -> None:
+    parent, fork = forks.parent(tmp_path / "parent"), tmp_path / "fork"
+    forks.reference(fork, "--init-from", parent, steps=5)
+    being_copied = find_parent(InitFrom(str(parent), None), 5.0)
+    start = Started(0.0, None, 0, None, 8, timeline=1, retracts_from=FORKED_AT)
+    Ledger(open_store(str(parent))).append(GoBack(start))
+    assert "retracted the checkpoint" in forks.command("verify", fork, status=1).output
+    with pytest.raises(Refused, match="has retracted step 4"):
+        refuse_if_in_doubt(being_copied)
 
 
 def test_a_fork_outlives_its_parent_and_keeps_its_first_checkpoint(forks: Forks, tmp_path: Path) -> None:

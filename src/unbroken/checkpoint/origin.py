@@ -22,6 +22,8 @@ class Origin(msgspec.Struct, frozen=True):
     """The paths of the files that list the copy's shards: see agent/init_from/parts.py."""
     earlier: "Origin | None" = None
     """The parent's own origin, if that is a fork too."""
+    timeline: int = 0
+    """That of the parent which wrote the checkpoint."""
 
     def __str__(self) -> str:
         return f"{self.directory}@{self.step} (run {self.run})"

@@ -1,20 +1,18 @@
 """`unbroken verify`: checks a run's history, checkpoints and worker evidence. The run may be live."""
 
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import suppress
 
-from unbroken.agent.init_from.parent import doubt_about
+from unbroken.agent.init_from.parent import objections
 from unbroken.checkpoint import catalog, ledger
 from unbroken.checkpoint.ledger import entries
 from unbroken.checkpoint.ledger.changes import Save
 from unbroken.checkpoint.manifest import Manifest
-from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records import fingerprints, in_doubt
 from unbroken.checkpoint.records.logs import changed_results, read_evidence, read_steps, retractions
 from unbroken.checkpoint.records.old_evidence import first_kept_step
-from unbroken.checkpoint.records.run import RunRecord, open_registered, read_bits
-from unbroken.checkpoint.store import Store, StoreError
-from unbroken.errors import Damaged, Refused
+from unbroken.checkpoint.records.run import RunRecord, read_bits
+from unbroken.checkpoint.store import Store
+from unbroken.errors import Damaged
 from unbroken.events import Event, Failed, Stepped
 from unbroken.numerics.digests import Digests
 from unbroken.observe import history_checks
@@ -82,7 +80,7 @@ def _verify(directory: str, against: str | None) -> Verification:
         Promise.MEMBERSHIP: f"{evidence.updates} updates checked against the layout, but not eviction times",
     }
     if run.origin:
-        found += [(Promise.EXACT, problem) for problem in _doubts_of_parents(run.origin)]
+        found += [(Promise.EXACT, problem) for problem in objections(run.origin)]
         checked[Promise.EXACT] += "".join(f", after {origin}" for origin in run.origin.lineage())
     if against:
         copied = f" and {shared} merely shared with it" if (shared := len(common) - len(independent)) else ""
@@ -92,17 +90,6 @@ def _verify(directory: str, against: str | None) -> Verification:
         checked[Promise.EXACT] += f"; {len(evaluations)} evaluations{compared}"
     findings = {promise: [text for broken, text in found if broken is promise] for promise in Promise}
     return Verification(findings, checked, len(steps), evidence.witnessed(), len(independent), evidence_from)
-
-
-def _doubts_of_parents(origin: Origin) -> Iterator[str]:
-    """A live parent may find out after the fork that its checkpoint was wrong. A parent that is gone is skipped."""
-    for ancestor in origin.lineage():
-        with suppress(StoreError, Damaged, Refused):
-            store = open_registered(ancestor.directory, ancestor.run)
-            if doubt_about(store, ancestor.step):
-                yield f"a failed spot check has since put the checkpoint {ancestor} in doubt"
-            elif any(e.hash != ancestor.hash for e in read_steps(store, range(ancestor.step, ancestor.step + 1))):
-                yield f"the parent has since retracted the checkpoint {ancestor}"
 
 
 def _doubts(state: ledger.LedgerState, events: Sequence[Event]) -> list[str]:

@@ -72,7 +72,7 @@ class _Copy:
                 return None
             if parts.read_part(self.store, path) is None:
                 parts.record_part(self.store, path, self._write_part(work[path]))
-        refuse_if_in_doubt(parent.flag, parent.store, parent.step)
+        refuse_if_in_doubt(parent)
         return Origin(
             directory=parent.flag.directory,
             run=parent.run.id,
@@ -82,6 +82,7 @@ class _Copy:
             time=time.time(),
             parts=tuple(work),
             earlier=parent.run.origin,
+            timeline=parent.manifest.timeline,
         )
 
     def _refuse_another_job(self) -> None:

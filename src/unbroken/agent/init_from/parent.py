@@ -1,12 +1,15 @@
 """Finds the checkpoint that --init-from names. Nothing here writes to the parent's store."""
 
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
 from unbroken.checkpoint import catalog, ledger
 from unbroken.checkpoint.ledger.changes import Doubt
 from unbroken.checkpoint.manifest import Manifest
+from unbroken.checkpoint.origin import Origin
+from unbroken.checkpoint.records import unmarked
+from unbroken.checkpoint.records.logs import read_steps
 from unbroken.checkpoint.records.run import RunRecord, open_registered, read_run
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.checkpoint.store.timeouts import for_host
@@ -41,9 +44,12 @@ def find_parent(flag: InitFrom, deadline: float) -> Parent:
             raise refusal(flag, "there is no run there. Give the --dir of a `run`, `join` or `reference`.")
         store = for_host(open_registered(flag.directory, run.id), deadline)
         step = _choose_step(flag, store)
-        refuse_if_in_doubt(flag, store, step)
         with reading(flag, store, step):
-            return Parent(flag, store, run, catalog.read_manifest(store, step))
+            parent = Parent(flag, store, run, catalog.read_manifest(store, step))
+        refuse_if_in_doubt(parent)
+        for objection in objections(run.origin, deadline) if run.origin else ():
+            raise refusal(flag, f"that run is itself a fork, and {objection}.")
+        return parent
     except (StoreError, Damaged) as error:
         raise refusal(flag, str(error)) from None
 
@@ -56,15 +62,38 @@ def _choose_step(flag: InitFrom, store: Store) -> int:
     return newest if flag.step is None else flag.step
 
 
-def doubt_about(store: Store, step: int) -> Doubt | None:
+def _doubt_about(store: Store, step: int) -> Doubt | None:
     """The earliest finding that the state after `step` depends on. A fork would hide even one that was accepted."""
     state = ledger.read(store)
     doubts = [doubt for doubt in (state.doubt, *state.accepted) if doubt and doubt.first <= step]
     return min(doubts, key=lambda doubt: doubt.first, default=None)
 
 
-def refuse_if_in_doubt(flag: InitFrom, store: Store, step: int) -> None:
-    if doubt := doubt_about(store, step):
+def objections(origin: Origin, deadline: float | None = None) -> Iterator[str]:
+    """A live ancestor may find out after the fork that its checkpoint was wrong. One that is gone is skipped."""
+    for ancestor in origin.lineage():
+        with suppress(StoreError, Damaged, Refused):
+            store, step = open_registered(ancestor.directory, ancestor.run), ancestor.step
+            store = store if deadline is None else for_host(store, deadline)
+            if _doubt_about(store, step):
+                yield f"a failed spot check has since put the checkpoint {ancestor} in doubt"
+            elif ledger.read(store).is_retracted(ancestor.timeline, step) or any(
+                event.hash != ancestor.hash for event in read_steps(store, range(step, step + 1))
+            ):
+                yield f"the parent has since retracted the checkpoint {ancestor}"
+
+
+def refuse_if_in_doubt(parent: Parent) -> None:
+    """Call it again after the copy, since the parent may be live."""
+    flag, store = parent.flag, parent.store
+    try:
+        unmarked.refuse_if_noted(unmarked.on_this_host(parent.run.id, flag.directory), store)
+        unmarked.refuse_if_noted(unmarked.NotesOfOtherPaths(parent.run.id, flag.directory, store), store)
+    except Refused as error:
+        raise refusal(flag, str(error)) from None
+    if ledger.read(store).is_retracted(parent.manifest.timeline, parent.step):
+        raise refusal(flag, f"that run has retracted step {parent.step}. It now has {catalog.saved_steps(store)}.")
+    if doubt := _doubt_about(store, parent.step):
         sound = [saved for saved in catalog.saved_steps(store) if saved < doubt.first]
         advice = f"Use --init-from {flag.directory}@{sound[-1]}." if sound else "It has no checkpoint from before them."
         raise refusal(flag, f"that run's steps {doubt.first} to {doubt.last} are in doubt. {advice}")
