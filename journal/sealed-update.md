@@ -26,7 +26,6 @@ A scheduler of the job's own skips rule 1 too, if its code names no way from the
 |---|---|
 | Stand-ins without gradients, as before | Global clipping then sees only one layer, and passes. `real.mul_(meta)` silently does nothing. |
 | Tracing the update | An independent prototype failed on both Adafactors with `make_fx`, and on AdamW with `fullgraph`. |
-| Stand-ins as a tensor subclass that reports the real device | Real operators would run without the mode. But `torch.zeros(p.shape, device=p.device)` would then allocate for every other layer, and mix with stand-ins. Not built. |
 | Finding files and sockets with an audit hook | It cannot be removed, runs for every `id()`, and sees no clock. Not built. |
 | Following every attribute and method | Any configuration with a path in it, and any helper with a `save` method, would be refused. Code gets at an attribute by naming it, so the walk follows only those that reachable code names, or all if that code computes names. |
 | Saving every object that the builders made | A constant of 200 MB would be hashed three times a step, and a fork could not change a setting. |
@@ -37,6 +36,9 @@ A scheduler of the job's own skips rule 1 too, if its code names no way from the
 - **Stand-ins show all that `optimizer` does.** `nn.init.orthogonal_` returns at once for a meta tensor. A job that scaled its last matrix looked
   harmless, was built layer by layer, and differed from the plain loop. The table test found it. Now the build on real parameters is under the guard too, and what it writes or draws counts.
 - **A module's attributes can be filtered by all names in the code.** `time.sleep(0)` names `time`, and so seemed to use `time.time`. Only attribute names count now.
+- **Nobody chooses parameters by their device.** Code for `foreach` groups by it, and a norm within each group spanned one layer, in silence. Now a stand-in names the real device.
+  That would make `torch.zeros(p.shape, device=p.device)` allocate for every other layer, so the answer is an equal but distinct object, which a function mode turns back into `meta`.
+- **`functools.cache` only saves time.** It can hold a momentum buffer. The job's own caches may now hold only numbers and texts.
 - **A set comes back as it was.** Refilled, it iterates in another order, and looked changed. bitsandbytes showed that.
 - **PyTorch's optimizers all had the plain record.** Adafactor and Muon give `torch.optim` as their module, so 11de66a took them for the job's own. They keep that record.
 - **A far owner of format 2 can be found by its attributes' names.** Two optimizers in a dictionary have the same names. The reader now numbers the owners as format 2 did.
@@ -68,7 +70,7 @@ The last row is the price of rule 1. It grows with the number of tensors and not
 
 ## What remains
 
-- Code that chooses parameters by their device, or by `is_meta`, leaves the stand-ins out, and so acts on one layer unnoticed.
+- Code can still tell a stand-in by its storage, or by PyTorch's private grouping of tensors by device. If it then clips each group by itself, it acts on one layer unnoticed.
 - A stand-in's gradient is always dense. SparseAdam is not shown those gradients, and the job's own code takes its dense branch for them.
 - Under a dispatch mode, a few of PyTorch's composite operators choose another algorithm. That is the same on every worker, but might differ from 11de66a's bits. None of the recipes tried does.
-- The environment, PyTorch's settings and the results of `functools.cache` are trusted. A count that is kept there is left to the spot checks.
+- The environment and PyTorch's settings are trusted. A count that is kept there is left to the spot checks.

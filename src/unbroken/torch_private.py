@@ -127,6 +127,7 @@ def is_wrapped_by_scheduler(optimizer: torch.optim.Optimizer) -> bool:
 
 
 TorchDispatchMode = _python_dispatch.TorchDispatchMode
+without_function_modes = torch._C.DisableTorchFunction
 
 
 @cache

@@ -23,6 +23,7 @@ OUTSIDE = r"uses .*, whose state no checkpoint can hold.*after_update"
 HOOKS = r"of layer 0 .* at step \d+, it adds or removes a gradient hook"
 KEEPS_GRADIENTS = r"of layer 0 .* its zero_grad keeps the gradient of 0\.weight.*global_batch"
 FUNCTION = r"of layer 0 .* an update has put \S*<lambda> into"
+CACHE = r"the cache of `\S+` holds more than numbers"
 EXACT = ""
 OTHER_ARGUMENTS = "It needs other arguments than the rest of its table, and so has a case of its own."
 
@@ -65,12 +66,14 @@ CASES = [
                 "clips",
                 "clips large ones",
                 "clips by a tally",
+                *("clips on the CPU", "clips if is_cpu", "clips by device", "clips real ones"),
                 "logs",
                 "skips spikes",
                 "ruled",
                 "touchy",
                 "never swaps",
             ],
+            CACHE: ["counts in a cache", "counts in a small cache"],
             DRAWS: ["orthogonal"],
             HOOKS: ["prunes", "watches"],
             FUNCTION: ["swaps its rule", "swaps its logger"],
@@ -209,6 +212,6 @@ def test_exact_or_refused_but_never_wrong(case: Case) -> None:
             is_exact(fresh_loader(case.file, **case.arguments), case.steps)
     if case.refusal in (EXACT, *LIFTED):
         assert is_exact(fresh_loader(case.file, case.refusal != EXACT, **case.arguments), case.steps)
-    elif case.refusal in (SHARED, OUTSIDE, HOOKS, KEEPS_GRADIENTS, FUNCTION):
+    elif case.refusal in (SHARED, OUTSIDE, HOOKS, KEEPS_GRADIENTS, FUNCTION, CACHE):
         with pytest.raises(Refused, match=re.compile(case.refusal, re.DOTALL)):
             is_exact(fresh_loader(case.file, per_layer=True, **case.arguments), case.steps)

@@ -119,6 +119,12 @@ def test_learning_rate_may_read_a_configuration_that_also_holds_what_it_may_not(
     assert_plain(replace(load("recipes"), loss=loss, learning_rate=lambda step: config.rate * decay(step)))
 
 
+@pytest.mark.parametrize("size", [None, 0, 2])
+def test_a_cache_of_numbers_is_allowed(size: int | None) -> None:
+    rate = functools.lru_cache(size, typed=True)(lambda step, scale: scale / (1 + step))
+    assert is_exact(lambda: replace(load("recipes"), learning_rate=lambda step: rate(step, scale=0.01)), 5)
+
+
 def test_compiled_code_needs_per_layer() -> None:
     shrink = torch.compile(lambda weight: weight.mul_(0.99), backend="eager")
     job = hooked(lambda weights: [shrink(weight.detach()) for weight in weights] and None)

@@ -4,7 +4,7 @@ import collections
 import itertools
 import socket
 from collections.abc import Callable
-from functools import partial
+from functools import cache, lru_cache, partial
 from typing import Any
 
 import torch
@@ -48,6 +48,40 @@ def clip(_: Any, named: Named, least: int = 0) -> None:
 def clip_each_layer(optimizer: Any, named: Named) -> None:
     for _, own in itertools.groupby(named, lambda item: item[0].partition(".")[0]):
         clip(optimizer, list(own))
+
+
+def clip_where(is_chosen: Callable[[Tensor], bool], optimizer: Any, named: Named) -> None:
+    clip(optimizer, [(name, p) for name, p in named if is_chosen(p)])
+
+
+def clip_by_device(optimizer: Any, named: Named) -> None:
+    groups = collections.defaultdict(list)
+    for name, parameter in named:
+        groups[parameter.device].append((name, parameter))
+    for own in groups.values():
+        clip(optimizer, own)
+
+
+def clipping_those_chosen_at_the_start(named: Named, at: int) -> Any:
+    chosen = [(name, p) for name, p in named if not p.is_meta]
+    return hooked(lambda optimizer, _: clip(optimizer, chosen), named, at)
+
+
+def average_on_the_device(optimizer: Any, named: Named) -> None:
+    for _, p in named:
+        state = optimizer.state[p]
+        average = state.setdefault("average", torch.zeros(p.shape, device=state.setdefault("device", p.device)))
+        if p.device.type == "cpu":
+            p.grad.copy_(average.lerp_(p.grad + torch.ones(()).to(state["device"]), 0.5))
+
+
+def cached_tally() -> list[None]:
+    return []
+
+
+def count_in_a_cache(tally: Callable[[], list[None]], optimizer: Any, named: Named) -> None:
+    tally().append(None)
+    optimizer.param_groups[0]["lr"] = 0.05 / len(tally())
 
 
 def log(optimizer: Any, named: Named) -> None:
@@ -325,6 +359,13 @@ OPTIMIZERS: dict[str, Callable[..., Optimizer]] = {
     "clips": partial(hooked, clip),
     "clips large ones": partial(hooked, partial(clip, least=50)),
     "clips each layer": partial(hooked, clip_each_layer),
+    "clips on the CPU": partial(hooked, partial(clip_where, lambda p: p.device.type == "cpu")),
+    "clips if is_cpu": partial(hooked, partial(clip_where, lambda p: p.is_cpu)),
+    "clips by device": partial(hooked, clip_by_device),
+    "clips real ones": clipping_those_chosen_at_the_start,
+    "averages on the device": partial(hooked, average_on_the_device),
+    "counts in a cache": partial(hooked, partial(count_in_a_cache, cache(cached_tally))),
+    "counts in a small cache": partial(hooked, partial(count_in_a_cache, lru_cache(2)(cached_tally))),
     "logs": partial(hooked, log),
     "adds": partial(hooked, add, first="2.", once=True),
     "adds by a tally": partial(hooked, partial(by_tally, add), first="2."),

@@ -24,6 +24,7 @@ from unbroken.numerics.update.contents import (
     set_attributes,
     set_items,
 )
+from unbroken.numerics.update.disguise import stand_ins_device
 from unbroken.numerics.update.frozen import bytes_in, memory_view, storage_of
 from unbroken.numerics.update.reach import Reach, Unsealed, describe
 from unbroken.numerics.update.tensor_fields import TensorFields, WeightMemory, weight_memory
@@ -135,6 +136,8 @@ class Encoder:
             return ["number", value.dtype.str, value.tobytes().hex()]
         if kind in (range, slice):
             return ["plain", kind.__name__, *self._each((value.start, value.stop, value.step), where)]
+        if value is stand_ins_device():
+            return ["device of the stand-ins"]
         if kind in (complex, torch.device):
             return ["plain", kind.__name__, str(value) if kind is complex else value.type]
         self._seen[id(value)] = _Seen(len(self._seen), value)
@@ -231,6 +234,8 @@ class Decoder:
                 return self.bytes_of(data).numpy().tobytes()
             case ["number", dtype, data] if numpy.dtype(dtype).kind in "biufc":
                 return numpy.frombuffer(bytes.fromhex(data), dtype)[0]
+            case ["device of the stand-ins"]:
+                return stand_ins_device()
             case ["plain", name, *arguments] if name in _PLAIN_VALUES:
                 return _PLAIN_VALUES[name](*map(self.value, arguments))
         self._made.append(None)

@@ -1,8 +1,11 @@
 """Notices any change to objects that no checkpoint holds: globals, code, and whatever all layers share."""
 
 import ctypes
+import gc
 from collections.abc import Iterable
-from itertools import chain
+from enum import Enum
+from functools import cache
+from itertools import chain, islice
 from types import ModuleType
 from typing import Any
 
@@ -14,7 +17,7 @@ from unbroken.device.host import tensor_digest
 from unbroken.numerics.digests import digest
 from unbroken.numerics.update import libraries
 from unbroken.numerics.update.contents import is_same, is_value
-from unbroken.numerics.update.reach import Links, Reach, Unsealed
+from unbroken.numerics.update.reach import Links, Reach, Unsealed, describe
 from unbroken.torch_private import may_have_been_written, note_writes
 
 LARGE_BYTES = 1 << 16
@@ -28,8 +31,11 @@ class Frozen:
         things = [one for one in (reach.things.values() if things is None else things) if _can_change(one)]
         self._snapshots = [(thing, self._snapshot(thing)) for thing in things]
         self._memories = [(thing, MemoryWatch(memory)) for thing in things if (memory := storage_of(thing)) is not None]
+        self._caches = [_CacheWatch(thing) for thing in things if _is_cached_function_of_the_job(thing)]
 
     def check(self) -> None:
+        for watch in self._caches:
+            watch.check()
         for thing, before in self._snapshots:
             if not is_same(before, now := self._snapshot(thing)):
                 raise self._changed(thing, {*_changed_names(before, now), *_changed_names(now, before)})
@@ -67,6 +73,42 @@ class MemoryWatch:
         if storage.nbytes() >= LARGE_BYTES:
             note_writes(storage)
         return hashed
+
+
+class _CacheWatch:
+    """Refuses a `functools.cache` that could hold state. One that maps numbers to numbers only saves time."""
+
+    def __init__(self, function: Any) -> None:
+        self._function, self._misses = function, 0
+
+    def check(self) -> None:
+        misses = self._function.cache_info().misses
+        if misses != self._misses and not all(map(_is_constant, self._entries(misses - self._misses))):
+            raise Unsealed(
+                f"the cache of `{describe(self._function.__wrapped__)}` holds more than numbers and texts, and no "
+                "checkpoint holds it. Compute a constant once, in the job's file, and keep what changes in the "
+                "optimizer's `state` or attributes."
+            )
+        self._misses = misses
+
+    def _entries(self, newest: int) -> list[Any]:
+        """Keys and results. Only the garbage collector can list them: they come before the table and the function."""
+        held = gc.get_referents(self._function)
+        *entries, table = held[: max(place for place, one in enumerate(held) if one is self._function.__wrapped__)]
+        if self._function.cache_info().maxsize is None:
+            return list(islice(reversed(table.items()), newest if newest > 0 else None))
+        return entries
+
+
+def _is_cached_function_of_the_job(thing: Any) -> bool:
+    return type(thing) is type(cache(int)) and not libraries.is_trusted(thing.__wrapped__)
+
+
+def _is_constant(value: object) -> bool:
+    """A key may have classes, and a bare object that marks where the keywords begin."""
+    if isinstance(value, tuple | frozenset):
+        return all(map(_is_constant, value))
+    return is_value(value) or isinstance(value, type | Enum) or type(value) is object
 
 
 def storage_of(thing: object) -> torch.UntypedStorage | None:

@@ -7,7 +7,7 @@ what the plain loop does. Meta tensors alone would not do: `real.mul_(meta)` sil
 
 import random
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import cache
 from typing import Any, NoReturn
 
@@ -15,8 +15,16 @@ import numpy
 import torch
 from torch import Tensor
 
+from unbroken.numerics.update.disguise import Disguise
 from unbroken.numerics.update.reach import Unsealed
-from unbroken.torch_private import TorchDispatchMode, fusing_on_meta, memory_id, operator_name, written_arguments
+from unbroken.torch_private import (
+    TorchDispatchMode,
+    fusing_on_meta,
+    memory_id,
+    operator_name,
+    without_function_modes,
+    written_arguments,
+)
 
 PER_LAYER = (
     "If the optimizer treats each parameter by itself, as LAMB does, or if you mean it to act on each layer by itself, "
@@ -40,7 +48,14 @@ class Guard(TorchDispatchMode):
         self._allows_draws, self._notes_writes = allows_draws, notes_writes
 
     def __torch_dispatch__(self, operator: Any, _: Any, arguments: Any = (), options: Any = None) -> Any:
-        options = options or {}
+        with without_function_modes():  # The disguise must not fool the guard.
+            return self._run(operator, arguments, options or {})
+
+    def refuse(self, cause: str) -> NoReturn:
+        self.refusal = self.refusal or f"{cause} {PER_LAYER}"
+        raise Unsealed(self.refusal)
+
+    def _run(self, operator: Any, arguments: Any, options: Any) -> Any:
         has_stand_in = _has_stand_in(arguments) or _has_stand_in(options.values())
         if _draws(operator) and (has_stand_in or not self._allows_draws or str(options.get("device")) == "meta"):
             self.refuse(f"it draws random numbers ({operator_name(operator)}), {_DRAWS}")
@@ -52,10 +67,6 @@ class Guard(TorchDispatchMode):
         if _takes_lists(operator):
             return self._item_by_item(operator, arguments, options)
         return self._on_stand_ins(operator, arguments, options)
-
-    def refuse(self, cause: str) -> NoReturn:
-        self.refusal = self.refusal or f"{cause} {PER_LAYER}"
-        raise Unsealed(self.refusal)
 
     def _on_stand_ins(self, operator: Any, arguments: Any, options: Any) -> Any:
         written = _written(operator, arguments, options)
@@ -91,11 +102,14 @@ class Guard(TorchDispatchMode):
 
 
 @contextmanager
-def guarded(allows_draws: bool = False, notes_writes: bool = False) -> Iterator[Guard]:
-    """Code that gets the same seed in every layer, as a scheduler does, may draw numbers."""
+def guarded(allows_draws: bool = False, notes_writes: bool = False, disguises: bool = True) -> Iterator[Guard]:
+    """Code that gets the same seed in every layer, as a scheduler does, may draw numbers.
+
+    Code that never asks where a tensor is runs faster without `disguises`.
+    """
     guard, generators = Guard(allows_draws, notes_writes), _generators()
     try:
-        with fusing_on_meta(), guard:
+        with fusing_on_meta(), Disguise() if disguises else nullcontext(), guard:
             yield guard
         if not allows_draws and _generators() != generators:
             guard.refuse(f"it draws random numbers, {_DRAWS}")

@@ -18,12 +18,20 @@ from unbroken.numerics.planned_optimizer import optimizer_function, plain_names,
 from unbroken.numerics.state import EXTRA, State, read_json, write_json
 from unbroken.numerics.update import audited, libraries
 from unbroken.numerics.update.building import build
+from unbroken.numerics.update.disguise import QUESTIONS
 from unbroken.numerics.update.frozen import Frozen
 from unbroken.numerics.update.graph import Graph
 from unbroken.numerics.update.guard import PER_LAYER, READS, guarded
 from unbroken.numerics.update.reach import Reach, Unsealed
 from unbroken.numerics.update.stock_state import StockState, other_optimizer
-from unbroken.torch_private import global_step_hooks, gradient_hooks, hook_numbers, is_compiled, remove_hooks
+from unbroken.torch_private import (
+    global_step_hooks,
+    gradient_hooks,
+    hook_numbers,
+    is_compiled,
+    remove_hooks,
+    without_function_modes,
+)
 
 _SCHEDULER = "lr_scheduler"
 """How the labels of the objects begin that only a scheduler leads to."""
@@ -233,7 +241,9 @@ class SealedUpdate:
     # An update.
 
     def _guard(self, allows_draws: bool = False) -> AbstractContextManager[object]:
-        return guarded(allows_draws) if self._stand_ins else nullcontext()
+        if not self._stand_ins:
+            return nullcontext()
+        return guarded(allows_draws, disguises=self.reach.computes_names or not self.reach.names.isdisjoint(QUESTIONS))
 
     def _step_optimizers(self) -> None:
         with self._guard(), self._hiding_sparse_stand_ins() if self._stand_ins else nullcontext():
@@ -254,8 +264,9 @@ class SealedUpdate:
         hidden: dict[Tensor, Tensor | None] = {}
 
         def hide(optimizer: Optimizer, *_: object) -> None:
-            for parameter in (p for group in optimizer.param_groups for p in group["params"] if p.is_meta):
-                hidden[parameter], parameter.grad = parameter.grad, None
+            with without_function_modes():
+                for parameter in (p for group in optimizer.param_groups for p in group["params"] if p.is_meta):
+                    hidden[parameter], parameter.grad = parameter.grad, None
 
         def show(*_: object) -> None:
             for parameter in list(hidden):
