@@ -68,6 +68,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [After going back, a woken process could replace a manifest with the abandoned one](stale-manifest-replaces-a-later-timelines.md) | fixed |
 | [An earlier run stopped if its hook kept an average of the weights that it only logged](logged-copy-stops-an-earlier-run.md) | fixed |
 | [An earlier run with a hook that only logs could not be resumed](logging-hook-ends-an-earlier-run.md) | fixed |
+| [An older version resumed a converted run, and its checkpoints were then deleted](older-version-resumes-a-converted-run.md) | fixed |
 | [New hosts that do not fit keep the run if they have more workers than it had](larger-newcomer-takes-the-run.md) | fixed |
 | [No checkpoint could be resumed if the optimizer's state held a named tuple](named-tuple-cannot-be-resumed.md) | fixed |
 | [Nothing was saved if the coordinator's host lost its mount, and the other host had the same name](one-host-name-stops-all-checkpoints.md) | fixed |

@@ -22,16 +22,17 @@ from unbroken.agent import beacon, launch_search
 from unbroken.agent.beacon import Beacon
 from unbroken.agent.host import Host, retry_until_available
 from unbroken.agent.launch_search import Glimpse, LaunchSearch, Outcome
+from unbroken.agent.worker_processes import machine_name
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger import Ledger
-from unbroken.checkpoint.ledger.changes import End, Keep
+from unbroken.checkpoint.ledger.changes import End, GoBack, Keep
 from unbroken.checkpoint.records.run import Status, write_status
 from unbroken.checkpoint.store import StoreError, borrowed, open_store
 from unbroken.comm.etcd import Etcd, EtcdAway
 from unbroken.comm.shared_flags import shared_flags
 from unbroken.comm.sockets import Keys
 from unbroken.errors import Refused, Superseded
-from unbroken.events import Failed
+from unbroken.events import Failed, Started
 
 PREFLIGHT_SECONDS = 4.0
 
@@ -384,6 +385,20 @@ def test_a_restart_after_a_failure_does_not_join_a_host_that_has_missed_it(
 ) -> None:
     Ledger(live.store).append(End("failed", time.time(), 0, 5, STEPS, 0, failure=Failed(time.time(), "It failed.", 1)))
     assert watch().look_for(0) is Outcome.LAUNCH
+
+
+def test_a_machine_that_was_barred_during_its_start_stays_out(founder: Host) -> None:
+    start = Started(0, None, 0, None, STEPS, True, timeline=1, retracts_from=1)
+    Ledger(founder.store).append(GoBack(start, barred=machine_name(socket.gethostname()), why="It erred."))
+    with pytest.raises(Refused, match="It erred"):
+        enter(founder)
+
+
+def test_a_start_that_is_refused_changes_nothing(run_dir: Path, empty_etcd: Etcd) -> None:
+    host = host_of(run_dir, empty_etcd.endpoints, "--keep-saves", 3, "--from-save", 7)
+    with pytest.raises(Refused, match="no such checkpoint"):
+        enter(host)
+    assert host.store.list("") == ["run.json"]
 
 
 def test_an_outage_of_etcd_does_not_count_as_silence(

@@ -96,3 +96,13 @@ def test_a_run_of_a_later_arithmetic_is_refused(command: WarmCommands, tmp_path:
     record["job"]["format"] = 99
     (directory / "run.json").write_text(json.dumps(record))
     assert "by a later version of Unbroken" in reference(command, "float64", directory, status=2).errors
+
+
+def test_a_resume_closes_the_run_to_older_versions_and_remembers_its_arithmetic(
+    command: WarmCommands, tmp_path: Path
+) -> None:
+    """Each of them refuses a `format` other than its own. The second start must still stop where the first did."""
+    directory, expected = older_run("late-numpy", tmp_path)
+    for _ in range(2):
+        assert hashes_of(reference(command, "late-numpy", directory, status=2)) == expected[: LATE_STEP - 1]
+        assert json.loads((directory / "run.json").read_text())["job"]["format"] == 3

@@ -46,7 +46,7 @@ def memory_of(host: Host) -> Memory:
 
 
 def enter(host: Host, steps: int = STEPS) -> Membership:
-    preflight: Any = SimpleNamespace(profile=SimpleNamespace(steps=steps), job=SimpleNamespace(rates={}))
+    preflight: Any = SimpleNamespace(profile=SimpleNamespace(steps=steps), job=SimpleNamespace(rates={}, format=0))
     announcer = Announcer(host, steps, None, None)
     entered = Entrance(host, memory_of(host), RUN, preflight, announcer, Glimpse(), time.time()).enter()
     assert isinstance(entered, Membership)

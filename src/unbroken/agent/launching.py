@@ -31,7 +31,7 @@ from unbroken.checkpoint import ledger
 from unbroken.checkpoint.attempts import remember_keep
 from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
 from unbroken.checkpoint.ledger.changes import Launch
-from unbroken.checkpoint.records.run import read_status, record_later_rates
+from unbroken.checkpoint.records.run import read_status, update_run_record
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.settings import Credentials
 from unbroken.comm.shared_flags import shared_flags
@@ -145,11 +145,12 @@ class Entrance:
     def _change_the_run(self, outcome: Outcome, state: LedgerState) -> Membership | None:
         """Only a host that has passed every check gets here. Going back ends the launch, so it then looks again."""
         host = self._host
-        record_later_rates(host.store, self._preflight)
-        remember_keep(host.store, host.settings.keep_saves)
+        resuming.check_from_save(host)  # Again, since a finding or a bar may have come while this host waited.
         if host.settings.from_save is not None:
-            self._went_back = resuming.go_back_if_due(host, self._started)
+            self._went_back = resuming.go_back_if_due(host, self._started)  # This may still refuse.
             return None
+        update_run_record(host.store, self._preflight)
+        remember_keep(host.store, host.settings.keep_saves)
         if outcome is Outcome.JOIN:
             return self._as_guest(state)
         Ledger(host.store).begin(replace(self._own, time=time.time()), replacing=state.launch)

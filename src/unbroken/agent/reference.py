@@ -29,7 +29,7 @@ from unbroken.checkpoint.records.logs import (
     read_recorded_results,
 )
 from unbroken.checkpoint.records.results import unbound
-from unbroken.checkpoint.records.run import open_registered, record_later_rates, register_run
+from unbroken.checkpoint.records.run import open_registered, register_run, update_run_record
 from unbroken.checkpoint.shards import read_layer_states, serialise, write_shard
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.comm.messages import SequenceNumber, StateHashes, first_generation, first_term
@@ -68,7 +68,7 @@ def reference(
         store = open_registered(directory, run.id)
         if catalog.newest_step(store) > job.steps:
             raise Refused(f"{directory} holds a checkpoint beyond the job's {job.steps} steps. Use another --dir.")
-        record_later_rates(store, preflight)
+        update_run_record(store, preflight)
         recorded = read_recorded_results(store, 0, lambda message: show(events.Warned(time.time(), unbound(message))))
         timeline = _drop_a_damaged_checkpoint(ledger := Ledger(store), job.steps)
         generation = first_generation(max(highest_term(store), first_term(timeline)) + 1, 0)

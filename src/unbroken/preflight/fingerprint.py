@@ -9,7 +9,7 @@ from typing import TypeVar
 import msgspec
 
 from unbroken.data.pins import DataPlan
-from unbroken.device.arithmetic import Arithmetic
+from unbroken.device.arithmetic import REVISION, Arithmetic
 from unbroken.numerics.data_order import DataOrder, HeldOut
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.optimizer_plan import OptimizerPlan
@@ -25,12 +25,14 @@ _BY_POSITION = (
     "groups, which the run's layers do not have, so it would not train as the plain loop does; begin a new run)"
 )
 
+FORMAT = 3
+"""Of a run's files. Every version refuses to train a run of a later format, in which it would not be fenced."""
 
-class JobIdentity(msgspec.Struct, frozen=True, rename={"revision": "format"}):
+
+class JobIdentity(msgspec.Struct, frozen=True):
     """What must be the same on every host, whatever its processor."""
 
-    revision: int
-    """See `REVISION`."""
+    format: int
     arithmetic: Arithmetic
     order: DataOrder
     settings: dict[str, str]
@@ -38,6 +40,13 @@ class JobIdentity(msgspec.Struct, frozen=True, rename={"revision": "format"}):
     rates: dict[int, float]
     """Samples of `learning_rate`, or of the sum of the rates that `lr_scheduler` gives."""
     held_out: HeldOut | None = None
+    first_format: int | None = None
+    """Set if the run has been converted from an older format."""
+
+    @property
+    def revision(self) -> int:
+        """Of the arithmetic that the run began with. Formats 1 and 2 each had their own."""
+        return min(self.first_format or self.format, REVISION)
 
 
 class BitsIdentity(msgspec.Struct, frozen=True):
@@ -87,8 +96,8 @@ class PreflightResult(msgspec.Struct, frozen=True):
 
 def job_differences(run: JobIdentity, here: JobIdentity) -> Iterator[str]:
     """Says how this host's job differs from the run's, in clauses for an error message."""
-    if run.revision > here.revision:
-        yield "it was started by a later version of Unbroken whose arithmetic differs; go on with that version"
+    if run.format > here.format:
+        yield "it has been trained by a later version of Unbroken; go on with that version"
     flags = {"mode": "--arithmetic", "threads": "--threads", "size": "the length of the data set"}
     for in_run, on_host in ((run.arithmetic, here.arithmetic), (run.order, here.order)):
         for name, was, now in _unequal(msgspec.structs.asdict(in_run), msgspec.structs.asdict(on_host)):

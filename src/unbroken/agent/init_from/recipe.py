@@ -73,7 +73,7 @@ class RecipeChange:
 
 def obstacles(parent: JobIdentity, fork: JobIdentity) -> Iterator[str]:
     """The reasons why a fork with this job cannot take over the parent's state, the most basic one first."""
-    if parent.revision > fork.revision:
+    if parent.format > fork.format:
         yield "a later version of Unbroken began that run. Upgrade this host."
     for name in filter(_MODEL.fullmatch, parent.settings):
         was, now = (job.settings.get(name, "missing").removesuffix(_FROZEN) for job in (parent, fork))

@@ -112,11 +112,14 @@ def register_run(
     return run
 
 
-def record_later_rates(store: Store, preflight: PreflightResult) -> None:
-    """For a host that has passed every check, in case it has raised `steps`."""
-    if (run := read_run(store)) and not preflight.job.rates.keys() <= run.job.rates.keys():
-        _refuse(list(job_differences(run.job, preflight.job)))
-        job = msgspec.structs.replace(run.job, rates=run.job.rates | preflight.job.rates)
+def update_run_record(store: Store, preflight: PreflightResult) -> None:
+    """For a host that has passed every check. It may have raised `steps`, or be the first to write in this format."""
+    run, here = read_run(store), preflight.job
+    if run and (run.job.format < here.format or not here.rates.keys() <= run.job.rates.keys()):
+        _refuse(list(job_differences(run.job, here)))
+        job = msgspec.structs.replace(run.job, rates=run.job.rates | here.rates)
+        if job.format < here.format:
+            job = msgspec.structs.replace(job, format=here.format, first_format=job.first_format or job.format)
         # `replay` trusts a record that this user wrote, so do not copy a path that someone else may have planted.
         store.put(_RUN, _encode(msgspec.structs.replace(run, job=job, file=preflight.file)))
 

@@ -6,7 +6,6 @@ from pathlib import Path
 
 import msgspec
 
-from unbroken.device.arithmetic import REVISION
 from unbroken.job import Job
 from unbroken.numerics.batches import data_order, held_out
 from unbroken.numerics.digests import digest
@@ -14,7 +13,7 @@ from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, tie_names
 from unbroken.numerics.names import layer_name
 from unbroken.preflight.checks.lr_schedules import check_one_rate, summed_rates
-from unbroken.preflight.fingerprint import BitsIdentity, JobIdentity, PreflightResult
+from unbroken.preflight.fingerprint import FORMAT, BitsIdentity, JobIdentity, PreflightResult
 from unbroken.preflight.profile import JobProfile, LayerProfile, Tie
 from unbroken.preflight.profiling.probe import LayerProbe, builder_signature
 
@@ -42,7 +41,7 @@ def assemble(
     layers, ties, held = layer_profiles(probes, job.layers), _ties(job, probes), held_out(job)
     profile = JobProfile(layers, ties, data_order(job), job.steps, job.clip_norm, aliases, footprint, held)
     profile = msgspec.structs.replace(profile, sparse_dims=probes[-1].sparse_dims)
-    identity = JobIdentity(REVISION, file.arithmetic, profile.order, _settings(job, probes), rates, held)
+    identity = JobIdentity(FORMAT, file.arithmetic, profile.order, _settings(job, probes), rates, held)
     bits = BitsIdentity(*model.device.describe(), kernels, examples, {name: p.digest for name, p in by_name.items()})
     return PreflightResult(profile, identity, bits, _sources(file), file=file, model_record=probes[0].model_record)
 
