@@ -6,6 +6,7 @@ standing   The file stays open between loads, or `data_files` names it. Nothing 
 """
 
 import fcntl
+import inspect
 import mmap
 import os
 import stat
@@ -136,7 +137,7 @@ class FileFinder:
         if event == "mmap.__new__":
             with suppress(OSError):  # The descriptor is -1 for plain memory.
                 self._mapped_by_python[os.readlink(f"/proc/self/fd/{arguments[0]}")] += 1
-                self._callers.append(sys._getframe(2))
+                self._callers.append(next(_callers_of_the_hook()))
         elif not isinstance(given := arguments[event == "os.rename"], int):
             if not self._paths.may_be_data(path := os.path.abspath(os.fsdecode(given))):
                 return
@@ -217,8 +218,12 @@ def _free_descriptor() -> int:
 
 def _is_own_thread() -> bool:
     """Whether this thread is one of Unbroken's, such as the one that writes checkpoints, and not one of the job's."""
-    files = (frame.f_code.co_filename for frame, _ in traceback.walk_stack(sys._getframe()))
-    return any(file.startswith(_OWN_CODE) and file != __file__ for file in files)
+    return any(frame.f_code.co_filename.startswith(_OWN_CODE) for frame in _callers_of_the_hook())
+
+
+def _callers_of_the_hook() -> Iterator[FrameType]:
+    frames = (frame for frame, _ in traceback.walk_stack(inspect.currentframe()))
+    return (frame for frame in frames if frame.f_code.co_filename != __file__)
 
 
 @cache

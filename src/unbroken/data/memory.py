@@ -5,7 +5,6 @@ or the job's `steps`. If it changes the examples, the samples of those show it.
 """
 
 import ctypes
-import mmap
 import os
 import sys
 import sysconfig
@@ -14,7 +13,6 @@ from contextlib import suppress
 from functools import cache, cached_property
 from itertools import islice
 from pathlib import Path
-from pickle import PickleBuffer
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
@@ -36,7 +34,6 @@ _WORTH_REMEMBERING = 64
 """Values. A smaller object is hashed again each time it is reached."""
 _COPIED_BYTES = 64 << 20
 _SCALARS = (type(None), bool, int, float, complex, numpy.generic)
-_BUFFERS = (bytes, bytearray, memoryview, mmap.mmap, PickleBuffer)
 _SEQUENCES = (list, tuple, set, frozenset)
 _CLIENTS = {"boto3", "botocore", "fsspec", "gcsfs", "httpx", "requests", "s3fs", "tqdm", "urllib3", "wandb"}
 _WITHOUT_DATA = (sys.stdlib_module_names | _CLIENTS) - {
@@ -89,7 +86,7 @@ class DataInMemory:
         if known := self._known.get(id(value)):
             return known[1]
         self._known[id(value)], before = (value, ""), self._values  # A value that contains itself ends here.
-        if isinstance(value, (Tensor, numpy.ndarray, *_BUFFERS)):
+        if isinstance(value, Tensor | numpy.ndarray) or _is_buffer(value):
             hashed = self._digest_of_array(value, depth)
         else:
             hashed = self._digest_of_parts(value, depth) if depth <= _DEEPEST else ""
@@ -110,10 +107,10 @@ class DataInMemory:
         return digest(" ".join(ordered).encode(errors="replace")) if any(hashes) else ""
 
     def _digest_of_array(self, value: Any, depth: int) -> str:
-        if isinstance(value, _BUFFERS):
+        if not isinstance(value, Tensor | numpy.ndarray):
             try:
                 value = numpy.frombuffer(memoryview(value), numpy.uint8)
-            except (ValueError, BufferError):  # It is closed, or has gaps.
+            except (ValueError, BufferError):  # It has gaps.
                 return ""
         if isinstance(value, numpy.ndarray) and value.dtype.hasobject:
             return self._digest(value.tolist(), depth + 1)
@@ -152,11 +149,20 @@ def _is_bulk(value: Any) -> bool:
         return value.numel() > _FEW_ITEMS
     if isinstance(value, numpy.ndarray):
         return value.size > _FEW_ITEMS
-    if isinstance(value, (str, bytes, bytearray)):
+    if isinstance(value, str):
         return len(value) > _FEW_CHARACTERS
+    if _is_buffer(value):
+        return memoryview(value).nbytes > _FEW_CHARACTERS
     if isinstance(value, dict):
         return len(value) > _FEW_ENTRIES
-    return len(value) > _FEW_ITEMS if isinstance(value, _SEQUENCES) else isinstance(value, _BUFFERS)
+    return isinstance(value, _SEQUENCES) and len(value) > _FEW_ITEMS
+
+
+def _is_buffer(value: Any) -> bool:
+    """Whether it shows its bytes, as `bytes`, `mmap` and Arrow's buffers do."""
+    with suppress(TypeError, ValueError, BufferError), memoryview(value):
+        return True
+    return False
 
 
 def _bounds(value: Any) -> tuple[int, int]:
@@ -194,7 +200,7 @@ def _begins_plainly(value: Any, depth: int = 0) -> bool:
 
 def _parts(value: Any) -> Iterator[tuple[str, object]]:
     """What `value` refers to, each with the suffix for its name."""
-    if isinstance(value, (*_SCALARS, str, *_BUFFERS, Tensor, numpy.ndarray, torch.Generator)):
+    if isinstance(value, (*_SCALARS, str, Tensor, numpy.ndarray, torch.Generator)) or _is_buffer(value):
         return
     if isinstance(value, dict):
         yield from ((f"[{key!r}]", item) for key, item in value.items())
