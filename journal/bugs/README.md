@@ -26,6 +26,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A copy that lacks nothing yet can still join the original, or take it back](fresh-copy-of-a-live-run.md) | fixed |
 | [A copy that was mounted at the original's path took the live original down](copy-at-the-same-path.md) | fixed |
 | [A cut evicted a stalling worker that held the last copy of its layers](stuttering-holder-is-evicted.md) | fixed |
+| [A failed upload that arrives late overwrites another shard of a saved checkpoint](late-upload-overwrites-another-shard.md) | fixed |
 | [A frozen coordinator could commit or prune checkpoints after --from-save](old-coordinator-commits-after-from-save.md) | fixed |
 | [A frozen host that is stopped as it wakes is dismissed with the last copy of its layers](woken-holder-is-dismissed.md) | fixed |
 | [A full etcd stopped the run in silence](full-etcd-stops-the-run.md) | fixed |

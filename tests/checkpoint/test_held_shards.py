@@ -24,7 +24,7 @@ from unbroken.checkpoint import spill
 from unbroken.checkpoint.held_shards import Group, HeldShards
 from unbroken.checkpoint.manifest import attempt_of
 from unbroken.checkpoint.shards import SHARD_BYTES, read_tensors
-from unbroken.checkpoint.store import open_store
+from unbroken.checkpoint.store import StoreError, open_store
 from unbroken.checkpoint.writer import Writer
 from unbroken.comm.messages import CopyShards, Permit, SequenceNumber, StateHashes, Writing
 from unbroken.comm.sockets import Keys
@@ -126,6 +126,30 @@ def test_a_newcomer_writes_the_shards_that_it_has_copied_from_a_holder(tmp_path:
     newcomer.close(PATIENCE)
     read = {name: tensor for _, shard in writing.written for name, tensor in read_tensors(store, shard).items()}
     assert len(read) == 5 and all(read[name].equal(own) for state in saved.values() for name, own in state.items())
+
+
+def test_a_failed_upload_that_arrives_late_overwrites_no_other_shard(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Shard 0 fails twice. A peer has then written it, so the next permit is for shard 1."""
+
+    def put(path: str, data: bytes) -> object:
+        if path.endswith(".safetensors") and len(late) < 2:
+            late.append((path, data))
+            raise StoreError("The gateway has timed out.")
+        return real(path, data)
+
+    store, told, late = open_store(str(tmp_path)), queue.SimpleQueue[Writing](), list[tuple[str, bytes]]()
+    real, writer, asked = store.put, Writer(store, "worker", told.put, PATIENCE), 0
+    monkeypatch.setattr(store, "put", put)
+    writer.save(SEQ, StateHashes(1), [Group(states(), 0, 3)], room=1 << 30)
+    for index in (0, 0, 1):
+        asked = next_report(told, lambda one, asked=asked: one.asks > asked and not one.is_copying).asks
+        writer.permit(Permit(SEQ, asked, ("0", index)))
+    ((_, shard),) = next_report(told, lambda writing: writing.written).written
+    writer.close(PATIENCE)
+    real(*late[0])
+    assert late[0] == late[1] and read_tensors(store, shard)["1.weight"].equal(states()["1"]["1.weight"])
 
 
 def test_a_real_checkpoint_outlives_a_writer_and_then_its_coordinator(

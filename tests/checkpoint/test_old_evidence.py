@@ -18,10 +18,9 @@ from unbroken.checkpoint.store import NoRoom, Store
 from unbroken.coordinator.effects import CleanUp
 from unbroken.observe.verify import verify
 
-_STEPS_IN_A_SEGMENT = 10
-
 
 def record(store: Store, worker: str, steps: range) -> None:
+    """Ten steps fill a segment."""
     log, examples = evidence_log(store, worker), {0: (10**6,) * 1700}
     for step in steps:
         log.append(Evidence(worker, step, 1, {}, {}, examples, {}))
@@ -43,7 +42,7 @@ def test_a_clean_up_keeps_the_logs_from_growing_for_ever() -> None:
     assert steps_of(files, "new") and first_kept_step(files) == reached - KEPT_STEPS + 1
 
 
-def test_a_full_store_loses_the_older_half_of_its_evidence_each_time_and_keeps_no_more_for_a_while(
+def test_a_full_store_loses_the_older_half_of_its_evidence_each_time_and_no_more_once_it_has_room(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     def put_if_there_is_room(path: str, data: bytes) -> None:
@@ -53,19 +52,15 @@ def test_a_full_store_loses_the_older_half_of_its_evidence_each_time_and_keeps_n
 
     record(files := Files(), "dead", range(1, 31))
     record(files, "live", range(1, 201))
-    now = 0.0
-    room, put, pruner = len(files.data), files.put, EvidencePruner(files, lambda: now)
+    room, put, pruner = len(files.data), files.put, EvidencePruner(files)
     monkeypatch.setattr(files, "put", put_if_there_is_room)
     pruner.make_room(0)
     for first in (101, 151):
         pruner.make_room(200)
         assert steps_of(files, "live") == list(range(first, 201)) and first_kept_step(files) == first
     assert not steps_of(files, "dead")
-    pruner.prune(200 + _STEPS_IN_A_SEGMENT)
-    assert steps_of(files, "live")[0] == 151 + _STEPS_IN_A_SEGMENT
-    now = 4000.0
     pruner.prune(1000)
-    assert steps_of(files, "live")[0] == 151 + _STEPS_IN_A_SEGMENT
+    assert steps_of(files, "live")[0] == 151
 
 
 def test_a_run_goes_on_saving_once_its_logs_have_filled_the_store(small_disk: Path, tmp_path: Path) -> None:  # noqa: F811

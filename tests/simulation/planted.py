@@ -9,7 +9,7 @@ import msgspec
 from tests.simulation.store import Files
 from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.ledger import state as ledger_state
-from unbroken.checkpoint.manifest import attempt_of, shard_prefix
+from unbroken.checkpoint.manifest import attempt_of
 from unbroken.checkpoint.shards import write_shard
 from unbroken.checkpoint.writer import Writer
 from unbroken.comm import messages as m
@@ -86,7 +86,7 @@ def _obey_old(real: Any, protocol: WorkerProtocol, command: m.Command) -> Any:
 
 
 def _report_before_writing(real: Any, writer: Writer, attempt: Any, shard: m.ShardId) -> None:
-    path = f"{shard_prefix(attempt.state.step, attempt.seq)}{writer._worker}-{attempt.uploads}.safetensors"
+    path = writer._path_for(attempt, attempt.held.get(shard)[1])
     attempt.written.append((shard, write_shard(Files(), path, *attempt.held.get(shard))))
     writer._report(attempt)
     attempt.written.pop()

@@ -137,3 +137,14 @@ def test_checkpoints_outlive_their_writers_in_a_store_that_refuses_deletes(seed:
     run.run.storage.deletes = False
     run.churn(every=25, rounds=8)
     assert run.world.paths["saved in a store that cannot be cleaned up"] and len(run.events(events.Saved)) > KEPT + 1
+
+
+def test_a_spared_writer_counts_as_able_again_before_the_checkpoint_ends(seed: int, monkeypatch: Any) -> None:
+    """A coordinator that loses the store needs such a worker, to step down for its host or to borrow its store."""
+    run = SlowRun(seed, monkeypatch.setattr, hosts=2, seconds=12)
+    run.declare("lose_store")
+    heal, checkpointing = run.cut(["h1"], ["store"]), run.leader.machine.checkpointing
+    run.until(lambda: checkpointing.checkpoint.spared)
+    heal()
+    run.wait(DEADLINE)
+    assert not checkpointing.unable and not run.events(events.Saved) and run.first_manifest_paths()

@@ -9,13 +9,13 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import takewhile
+from itertools import count, takewhile
 
 from unbroken.checkpoint.held_shards import Group, HeldShards, Part
 from unbroken.checkpoint.manifest import shard_prefix
 from unbroken.checkpoint.records.logs import Evidence, evidence_log
 from unbroken.checkpoint.records.traces import StepTrace, write_trace
-from unbroken.checkpoint.shards import write_shard
+from unbroken.checkpoint.shards import Contents, write_shard
 from unbroken.checkpoint.spill import Payload, Spiller, read
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.checkpoint.store.base import Data, Unreadable
@@ -52,7 +52,7 @@ class _Attempt:
     state: StateHashes
     held: HeldShards
     written: list[tuple[ShardId, Shard]] = field(default_factory=list)
-    uploads: int = 0
+    last_upload: tuple[Contents, str] | None = None  # Which copy of a shard was tried last, and at which path.
     asked: int = 0  # The number of the last permit that was requested.
     is_asking: bool = False
     permitted: ShardId | None = None  # The shard to upload next.
@@ -90,7 +90,7 @@ class Writer:
         self._latest: _Attempt | None = None
         self._to_try: SequenceNumber | None = None
         self._closing = self._copier_runs = False
-        self._tries = 0
+        self._tries, self._file_numbers = 0, count()
         self._spiller, self._spill_readers = Spiller(deadline / 2), ReadThreads()
         self._deadline = deadline
         self._watchdog = StoreWatchdog(store, deadline, self._report_silence, ReadThreads(system))
@@ -283,11 +283,19 @@ class Writer:
         if not (held := attempt.held.get(shard)):
             return  # The permit has crossed the report that the shard is gone.
         self._report(attempt)
-        path = f"{shard_prefix(attempt.state.step, attempt.seq)}{self._worker}-{attempt.uploads}.safetensors"
+        payload, contents = held
+        path = self._path_for(attempt, contents)
         with self._watchdog.watching():
-            attempt.written.append((shard, write_shard(self._store, path, self._read(held[0]), held[1])))
+            attempt.written.append((shard, write_shard(self._store, path, self._read(payload), contents)))
         attempt.held.release(shard)
-        attempt.uploads, attempt.trouble = attempt.uploads + 1, ""
+        attempt.trouble = ""
+
+    def _path_for(self, attempt: _Attempt, contents: Contents) -> str:
+        """An upload that has failed may still arrive at any time, so only a retry of the same copy gets its path."""
+        if attempt.last_upload is None or attempt.last_upload[0] is not contents:
+            name = f"{self._worker}-{next(self._file_numbers)}.safetensors"
+            attempt.last_upload = contents, shard_prefix(attempt.state.step, attempt.seq) + name
+        return attempt.last_upload[1]
 
     def _read(self, data: Payload) -> Data:
         if isinstance(data, Data):

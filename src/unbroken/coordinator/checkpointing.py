@@ -274,10 +274,13 @@ class Checkpointing:
                 self._abandon_if_stranded(attempt)
 
     def answer(self, worker: str, writing: Writing | None) -> Permit | None:
-        """A worker that had trouble is refused only once the next attempt has begun, which spares it that one."""
+        """An abandoned attempt is refused only once the next has begun, which spares the workers that had trouble."""
         if not (writing and writing.asks):
             return None
         if (attempt := self.checkpoint) and attempt.seq == writing.seq:
+            if writing.trouble and not attempt.waits_for(worker):
+                # No upload would ever clear its trouble, and a coordinator that has lost the store may need it.
+                return Permit(writing.seq, writing.asks, None)
             is_open = attempt.opened_at is not None and not attempt.committing
             if not (shard := attempt.uploads.next_for(worker) if is_open else None):
                 return None
@@ -285,8 +288,7 @@ class Checkpointing:
             opened = Opened(attempt.whole_hash, overdue) if attempt.digests else None
             return Permit(writing.seq, writing.asks, shard, opened)
         is_replaced = writing.seq < self._last_seq and not self._may_adopt
-        is_committed = writing.seq == self._last_committed and not writing.trouble
-        return Permit(writing.seq, writing.asks, None) if is_replaced or is_committed else None
+        return Permit(writing.seq, writing.asks, None) if is_replaced or writing.seq == self._last_committed else None
 
     def clean_up_if_due(self) -> SequenceNumber | None:
         """The attempt for which to clean up the store now, if any."""

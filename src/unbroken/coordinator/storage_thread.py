@@ -13,7 +13,6 @@ from unbroken.checkpoint.ledger.changes import Reinstate
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import history_log, read_recorded_results, retractions
-from unbroken.checkpoint.records.old_evidence import TIGHT_SECONDS
 from unbroken.checkpoint.records.open_checks import choose_reserve, read_open_checks, read_reserve, write_open_checks
 from unbroken.checkpoint.records.pins import PinLog
 from unbroken.checkpoint.records.results import unbound
@@ -39,8 +38,8 @@ from unbroken.events import Event, Evicted, Failed, LaidOut, Pins, Stepped
 
 _FLUSH_SECONDS = 1.0
 _RETRY_SECONDS = 0.5
-_FULL_SECONDS = 10.0
-"""For so long, only old evidence is deleted to make room."""
+_FULL_SECONDS, _FEWER_SECONDS = 10.0, 3600.0
+"""For how long only old evidence is deleted to make room, and for how long fewer checkpoints are kept after that."""
 _NO_ROOM = (
     "Checkpoints are delayed, since the store has no room for another. Unless it was given --keep-saves, the run now "
     f"keeps {FEWEST_KEPT}, and none for the spot checks of a host that is long silent. Give the store more room."
@@ -130,7 +129,7 @@ class StorageThread:
         self._full_since = min(self._full_since, now)
         knows_open_checks = self._latest_clean_up.horizon > 0
         if now - self._full_since > _FULL_SECONDS and knows_open_checks:
-            self._keeps_fewer_until = now + TIGHT_SECONDS
+            self._keeps_fewer_until = now + _FEWER_SECONDS
             self._clean_up_due.set()
             self._post(partial(self._coordinator.out.warn, "room", _NO_ROOM))
 

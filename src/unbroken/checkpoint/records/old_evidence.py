@@ -3,9 +3,6 @@
 Evidence is most of the logs, and nothing but `verify` and `replay` reads it. The history is never deleted.
 """
 
-import math
-import time
-from collections.abc import Callable
 from contextlib import suppress
 
 from unbroken.checkpoint.records.logs import evidence_segments, read_evidence_segment
@@ -13,8 +10,6 @@ from unbroken.checkpoint.store import Store, StoreError
 from unbroken.errors import Damaged
 
 KEPT_STEPS = 10_000
-TIGHT_SECONDS = 3600.0
-"""For how long after a refused write less is kept. Something else may have filled the store for a while."""
 _MARK = "evidence-from.json"
 
 
@@ -27,28 +22,22 @@ def first_kept_step(store: Store) -> int:
 
 
 class EvidencePruner:
-    """Keeps the evidence of the last `KEPT_STEPS` steps, or of fewer if the store has been full. Not thread-safe."""
+    """Keeps the evidence of the last `KEPT_STEPS` steps, as far as the store has room. Not thread-safe."""
 
-    def __init__(self, store: Store, clock: Callable[[], float] = time.monotonic) -> None:
-        self._store, self._clock = store, clock
-        self._kept_steps, self._pruned_at, self._refused_at = KEPT_STEPS, 0, -math.inf
+    def __init__(self, store: Store) -> None:
+        self._store, self._pruned_at = store, 0
 
     def prune(self, reached: int) -> None:
-        """For a run whose history has `reached` that step. Most calls do nothing, which saves listing the logs."""
-        if self._clock() > self._refused_at + TIGHT_SECONDS:
-            self._kept_steps = KEPT_STEPS
-        if reached > self._kept_steps and reached >= self._pruned_at + self._kept_steps // 10:
-            self._delete_before(reached + 1 - self._kept_steps)
+        """For a run that has `reached` that step. Most calls do nothing, which saves listing the logs."""
+        if reached > KEPT_STEPS and reached >= self._pruned_at + KEPT_STEPS // 10:
+            self._delete_before(reached + 1 - KEPT_STEPS)
             self._pruned_at = reached
 
     def make_room(self, reached: int) -> None:
-        """The store has refused a write. Deletes about the older half of the evidence, and keeps less for a while."""
-        if not reached:  # This coordinator does not know yet which steps are old.
-            return
-        self._refused_at = self._clock()
-        self._kept_steps = min(self._kept_steps, max(reached + 1 - first_kept_step(self._store), 0)) // 2
-        while not self._delete_before(reached + 1 - self._kept_steps) and self._kept_steps:
-            self._kept_steps //= 2
+        """The store has refused a write. Deletes about the older half of the evidence."""
+        kept = max(reached + 1 - first_kept_step(self._store), 0) // 2
+        while not self._delete_before(reached + 1 - kept) and kept:
+            kept //= 2
 
     def _delete_before(self, step: int) -> bool:
         """Returns whether there was anything to delete. Each log loses its first segments, and so has no gap."""
