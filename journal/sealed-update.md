@@ -39,6 +39,8 @@ A scheduler of the job's own skips rule 1 too, if its code names no way from the
 - **Nobody chooses parameters by their device.** Code for `foreach` groups by it, and a norm within each group spanned one layer, in silence. Now a stand-in names the real device.
   That would make `torch.zeros(p.shape, device=p.device)` allocate for every other layer, so the answer is an equal but distinct object, which a function mode turns back into `meta`.
 - **`functools.cache` only saves time.** It can hold a momentum buffer. The job's own caches may now hold only numbers and texts.
+- **A schedule reaches little.** It reads `config.rate` or `len(data)`, and the walk went on to paths, locks and whole data sets, and refused the job. If a walk finds such
+  a thing, or very much, a second one passes over each variable that the code only reads from, and watches the results of those reads. A configuration's methods are still followed.
 - **A set comes back as it was.** Refilled, it iterates in another order, and looked changed. bitsandbytes showed that.
 - **PyTorch's optimizers all had the plain record.** Adafactor and Muon give `torch.optim` as their module, so 11de66a took them for the job's own. They keep that record.
 - **A far owner of format 2 can be found by its attributes' names.** Two optimizers in a dictionary have the same names. The reader now numbers the owners as format 2 did.

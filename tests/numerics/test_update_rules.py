@@ -1,10 +1,12 @@
 """What the sealed update refuses before it can do harm, what it leaves alone, and how it works in a real run."""
 
 import argparse
+import datetime
 import functools
 import logging
 import math
 import re
+import threading
 import time
 from dataclasses import replace
 from pathlib import Path
@@ -15,6 +17,7 @@ import pytest
 import torch
 from torch import Tensor
 from torch.optim import SGD
+from torch.optim.lr_scheduler import LambdaLR
 
 from tests.checkpoint.test_optimizer_state import hashes
 from tests.numerics.test_meaning import assert_plain
@@ -123,6 +126,80 @@ def test_learning_rate_may_read_a_configuration_that_also_holds_what_it_may_not(
 def test_a_cache_of_numbers_is_allowed(size: int | None) -> None:
     rate = functools.lru_cache(size, typed=True)(lambda step, scale: scale / (1 + step))
     assert is_exact(lambda: replace(load("recipes"), learning_rate=lambda step: rate(step, scale=0.01)), 5)
+
+
+class Examples:
+    def __len__(self) -> int:
+        return 40
+
+    def __getitem__(self, index: int) -> str:
+        return Path(str(index)).read_text()
+
+
+class Settings:
+    def __init__(self) -> None:
+        self.options, self.calls, self.lock = {"decay": 0.9, "milestones": [2, 3]}, 0, threading.Lock()
+
+    def __eq__(self, other: object) -> bool:
+        return vars(self) == vars(other)
+
+    @property
+    def next_factor(self) -> float:
+        self.calls += 1
+        return 1 / self.calls
+
+
+def reading_schedules() -> dict[str, Any]:
+    examples, many, settings = Examples(), [[index] for index in range(300_000)], Settings()
+    options = {"decay": 0.9, "folder": Path("data"), "begun": datetime.date(2020, 1, 1)}
+    return {
+        "a length": lambda step: 0.9 ** (20 * step // len(examples)),
+        "a long list": lambda step: 0.9 ** (200_000 * step // len(many)),
+        "a setting": lambda step: settings.options["decay"] ** sum(step > at for at in settings.options["milestones"]),
+        "beside a path": lambda step: options.get("decay") ** step,
+    }
+
+
+@pytest.mark.parametrize("place", ["learning_rate", "lr_scheduler", "hook"])
+@pytest.mark.parametrize("name", ["a length", "a long list", "a setting", "beside a path"])
+def test_a_schedule_may_read_from_what_no_checkpoint_could_hold(name: str, place: str) -> None:
+    factor, job = reading_schedules()[name], load("recipes")
+    jobs = {
+        "learning_rate": replace(job, learning_rate=lambda step: 0.01 * factor(step)),
+        "lr_scheduler": replace(job, lr_scheduler=lambda optimizer: LambdaLR(optimizer, factor)),
+        "hook": hooked(lambda weights: [weight.detach().mul_(factor(4)) for weight in weights] and None),
+    }
+    assert is_exact(lambda: jobs[place], 5)
+
+
+def test_but_what_it_reads_may_not_change() -> None:
+    settings = Settings()
+    model = empty_model(replace(load("recipes"), learning_rate=lambda _: settings.options["decay"]))
+    settings.options["decay"] = 0.5
+    with pytest.raises(Refused, match=r"settings.options\['decay'\]` of .* has changed"):
+        hashes(model, 0, 1)
+    with pytest.raises(Refused, match="learning_rate cannot be made exact"):
+        train(replace(load("recipes"), learning_rate=lambda _: settings.next_factor))
+
+
+def test_what_a_hook_changes_is_saved_although_a_schedule_only_reads_it() -> None:
+    examples = Examples()
+
+    def optimizer(named: Any) -> SGD:
+        counts = {"updates": [0]}
+        updates = counts["updates"]
+
+        def count(*_: object) -> None:
+            updates[0] += 1
+
+        def set_rate(made: SGD, *_: object) -> None:
+            made.param_groups[0]["lr"] = 1 / (len(examples) + counts["updates"][0])
+
+        (made := SGD(named, 0.01)).register_step_pre_hook(set_rate)
+        made.register_step_post_hook(count)
+        return made
+
+    assert is_exact(lambda: replace(load("recipes"), optimizer=optimizer), 6)
 
 
 def test_compiled_code_needs_per_layer() -> None:

@@ -105,8 +105,9 @@ def _is_kept_from_parameters(optimizers: Sequence[Optimizer], schedulers: Sequen
         if not ((type(optimizer) in _OF_PYTORCH or name.startswith(_OF_OTHER_PACKAGES)) and _is_unchanged(optimizer)):
             return False
     holders = {id(one) for optimizer in optimizers for one in _holders(optimizer)} | set(map(id, schedulers))
-    has_weight = any(isinstance(one, Tensor) and (one.is_meta or one.requires_grad) for one in code.things.values())
-    return holders.isdisjoint(code.things) and not has_weight
+    seen = code.things | code.only_read
+    has_weight = any(isinstance(one, Tensor) and (one.is_meta or one.requires_grad) for one in seen.values())
+    return holders.isdisjoint(seen) and not has_weight
 
 
 def _is_unchanged(optimizer: Optimizer) -> bool:

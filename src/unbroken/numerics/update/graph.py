@@ -13,6 +13,7 @@ import torch
 from torch import Tensor
 
 from unbroken.numerics.state import State
+from unbroken.numerics.update import libraries
 from unbroken.numerics.update.contents import is_same, is_transparent, items_of, set_items
 from unbroken.numerics.update.encoding import Decoder, Encoder, Fields, Known
 from unbroken.numerics.update.frozen import LARGE_BYTES, MemoryWatch, bytes_in, storage_of
@@ -135,4 +136,6 @@ def _holds(thing: object, items: tuple[Any, ...]) -> bool:
 
 
 def _is_data(thing: object) -> bool:
+    if libraries.ways_out_of(type(thing)) is not None:
+        return False
     return isinstance(thing, Tensor | numpy.ndarray) or (is_transparent(type(thing)) and not isinstance(thing, type))

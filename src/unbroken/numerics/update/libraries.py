@@ -1,11 +1,13 @@
 """Which code an update may call without being looked into, and which it may not call at all."""
 
+import datetime
 import logging
 import os
 import random
 import sys
 import time
 from functools import cache
+from pathlib import Path, PurePath
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -25,6 +27,11 @@ _REACH_OUTSIDE = {
     *("save", "load", "savez", "savez_compressed", "savetxt", "loadtxt", "fromfile", "from_file", "memmap"),
 }
 """Those functions of the trusted packages that reach files, or objects that no name in the code leads to."""
+_WAYS_OUT: dict[type, set[str]] = {
+    PurePath: {*dir(Path)} - {*dir(PurePath)},
+    datetime.date: {"today", "now", "utcnow"},
+    datetime.timedelta: set(),
+}
 
 
 @cache
@@ -60,6 +67,12 @@ def is_harmless(thing: Any) -> bool:
     known = (python_generator, numpy_generator, torch.default_generator, time.sleep, os.environ, os.getenv)
     streams = (sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__)
     return isinstance(thing, logging.Logger) or any(thing is one for one in (*known, *streams))
+
+
+def ways_out_of(kind: type) -> set[str] | None:
+    """For a path or a date, which cannot change: the methods that use a file or a clock. None for any other class."""
+    ways = (names for base, names in _WAYS_OUT.items() if issubclass(kind, base) and is_standard(kind.__module__))
+    return next(ways, None)
 
 
 def reaches_outside(function: Any) -> bool:

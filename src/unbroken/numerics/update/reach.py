@@ -29,10 +29,12 @@ from unbroken.numerics.update.contents import (
     items_of,
     pairs_of,
 )
+from unbroken.numerics.update.reads import Reads, reads_of
 from unbroken.torch_private import without_step_hooks
 
 _MOST_OBJECTS = 200_000
 """Each is looked at in every step."""
+_MANY_OBJECTS, _LARGE_ARRAY_BYTES = 5000, 1 << 20
 _WRAPPERS: dict[Any, tuple[str, ...]] = {
     MethodType: ("__func__", "__self__"),
     partial: ("func", "args", "keywords"),
@@ -42,6 +44,7 @@ _WRAPPERS: dict[Any, tuple[str, ...]] = {
     cached_property: ("func",),
 }
 """Objects that only pass a call on, with the attributes that say where to."""
+_ALWAYS_NAMED = ("step", "zero_grad", "cell_contents", "default_factory")
 _CONSTRUCTORS = {"__init__", "__new__", "__post_init__"}
 _ONLY_FOR_SAVING = {"state_dict", "load_state_dict", "__getstate__", "__setstate__", "__reduce__", "__reduce_ex__"}
 """Methods that no library calls in an update."""
@@ -74,22 +77,29 @@ class Reach:
         self.things: dict[int, Any] = {}
         self.labels: dict[int, str] = {}
         """By `id`: the way to each object, which is the same in every process."""
-        self.names = {"step", "zero_grad", "cell_contents", "default_factory"}
+        self.names = set(_ALWAYS_NAMED)
         """The attributes that the code names."""
         self.texts: set[str] = set()
         """The constant strings in the code."""
         self._roots, self._with_constructors = roots, with_constructors
         self._all_attributes, self.computes_names, self._globals = all_attributes, False, set[str]()
         self._outside: list[tuple[str, str]] = []
-        known = None
-        while known != (known := (len(self.names), len(self._globals), self.computes_names)):
-            self._walk()
+        self.only_read: dict[int, Any] = {}
+        """By `id`: the objects that are not among `things`, since the code only reads from them. See reads.py."""
+        self._followed: dict[int, Any] | None = None
+        """None unless the walk passes over those. That runs their properties, so it is a last resort."""
+        self._settle()
+        if self._outside or any(_is_large_array(thing) for thing in self.things.values()):
+            self._followed, self.names, self.texts = {}, set(_ALWAYS_NAMED), set()
+            self.computes_names, self._globals = False, set()
+            self._settle()
 
     def refuse_what_is_outside(self) -> None:
         for user, what in self._outside:
             raise Unsealed(
                 f"`{user}` uses {what}, whose state no checkpoint can hold. To log, time or save, use `after_update`. "
-                "Keep state in tensors, numbers and containers, and draw from the global generators."
+                "If you only read numbers from it, copy them to variables first. Keep state in tensors, numbers and "
+                "containers, and draw from the global generators."
             )
 
     def held_by(self, roots: Iterable[Any], shared: Mapping[int, Any]) -> set[int]:
@@ -113,6 +123,8 @@ class Reach:
             return self._tensor_links(thing)
         if libraries.is_harmless(thing):
             return Links()
+        if (ways_out := libraries.ways_out_of(kind)) is not None:
+            return None if self.computes_names or not ways_out.isdisjoint(self.names) else Links()
         if isinstance(thing, FunctionType | BuiltinFunctionType | type):
             return None if libraries.reaches_outside(thing) else self._code_links(thing)
         if isinstance(thing, ModuleType):
@@ -140,8 +152,17 @@ class Reach:
             return {name: value for name, value in found.items() if not name.startswith("_dynamo")}
         return {name: value for name, value in found.items() if name in self.names}
 
+    def _settle(self) -> None:
+        """Each walk may find code that names more attributes, or an object that is not only read from."""
+        known = None
+        while known != (known := (len(self.names), len(self._globals), self.computes_names, len(self._followed or ()))):
+            self._walk()
+            if self._followed is not None:
+                self._followed |= {key: self.things[key] for key in self.only_read.keys() & self.things.keys()}
+
     def _walk(self) -> None:
-        self.things, self.labels, self._outside = {}, {}, []
+        self.things, self.labels, self._outside, self.only_read = {}, {}, [], {}
+        most = _MANY_OBJECTS if self._followed is None else _MOST_OBJECTS
         taken: set[str] = set()
 
         def is_new(label: str, thing: Any) -> bool:
@@ -169,9 +190,9 @@ class Reach:
                     if is_new(*child):
                         holder = thing.__qualname__ if isinstance(thing, FunctionType) else user
                         queue.append((child[1], holder if is_code or callable(child[1]) else label))
-                if len(self.things) > _MOST_OBJECTS:
-                    self._outside.append((user, f"more than {_MOST_OBJECTS:,} objects"))
-                    return
+                    if len(self.things) > most:
+                        self._outside.append((user, f"more than {most:,} objects"))
+                        return
 
     def _read_code(self, function: FunctionType) -> None:
         if not libraries.is_trusted(function):
@@ -180,6 +201,10 @@ class Reach:
             self._globals |= found.globals
             self.texts |= found.texts
             self.computes_names |= found.computes_names
+            for reads in self._reads(function).values():
+                self.only_read |= {id(one): one for one in reads.passed}
+                counting = [text for text in reads.unsteady if is_value(reads.results[text])]
+                self._outside += [(function.__qualname__, f"`{text}`") for text in counting]
             for module in sorted(found.imports):  # Whether it has been imported yet may differ between processes.
                 if not libraries.is_trusted_package(module):
                     self._outside.append((function.__qualname__, f"an import of {module or 'its package'}"))
@@ -208,7 +233,19 @@ class Reach:
         found = names_in(code.__code__)
         shared = {name: code.__globals__.get(name, vars(builtins).get(name)) for name in sorted(found.globals)}
         imported = [name for name in sorted(found.imports) if libraries.is_trusted_package(name)]
+        for name, reads in self._reads(code).items():
+            if not reads.unsteady:
+                variables = held if name in code.__code__.co_freevars else shared
+                variables.pop(name)
+                variables |= reads.results
         return Links(attributes=held, shared=shared | {name: sys.modules.get(name.split(".")[0]) for name in imported})
+
+    def _reads(self, function: FunctionType) -> dict[str, Reads]:
+        """For those of its variables that lead to nothing which other code can change."""
+        if self._followed is None or libraries.is_trusted(function):
+            return {}
+        found = reads_of(function, self._followed.keys())
+        return {name: reads for name, reads in found.items() if self._followed.keys().isdisjoint(map(id, reads.passed))}
 
     def _module_attributes(self, module: ModuleType) -> dict[str, Any]:
         own = vars(module)
@@ -255,6 +292,10 @@ def describe(thing: Any) -> str:
         package = libraries.package_of(thing).lstrip("_").replace("posix", "os")
         return f"{package}.{thing.__qualname__}".removeprefix("builtins.").removeprefix("unbroken_job.")
     return f"an instance of {describe(type(thing))}"
+
+
+def _is_large_array(thing: object) -> bool:
+    return isinstance(thing, numpy.ndarray) and thing.nbytes > _LARGE_ARRAY_BYTES
 
 
 def _is_python_class(kind: type) -> bool:

@@ -222,7 +222,8 @@ class SealedUpdate:
         outside = Reach(
             {"job": (optimizer_function(job), job.lr_scheduler, self._marks), **hooks}, with_constructors=True
         )
-        made = reach.held_by([root for label, root in roots.items() if label not in hooks], outside.things)
+        own_roots = [root for label, root in roots.items() if label not in hooks]
+        made = reach.held_by(own_roots, outside.things | outside.only_read)
         self.graph = graph = Graph(reach, made, self._weights, f"{EXTRA}{self.name}.")
         self._frozen = Frozen(reach, [thing for key, thing in reach.things.items() if key not in graph.saved])
 
