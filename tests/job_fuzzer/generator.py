@@ -13,7 +13,7 @@ from tests.job_fuzzer.features import Feature
 _LONG_RUN = 170
 """Steps. A trap starts within 40 steps of a resume, which comes by step 20, so it acts for at least 100 steps."""
 _IMPORTS = """\
-import functools, itertools, math, os, random, threading
+import functools, itertools, logging, math, os, random, threading
 from functools import partial
 
 import numpy
