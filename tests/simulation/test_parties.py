@@ -112,6 +112,23 @@ def test_a_condemned_state_is_not_adopted_because_two_workers_of_one_machine_hol
     assert script.events(events.Restored)
 
 
+@pytest.mark.parametrize("seed", JITTERS)
+def test_a_tie_on_one_host_outlives_its_coordinator_although_the_wrong_side_missed_the_news(
+    seed: int,
+) -> None:
+    script = Script(scenario((2,), _SHAPE, LayoutConfig(1, 1), cadence=Cadence(5), steps=14), seed)
+    script.until_event(events.Stepped, step=8)
+    script.declare("miscompute", "kill_coordinator")
+    faulty, sound = script.dp_groups()[0]
+    faulty.trainer.miscomputes = True
+    faulty.trainer.on_miscompute = lambda: setattr(faulty, "misses_commands", True)
+    script.until(lambda: not sound.trainer.replica.state_hashes.digests)
+    script.leader.kill()
+    script.world.after(0.05, None, setattr, faulty, "misses_commands", False)
+    script.finish()
+    assert [event.step for event in script.events(events.Restored)] == [5]
+
+
 def test_a_large_group_on_two_machines_hears_that_its_update_was_confirmed() -> None:
     store_returns = cut_store(script := beside_a_bad_machine((3,)))
     script.until_event(events.Stepped)

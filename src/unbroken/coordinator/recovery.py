@@ -18,7 +18,7 @@ from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.blame import Blame, attempts, by_scope, within
 from unbroken.coordinator.catch_up import up_to_date
 from unbroken.coordinator.config import CoordinatorConfig
-from unbroken.coordinator.effects import EffectQueue, Record
+from unbroken.coordinator.effects import EffectQueue
 from unbroken.coordinator.evidence import Evidence, beside
 from unbroken.coordinator.failure_counter import FailureCounter
 from unbroken.coordinator.liveness import Eviction, Reason
@@ -243,7 +243,6 @@ class Recovery:
         for about in sorted({(claim.step, claim.of) for claim in culprits.values() if claim}):
             self.ties.settle(*about, cache(partial(results, *about)), agreed=False)
         if any(culprits.values()):
-            self._warn_of_tie()
             self.evidence.record()
             if self.ties.lack_a_party():
                 return None
@@ -269,14 +268,7 @@ class Recovery:
         return bool(membership.suspected or membership.expected_back())
 
     def _way_past_a_tie(self) -> str:
-        return " To trust one host alone, resume with --from-save." if self.ties.between_hosts() else ""
-
-    def _warn_of_tie(self) -> None:
-        if sides := self.ties.between_hosts():
-            machines = ", ".join(sorted({m.machine_of(side.worker) for side in sides})[:4])
-            step = min(side.claim.step for side in sides if side.claim)
-            warning = f"The results of step {step} on {machines} differ. It counts once two hosts agree."
-            self._out.request(Record(events.Warned(self._out.wall, warning)))
+        return " To trust one host alone, resume with --from-save." if self.ties.are_between_hosts() else ""
 
     @property
     def ties(self) -> Ties:

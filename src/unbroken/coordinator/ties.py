@@ -33,12 +33,13 @@ class Risk(NamedTuple):
     """They would only repeat a dispute that keeps coming back."""
     on_trial: Set[str]
     """They are alone, so the step may have to be computed again."""
-    repeating: Set[str]
-    """The sides among the deadlocked. Without a third host, a side's neighbours may still confirm the other side."""
+    misplaced: Set[str]
+    """Another place would tell more. They are the sides among the deadlocked, whose neighbours may confirm the other
+    side, and the sides that were right and are now alone, which could be held to the confirmed result."""
 
     @property
     def rank(self) -> tuple[int, ...]:
-        return len(self.unchecked), bool(self.deadlocked), len(self.on_trial), len(self.repeating)
+        return len(self.unchecked), bool(self.deadlocked), len(self.on_trial), len(self.misplaced)
 
 
 class _Dispute:
@@ -169,10 +170,9 @@ class Ties:
             for one in self._disputes
         )
 
-    def between_hosts(self) -> list[m.Fault]:
-        """The sides of those undecided disputes that span hosts. Within a host, a stop leaves nothing of either."""
-        ties = ([f for f in one.claims if f.status == m.OPEN] for one in self._disputes if one.right is None)
-        return [fault for sides in ties if len({m.host_of(f.worker) for f in sides}) > 1 for fault in sides]
+    def are_between_hosts(self) -> bool:
+        """Whether some undecided dispute spans hosts. Within a host, a stop leaves nothing of either side."""
+        return any(len(set(map(m.host_of, one.claimants))) > 1 for one in self._disputes if one.right is None)
 
     def refuted(self, workers: Iterable[str]) -> set[str]:
         """The sides that are known to have been wrong."""
@@ -235,9 +235,9 @@ class Ties:
 
     def risk(self, groups: Sequence[Sequence[str]], names: Callable[[int], Collection[str]], step: int) -> Risk:
         """Of computing `step` in these data-parallel groups. `names` gives a stage's layer states."""
-        unchecked, deadlocked, repeating, on_trial = self._blame.unwitnessed(groups), set[str](), set[str](), set[str]()
+        unchecked, deadlocked, misplaced, on_trial = self._blame.unwitnessed(groups), set[str](), set[str](), set[str]()
         if not self._disputes:
-            return Risk(unchecked, deadlocked, on_trial, repeating)
+            return Risk(unchecked, deadlocked, on_trial, misplaced)
 
         def lone(party: Party, slots: Collection[str]) -> set[str]:
             return {w for group in groups if len(set(map(party, group))) == 1 for w in group if m.slot_of(w) in slots}
@@ -254,6 +254,7 @@ class Ties:
             on_trial |= (untested := lone(dispute.party, set(map(m.slot_of, dispute.untested(holders)))))
             if dispute.right is not None:
                 unchecked |= untested
+                misplaced |= lone(dispute.party, dispute.winners(since=0)).difference(holders)
                 continue
             if not (parties := dispute.parties(holders)) <= dispute.parties(dispute.claimants):
                 promising |= alone
@@ -263,6 +264,6 @@ class Ties:
                 unchecked.update(holders if dispute.only_repeat(holders) else ())
             if not doubted.isdisjoint(dispute.claimants):
                 deadlocked.update(holders)
-                repeating.update(worker for worker in holders if m.slot_of(worker) in dispute.sides)
+                misplaced.update(worker for worker in holders if m.slot_of(worker) in dispute.sides)
         # Even a doubted side may be alone for this one step, if that can show whether it was right.
-        return Risk(unchecked - (promising - self.refuted(promising)), deadlocked, on_trial, repeating)
+        return Risk(unchecked - (promising - self.refuted(promising)), deadlocked, on_trial, misplaced)
