@@ -8,6 +8,6 @@ Severity: broken promise. Status: fixed.
 
 **Fix.** Only a layout that starts from that very state does. Becoming a learner or dropping the state discards the update. An update also counts as kept once it is in a checkpoint, since a stop has no next step.
 
-**Test.** `tests/worker/test_trainer.py::test_a_failed_check_of_an_update_counts_only_if_the_next_layout_starts_from_it`
+**Test.** `tests/worker/test_trainer.py::test_a_sampled_update_is_checked_only_if_the_next_layout_starts_from_it`
 
 **Cost.** None.

@@ -39,7 +39,7 @@ from unbroken.comm.messages import Finding
 from unbroken.comm.sample_files import new_file
 from unbroken.comm.settings import CHECK_LAG, CHECK_SECONDS, Cadence, Credentials, Settings
 from unbroken.comm.sockets import Keys, encode
-from unbroken.comm.spot_checks import SpotCheck, SpotCheckResult, UpdateKept, receive_with_file, send_with_file
+from unbroken.comm.spot_checks import SpotCheck, SpotCheckResult, receive_with_file, send_with_file
 from unbroken.device.arithmetic import Arithmetic
 from unbroken.errors import JobFailed, Refused
 from unbroken.events import Failed, Stepped
@@ -106,16 +106,6 @@ def test_a_difference_from_another_host_s_sample_counts_even_if_that_host_is_nev
     assert host.checkers.state.late and not host.checkers.finding  # A third host may yet say which is wrong.
     host.tend(CHECK_SECONDS)
     assert host.checkers.finding and "one of the two computes wrongly" in host.checkers.finding.message
-
-
-@pytest.mark.parametrize("kept", [False, True])
-def test_a_dead_worker_s_wrong_update_counts_only_if_the_run_kept_it(host: Host, kept: bool) -> None:
-    host.submit(SpotCheck(7, 16, worker="a-1-0-0", of_update=True))
-    host.as_worker.send(encode(UpdateKept(7 if kept else 6)))
-    host.tend()
-    host.kill_worker()
-    host.answer(difference="the update")
-    assert bool(host.checkers.finding) == kept
 
 
 def test_a_layer_that_always_raises_is_reported_although_another_passes(host: Host) -> None:

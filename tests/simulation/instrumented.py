@@ -423,5 +423,3 @@ class _NoSpotChecks:
 
     def checking_update(self, *_: object) -> AbstractContextManager[None]:
         return nullcontext()
-
-    witnessing_update = checking_update

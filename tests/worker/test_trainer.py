@@ -8,6 +8,7 @@ from contextlib import ExitStack
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 import torch
@@ -36,7 +37,7 @@ from unbroken.worker.catch_up import StateTransfer
 from unbroken.worker.loading import CheckpointReader
 from unbroken.worker.protocol import Apply, CatchUp, Compute, Load, Outcome, Stop, WorkerProtocol
 from unbroken.worker.replica import Numerics, Replica
-from unbroken.worker.spot_checks import SpotChecks, _UpdateCheck
+from unbroken.worker.spot_checks import SpotChecks, _SampledUpdate
 from unbroken.worker.trainer import Trainer
 from unbroken.worker.updates import encode_update
 
@@ -170,13 +171,17 @@ def test_a_learner_beyond_the_table_of_rates_catches_up_with_the_schedule_before
     assert trial_settings(model, "0", step + 1) is not None and len(asked) <= 16
 
 
-@pytest.mark.parametrize("kept", [False, True])
-def test_a_failed_check_of_an_update_counts_only_if_the_next_layout_starts_from_it(
-    trainer: Trainer, kept: bool
-) -> None:
-    """A worker that was away when the others outvoted its update is never told to drop it."""
+def sample_an_update(trainer: Trainer) -> Mock:
+    """Returns the function that sends the sample to a checker."""
     checks = trainer.spot_checks
-    checks._update_checks[0] = _UpdateCheck(finding=m.Finding("the update differs.", 1, 17))
+    checks._unsettled, checks._send = [_SampledUpdate([], 16, [], 1)], Mock()
+    return checks._send
+
+
+@pytest.mark.parametrize("kept", [False, True])
+def test_a_sampled_update_is_checked_only_if_the_next_layout_starts_from_it(trainer: Trainer, kept: bool) -> None:
+    """A worker that was away when the others outvoted its update is never told to drop it."""
+    sent = sample_an_update(trainer)
     state = trainer.replica.state_hashes
     seq = quiesce(trainer, 2)
     trainer.transport.begin(2)
@@ -184,12 +189,12 @@ def test_a_failed_check_of_an_update_counts_only_if_the_next_layout_starts_from_
     trainer.perform(
         Load(seq, m.Assign(seq, m.RecentHistory(), LAYOUT, {ME: trainer.transport.address}, 0, digests, ()))
     )
-    assert bool(checks.finding) == kept
+    assert sent.call_count == kept
 
 
 @pytest.mark.parametrize("saved", [0, 16])
-def test_a_failed_check_of_the_last_update_before_a_stop_counts_once_it_is_saved(trainer: Trainer, saved: int) -> None:
-    trainer.spot_checks._update_checks[0] = _UpdateCheck(finding=m.Finding("the update differs.", 16, 32))
+def test_the_last_update_before_a_stop_is_checked_once_it_is_saved(trainer: Trainer, saved: int) -> None:
+    sent = sample_an_update(trainer)
     protocol, history = WorkerProtocol(m.Peer(ME, HERE, 0, "", 0)), m.RecentHistory()
     for command in (
         m.Quiesce(m.SequenceNumber(1, 0), history, (), ()),
@@ -200,7 +205,7 @@ def test_a_failed_check_of_the_last_update_before_a_stop_counts_once_it_is_saved
     protocol.wrote(m.Writing(task.seq))
     (stop,) = protocol.obey(m.Quiesce(m.SequenceNumber(2, 0), m.RecentHistory(saved=saved), (), ()))
     trainer.perform(stop)
-    assert bool(trainer.spot_checks.finding) == bool(saved)
+    assert sent.call_count == bool(saved)
 
 
 @pytest.mark.parametrize(("memory", "copied"), [(1 << 20, ["1"]), (100, [])])
@@ -212,5 +217,5 @@ def test_a_large_update_by_the_user_s_optimizer_is_checked_or_else_reported(
     state.update = own.new_update("1", state.parameters, state.parameters)
     monkeypatch.setattr("unbroken.worker.spot_checks._PENDING_BYTES", 200)
     monkeypatch.setattr(trainer.spot_checks, "_tell_agent", told.append)
-    assert list(trainer.spot_checks._copy_states(trainer.replica, memory)) == copied
+    assert trainer.spot_checks._states_for_this_host(trainer.replica, memory) == copied
     assert ("the update of layer 1" in str(told)) == (not copied)

@@ -23,8 +23,6 @@ class SpotCheck(msgspec.Struct, frozen=True, tag=True):
     """The worker that computed the samples."""
     checked_by: str = ""
     """For a check on another host, the worker there that has passed it on."""
-    of_update: bool = False
-    """A failed check of an update counts only if the run keeps that update. The replicas' hashes may outvote it."""
 
     @property
     def due(self) -> int:
@@ -55,12 +53,6 @@ class SpotCheckResult(msgspec.Struct, frozen=True, tag=True):
 
 class PrioritizeChecks(msgspec.Struct, frozen=True, tag=True):
     """From a worker to its agent: training is about to wait for the spot checks."""
-
-
-class UpdateKept(msgspec.Struct, frozen=True, tag=True):
-    """From a worker to its agent: the run has kept the update that the check `id` samples."""
-
-    id: int
 
 
 class Unchecked(msgspec.Struct, frozen=True, tag=True):

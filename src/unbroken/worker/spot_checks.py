@@ -12,7 +12,7 @@ import itertools
 import os
 import socket
 import time
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -30,7 +30,6 @@ from unbroken.comm.spot_checks import (
     SpotCheck,
     SpotCheckResult,
     Unchecked,
-    UpdateKept,
     describe_mismatch,
     send_with_file,
 )
@@ -38,7 +37,7 @@ from unbroken.comm.transport import Abandoned, Key, Message, Transport
 from unbroken.device.host import memory_of
 from unbroken.device.interface import get_device
 from unbroken.events import Pins
-from unbroken.numerics.digests import keyed
+from unbroken.numerics.digests import Digests, keyed
 from unbroken.numerics.names import describe_state, layer_name
 from unbroken.numerics.samples import Named, PassSample, Sample, Sampler, UpdateSample, chosen_micro_batch
 from unbroken.numerics.step import Step
@@ -76,21 +75,13 @@ class _Check:
     """The peers whose checkers got other results, each with the first result that differs."""
 
 
-@dataclass
-class _UpdateCheck:
-    """A failed check of an update counts only if the run keeps that update. The replicas' hashes may outvote it."""
+class _SampledUpdate(NamedTuple):
+    """Samples that are checked only once the run has kept their update, since the replicas' hashes may outvote it."""
 
-    kept: bool | None = None
-    """None until the coordinator has compared the hashes."""
-    finding: Finding | None = None
-
-
-class _Witnessed(NamedTuple):
-    """A sample of an update for other machines. It is sent only once the run has kept that update."""
-
-    sample: tuple[Sample, Named]
+    samples: list[tuple[Sample, Named]]
     step: int
     peers: list[str]
+    """Empty for this host's own checker."""
     generation: int
 
 
@@ -101,12 +92,12 @@ class SpotChecks:
         """`host` leads to this host's agent, which runs the checkers. `post` runs a call on the network thread."""
         self.files: Pins = {}
         """For `PassSample.files`, of the step that is being voted on."""
+        self.finding: Finding | None = None
+        """A failed check. Once there is one, the run must stop."""
         self._profile, self._transport, self._host, self._post = profile, transport, host, post
         self._ids = itertools.count()
         self._checks: dict[int, _Check] = {}
-        self._update_checks: dict[int, _UpdateCheck] = {}
-        self._finding: Finding | None = None
-        self._witnessed: _Witnessed | None = None
+        self._unsettled: list[_SampledUpdate] = []
         self._passed_on: Finding | None = None
         self._for_peers: dict[int, tuple[str, int, int]] = {}
         """Checks that this host runs for others: the worker that asked, its generation, and its id for the check."""
@@ -118,12 +109,6 @@ class SpotChecks:
         """The agent's counter, and when the agent last ran or the training thread did not wait for it."""
         for kind in (_REQUEST, _ANSWER):
             transport.subscribe(kind, lambda *arguments: post(partial(self._take_message, *arguments)))
-
-    @property
-    def finding(self) -> Finding | None:
-        """A failed check. Once there is one, the run must stop."""
-        updates = (check.finding for check in list(self._update_checks.values()) if check.kept)
-        return most_serious(self._finding, *updates)
 
     # For the training thread.
 
@@ -187,62 +172,39 @@ class SpotChecks:
             self._submit(local, step, generation)
 
     @contextmanager
-    def checking_update(self, step: Step, replica: Replica, result: StepResult, spare_memory: int) -> Iterator[None]:
-        """Wraps an update. In some steps it samples the state from before it, for the checker to update again."""
-        self.settle_updates(kept=True)  # This step would not have committed if the last one's hashes had differed.
-        is_due = step.number % _PERIOD == _PERIOD // 2 or step.number == self._profile.steps - 1
-        copies = self._copy_states(replica, spare_memory // 2) if is_due else {}
-        before = replica.state_hashes.digests
-        yield
-        samples = [_update_sample(step, replica, result, name, copies[name], before[name].state) for name in copies]
-        if samples and not self._given_up:
-            self._update_checks[number := next(self._ids)] = _UpdateCheck()
-            self._send(number, samples, step.number, [], 0)
-
-    @contextmanager
-    def witnessing_update(
+    def checking_update(
         self, step: Step, replica: Replica, decision: Decision, layout: Layout, spare_memory: int
     ) -> Iterator[None]:
-        """Wraps an update. If this worker's stage is all on one machine, another repeats some of its updates."""
-        # The last sample must be sent before the last vote, which waits for its answer.
-        is_due = step.number % _PERIOD == _PERIOD // 4 or step.number == self._profile.steps - 2
-        me, peers, name = self._transport.me, [], None
-        if is_due and len(set(map(machine_of, group := layout.dp_groups[layout.stage_of(me)]))) == 1:
-            peers = [peer for peer in self._other_hosts((), layout, step.number) if machine_of(peer) != machine_of(me)]
-        if peers:
-            name = self._state_to_witness(replica, step.number // _PERIOD + group.index(me), spare_memory)
-        if name is None:
-            yield
-            return
-        state: Named = {key: tensor.clone() for key, tensor in replica.model.layer_states[name].state().items()}
-        before = replica.state_hashes.digests[name].state
+        """Wraps an update. In some steps it samples the state from before it, for checkers to update again."""
+        self.settle_updates(kept=True)  # This step would not have committed if the last one's hashes had differed.
+        # The run's last sample must be settled before its last vote, which waits for the answer.
+        is_due = step.number % _PERIOD == _PERIOD // 2 or step.number == max(self._profile.steps - 2, 1)
+        local, remote, peers = list[str](), list[str](), list[str]()
+        if is_due and not self._given_up:
+            local = self._states_for_this_host(replica, spare_memory // 2)
+        if is_due and (peers := self._witnesses(layout, step.number)):
+            memory = spare_memory // 2 - 2 * self._profile.state_bytes(local)
+            remote = self._state_for_another_machine(replica, step.number, memory)
+        states, before = replica.model.layer_states, replica.state_hashes.digests
+        copies: dict[str, Named] = {}
+        for name in {*local, *remote}:
+            copies[name] = {key: tensor.clone() for key, tensor in states[name].state().items()}
         yield
-        sample = _update_sample(step, replica, decision.result, name, state, before)
-        self._witnessed = _Witnessed(sample, step.number, peers, decision.voted_seq.generation)
-
-    def _state_to_witness(self, replica: Replica, turn: int, spare_memory: int) -> str | None:
-        """The layer states that there is memory for take turns."""
-        trained = sorted(name for name, state in replica.model.layer_states.items() if state.optimizer is not None)
-        sizes = {name: 2 * self._profile.state_bytes([name]) for name in trained}
-        fitting = [name for name in trained if sizes[name] <= spare_memory // 2]
-        fitting = [name for name in fitting if sizes[name] <= _PENDING_BYTES or _host_can_check(sizes[name])]
-        if trained and not fitting:
-            self._tell_agent(Unchecked("there is too little free memory to have another machine repeat an update"))
-        return fitting[turn % len(fitting)] if fitting else None
+        samples = {name: _update_sample(step, replica, decision.result, name, copies[name], before) for name in copies}
+        self._unsettled = [
+            _SampledUpdate([samples[name] for name in names], step.number, checkers, decision.voted_seq.generation)
+            for names, checkers in ((local, []), (remote, peers))
+            if names
+        ]
 
     def settle_updates(self, kept: bool) -> None:
-        """Says whether the run has kept or discarded the updates that were sampled since the last call."""
-        witnessed, self._witnessed = self._witnessed, None
-        if witnessed and kept:
-            self._send(next(self._ids), [witnessed.sample], witnessed.step, witnessed.peers, witnessed.generation)
-        for number, check in list(self._update_checks.items()):
-            if check.kept is None:
-                check.kept = kept
-                if kept:
-                    self._tell_agent(UpdateKept(number))
+        """Says whether the run has kept or discarded the last update."""
+        sampled, self._unsettled = self._unsettled, []
+        for update in sampled if kept else ():
+            self._send(*update)
 
-    def _copy_states(self, replica: Replica, memory: int) -> dict[str, Named]:
-        """Copies the layer states whose updates are to be checked, smallest first, as far as `memory` bytes allow.
+    def _states_for_this_host(self, replica: Replica, memory: int) -> list[str]:
+        """The layer states whose updates are to be checked, smallest first, as far as `memory` bytes allow.
 
         PyTorch's own optimizers have no hidden state, so one layer state is enough to check the learning rate. Only
         the first with an optimizer of the user's may take more than `_PENDING_BYTES`.
@@ -250,15 +212,33 @@ class SpotChecks:
         trained = [state for state in replica.model.layer_states.values() if state.optimizer is not None]
         trained.sort(key=lambda state: self._profile.state_bytes([state.name]))
         first_own, size = next((state for state in trained if state.has_own_optimizer), None), 0
-        copies: dict[str, Named] = {}
+        chosen = []
         for state in (state for state in trained if state is trained[0] or state.has_own_optimizer):
             size += 2 * self._profile.state_bytes([state.name])
             if size <= memory and (size <= _PENDING_BYTES or (state is first_own and _host_can_check(size))):
-                copies[state.name] = {name: tensor.clone() for name, tensor in state.state().items()}
+                chosen.append(state.name)
             elif state is first_own:
                 what = f"the update of {describe_state(state.name)}"
                 self._tell_agent(Unchecked(f"there is too little free memory to compute {what} a second time"))
-        return copies
+        return chosen
+
+    def _witnesses(self, layout: Layout, step: int) -> list[str]:
+        """Workers of other machines, if this worker's stage is all on one. Otherwise its replicas are the witnesses."""
+        me = self._transport.me
+        if any(machine_of(replica) != machine_of(me) for replica in layout.dp_groups[layout.stage_of(me)]):
+            return []
+        return [peer for peer in self._other_hosts((), layout, step) if machine_of(peer) != machine_of(me)]
+
+    def _state_for_another_machine(self, replica: Replica, step: int, memory: int) -> list[str]:
+        """At most one. Those that fit in `memory` bytes take turns, and replicas begin with different ones."""
+        trained = [name for name, state in replica.model.layer_states.items() if state.optimizer is not None]
+        sizes = {name: 2 * self._profile.state_bytes([name]) for name in trained}
+        fitting = [name for name in trained if sizes[name] <= memory]
+        fitting = [name for name in fitting if sizes[name] <= _PENDING_BYTES or _host_can_check(sizes[name])]
+        if trained and not fitting:
+            self._tell_agent(Unchecked("there is too little free memory to have another machine repeat an update"))
+        fitting.sort(key=lambda name: keyed(self._transport.me, name))
+        return [fitting[step // _PERIOD % len(fitting)]] if fitting else []
 
     def _other_hosts(self, peers: Collection[str], layout: Layout, step: int) -> list[str]:
         """One peer on each other host, with those on other machines first. The order changes with each period.
@@ -283,7 +263,7 @@ class SpotChecks:
         self, samples: list[tuple[Sample, Named]], step: int, generation: int, peers: Sequence[str] = ()
     ) -> None:
         if self._make_room(_size(*(tensors for _, tensors in samples)), step, generation):
-            self._send(next(self._ids), samples, step, list(peers), generation)
+            self._send(samples, step, list(peers), generation)
 
     def _make_room(self, size: int, step: int, generation: int) -> bool:
         """Waits until the checks are not too far behind `step`, and `size` more bytes may be pending."""
@@ -298,15 +278,13 @@ class SpotChecks:
             self._tell_agent(PrioritizeChecks())
         return self._wait(generation, partial(within, CHECK_LAG))
 
-    def _send(
-        self, number: int, samples: list[tuple[Sample, Named]], step: int, peers: list[str], generation: int
-    ) -> None:
+    def _send(self, samples: list[tuple[Sample, Named]], step: int, peers: list[str], generation: int) -> None:
         try:
             file = write_samples(samples)
         except OSError as error:
             self._tell_agent(Unchecked(f"a sample cannot be copied ({error.strerror})"))
             return None
-        request = SpotCheck(number, step, worker=self._transport.me, of_update=number in self._update_checks)
+        request = SpotCheck(number := next(self._ids), step, worker=self._transport.me)
         self._checks[number] = _Check(request, os.fstat(file).st_size, file if peers else None, peers)
         if peers:
             return self._post(partial(self._ask_peer, number, generation))
@@ -336,7 +314,7 @@ class SpotChecks:
         self._given_up = True
         self._tell_agent(Unchecked(f"a check has had no answer for {CHECK_SECONDS:g} s"))
 
-    def _tell_agent(self, message: PrioritizeChecks | Unchecked | UpdateKept | Finding) -> bool:
+    def _tell_agent(self, message: PrioritizeChecks | Unchecked | Finding) -> bool:
         with suppress(OSError):
             return bool(self._host.send(encode(message), socket.MSG_DONTWAIT))
         return False
@@ -376,13 +354,8 @@ class SpotChecks:
             is_repeated = answer.checked and not answer.difference
             self._conclude(answer.id, culprit=machine_of(self._transport.me) if is_repeated else "")
             return
-        finding = check.request.finding(answer) if check and answer.difference else None
-        if finding is None:
-            self._update_checks.pop(answer.id, None)
-        elif update := self._update_checks.get(answer.id):
-            update.finding = finding
-        else:
-            self._finding = most_serious(self._finding, finding)
+        if check and answer.difference:
+            self.finding = most_serious(self.finding, check.request.finding(answer))
         self._checks.pop(answer.id, None)
 
     def _take_message(self, generation: int, sender: str, key: Key, message: Message) -> None:
@@ -473,7 +446,7 @@ class SpotChecks:
 
     def _found_remotely(self, check: _Check, message: str, culprit: str = "") -> None:
         step = check.request.step
-        self._finding = most_serious(self._finding, Finding(message, step, step + CHECK_PERIOD, culprit))
+        self.finding = most_serious(self.finding, Finding(message, step, step + CHECK_PERIOD, culprit))
 
     def _drop_arriving(self, sender: str) -> None:
         if (file := self._arriving.pop(sender, None)) is not None:
@@ -481,11 +454,11 @@ class SpotChecks:
 
 
 def _update_sample(
-    step: Step, replica: Replica, result: StepResult, name: str, state: Named, before: str
+    step: Step, replica: Replica, result: StepResult, name: str, state: Named, before: Mapping[str, Digests]
 ) -> tuple[Sample, Named]:
-    """Call after the update. `state` is a copy of the layer state from before it, which had the hash `before`."""
+    """Call after the update. `state` is a copy of the layer state from before it, and `before` has the hashes then."""
     views, after = step.views_of(name), replica.state_hashes.digests[name].state
-    sample = UpdateSample(result, name, [(view.scale, view.amax) for view in views], before, after)
+    sample = UpdateSample(result, name, [(view.scale, view.amax) for view in views], before[name].state, after)
     return sample, state | {f"sum {i}": view.copy_of_totals() for i, view in enumerate(views)}
 
 

@@ -63,10 +63,7 @@ def train_step(
     data.confirm(decision.pins)
     before = replica.state_hashes.digests
     with trace("update"):
-        with (
-            spot_checks.checking_update(step, replica, decision.result, stage.spare_memory),
-            spot_checks.witnessing_update(step, replica, decision, stage.layout, stage.spare_memory),
-        ):
+        with spot_checks.checking_update(step, replica, decision, stage.layout, stage.spare_memory):
             replica.apply(step, decision.result)
         replica.update_log.add(step, [name for name in decision.log_updates if name in before], stage.spare_memory)
 

@@ -25,7 +25,6 @@ from unbroken.comm.spot_checks import (
     SpotCheck,
     SpotCheckResult,
     Unchecked,
-    UpdateKept,
     receive_with_file,
     send_with_file,
 )
@@ -42,7 +41,7 @@ _HUNG_DEADLINES = 60  # A checker that is silent for this long is killed. It may
 _MAX_FAILURES = 3  # This many lost checkers in a row, or errors in a row in one layer, are reported to the user.
 _LATE_SECONDS = CHECK_SECONDS / 2  # The coordinator must know of a late check before training goes on without it.
 
-_FROM_WORKER = msgspec.msgpack.Decoder(SpotCheck | PrioritizeChecks | Unchecked | UpdateKept | Finding)
+_FROM_WORKER = msgspec.msgpack.Decoder(SpotCheck | PrioritizeChecks | Unchecked | Finding)
 _FROM_CHECKER = msgspec.msgpack.Decoder(SpotCheckResult | Unchecked)
 
 
@@ -52,7 +51,6 @@ class _Request:
     message: SpotCheck
     file: int  # The samples. The file stays open until the answer arrives, in case the checker is lost.
     checkers_lost: int = 0
-    update_kept: bool = False
     arrived: float = field(default_factory=time.monotonic)  # Unlike the agent's clock, this runs during a freeze.
 
 
@@ -140,9 +138,6 @@ class CheckDispatcher:
                     self._warn_skipped(message.reason)
                 case Finding():
                     self.finding = most_serious(self.finding, message)
-                case UpdateKept():
-                    for request in (request for checker in self._checkers for request in checker.pending):
-                        request.update_kept |= request.worker is worker and request.message.id == message.id
                 case SpotCheck() if file is None:
                     self._warn_skipped("this host has too many open files")
                     worker.tell(encode(SpotCheckResult(message.id, checked=False)))
@@ -234,7 +229,7 @@ class CheckDispatcher:
         check, self._failures = request.message, 0
         if answer.difference and check.checked_by and not answer.certain:
             self._disputes.append((self._now + _LATE_SECONDS, check.finding(answer)))
-        elif answer.difference and (request.update_kept or not check.of_update):
+        elif answer.difference:
             self.finding = most_serious(self.finding, check.finding(answer))
         for subject, raised in answer.raised.items():
             self._errors[subject] = self._errors[subject] + 1 if raised else 0
