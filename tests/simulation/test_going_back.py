@@ -8,9 +8,14 @@ from msgspec.structs import replace
 
 from tests.simulation.arithmetic import Shape, Step
 from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.store import Files
 from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.checkpoint import ledger
+from unbroken.checkpoint.ledger import Ledger
+from unbroken.checkpoint.ledger import changes as c
+from unbroken.checkpoint.records import in_doubt
+from unbroken.comm.messages import Finding
 from unbroken.comm.settings import DOUBT_STEPS, Cadence
 from unbroken.numerics.step_result import NonFinite, StepStats
 from unbroken.plan.layout import LayoutConfig
@@ -92,3 +97,10 @@ def test_a_job_that_fails_each_first_attempt_at_a_step_gets_only_one_machine_bar
     get_nan(script := training(0, hosts=(0, *[1] * 5)), is_first_attempt, monkeypatch)
     script.until(lambda: script.events(events.Failed), within=60 * DEADLINE)
     assert script.events(events.Failed)[0].in_doubt and len(state(script).barred_machines) == 1
+
+
+@pytest.mark.parametrize(("ended", "steps"), [("stopped", 300), ("failed", 300), ("finished", 300), ("finished", 200)])
+def test_an_earlier_ending_keeps_a_run_from_going_back_only_if_it_has_no_steps_left(ended: Any, steps: int) -> None:
+    Ledger(files := Files()).append(c.Save(100, 0, "", ""), c.Save(200, 0, "", ""), c.End(ended, 0.0, 1, 200))
+    failure = in_doubt.record(files, Finding("h1 computes wrongly.", 200, 232, culprit="h1"), 200, steps)
+    assert (failure is None) == bool(ledger.read(files).barred_machines) == (steps > 200)

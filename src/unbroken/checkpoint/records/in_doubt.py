@@ -107,8 +107,8 @@ def _going_back(state: LedgerState, doubt: c.Doubt, steps: int) -> c.GoBack | No
     """
     if not doubt.culprit or doubt.timeline != state.timeline or state.timeline == LAST_TIMELINE:
         return None
-    if state.doubt or state.ending or state.newest_step >= steps:
-        return None  # Hosts may have exited already, and their users have been told the outcome.
+    if state.doubt or state.newest_step >= steps:
+        return None  # Hosts may have exited already, and told their users that the run is in doubt or has finished.
     step = safe_step(state, doubt)
     if any(last.barred and last.start.from_step >= step for last in state.timelines[-1:]):
         return None
