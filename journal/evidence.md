@@ -41,9 +41,16 @@ Whoever writes a finding to the ledger decides, from the ledger alone, between a
 
 - A NaN singles out a machine if the second attempt did without it.
 - A spot check does if two machines agree against a third. Two that both dispute a worker's result are not enough: a layer with a cache differs from every fresh process. So the worker's own checker must repeat its bits.
+- Going back drops the later checkpoints. So a run whose safe checkpoint is missing or lacks a shard stops instead, and leaves the choice to the user. We first went back blindly, and an audit lost every checkpoint that way.
 - A job whose results depend on the machine or on chance would get one machine barred after another. So the run never goes back to the same checkpoint twice. The price is that two machines which go wrong together stop the run.
 
 In a pipeline's first and last stage, a worker has one neighbour, and could never ask a third machine. It now asks any worker of the layout.
+
+## The all-reduce
+
+We had written that replicas compare every sum. An independent audit showed that they compare only copies: one worker adds up each slice, and sends it to the others. A machine that added wrongly in every step went unnoticed.
+Now each vote carries the wrapping sum of the worker's own elements, less that of the slices it has summed, and these must cancel. That takes one more read of the bucket, at 0.33 ns an element on one core: by arithmetic, about 0.1% of a benchmark's step. It joins the checksums of the links between stages,
+so a failure is handled as a garbled tensor. Rounding is not linear, so the rounding of a total stays unchecked, and so does adding a micro-batch's gradient to a worker's own sum.
 
 ## A stage on one machine
 

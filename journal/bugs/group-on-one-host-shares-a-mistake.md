@@ -17,7 +17,7 @@ On real processes, the run above now goes back to step 20 and ends with the refe
 
 A stage that stays on one machine now [has its updates sampled on another](../evidence.md#a-stage-on-one-machine): one layer of each worker in every 32 steps.
 
-**What remains.** In such a stage, a wrong update that no sample hits, and any wrong sum of the gradients. They [have no witness](sampling-misses-rare-faults.md). On a run of one machine, nothing checks that machine.
+**What remains.** In such a stage, a wrong update that no sample hits. It [has no witness](sampling-misses-rare-faults.md). On a run of one machine, nothing checks that machine.
 
 **Left to try.** A permanent learner on another machine, which applies every update of that stage. It would close this wherever that machine has the memory, and costs 8 bytes a parameter on the network in each step.
 

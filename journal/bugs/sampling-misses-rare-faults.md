@@ -2,13 +2,13 @@
 
 Severity: wrong answer. Status: open.
 
-**How it showed.** A machine that miscalculates one micro-batch is found only by chance. So is a wrong update in a stage that is on one machine, and a wrong sum there is never found. A host that dies whole takes its open checks with it. A rare fault may have begun before the checkpoint that a finding names.
+**How it showed.** A machine that miscalculates one micro-batch is found only by chance. So is a wrong update in a stage that is on one machine. An error in adding a gradient to a worker's own sum, or in rounding a total, is never found. A host that dies whole takes its open checks with it. A rare fault may have begun before the checkpoint that a finding names.
 
 **Found by.** Not recorded.
 
 **Cause.** A result that was computed once has no witness. Telling a wrong gradient from a right one takes computing it again, so any check that recomputes less than everything misses some fault. No finding can show when such a fault began.
 
-**Fix.** None that keeps sampling. What is systematic is now closed: counts, evaluations, the checks of dead workers and of a stop, late answers, and [the updates of a stage on one machine](../evidence.md#a-stage-on-one-machine). These were weighed, and not built:
+**Fix.** None that keeps sampling. What is systematic is now closed: counts, evaluations, the checks of dead workers and of a stop, late answers, [the additions of the all-reduce](../evidence.md#the-all-reduce), and [the updates of a stage on one machine](../evidence.md#a-stage-on-one-machine). These were weighed, and not built:
 
 - Computing every pass, sum and update on two hosts would close it, at half the speed. `unbroken reference` with `verify --against` does that for a user who wants it, which is also why `reference` has no checks of its own.
 - Waiting for each answer before the vote would save the last 16 steps of a host that dies. It would put the checker on every step's critical path, and with many replicas that host has few samples in those steps.

@@ -89,7 +89,32 @@ def test_all_get_the_sum_and_only_what_leaves_a_host_is_packed(
         assert bucket.totals.to(bucket.total_type).equal(sum(own).to(bucket.total_type))
         assert bucket.totals is bucket.elements or bucket.elements.equal(before)
     assert all(one.views[0].norm == other.views[0].norm for one, other in pairwise(buckets))
+    assert sum(all_reduce.checksum() for all_reduce in all_reduces) % 2**64 == 0
     assert (False, True) not in sent and ((True, True) in sent) == (packing.kernel is not None)
+
+
+@pytest.mark.parametrize("faulty", ["", "w0", "w7"])
+def test_the_checksums_cancel_unless_a_member_adds_wrongly(
+    transports: list[Transport], faulty: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The elements are as large as those of a gradient that does not fit its scale, so their sums wrap."""
+
+    def receive(all_reduce: AllReduce, key: tuple) -> Iterator[object]:
+        received = yield from real(all_reduce, key)
+        if all_reduce._transport.me == faulty and key[-3] == "in" and len(received):
+            (received := received.clone())[0] += 1 << 50
+        return received
+
+    buckets, real = [filled(0, torch.float64, preserve_local_sums=False) for _ in transports], AllReduce._receive
+    for seed, bucket in enumerate(buckets):
+        bucket.elements.random_(-(2**63), None, generator=torch.Generator().manual_seed(seed))
+    monkeypatch.setattr(AllReduce, "_receive", receive)
+    members = [transport.me for transport in transports]
+    all_reduces = [AllReduce(t, 0, "0", members, bucket) for t, bucket in zip(transports, buckets, strict=True)]
+    with ThreadPoolExecutor(len(transports)) as threads:
+        list(threads.map(lambda all_reduce: list(all_reduce.run(0)), all_reduces))
+    assert all(bucket.totals.equal(buckets[0].totals) for bucket in buckets), "the replicas cannot tell"
+    assert bool(sum(all_reduce.checksum() for all_reduce in all_reduces) % 2**64) == bool(faulty)
 
 
 def test_hosts_with_and_without_the_kernel_train_together_and_outlive_a_worker(tmp_path: Path) -> None:

@@ -17,6 +17,7 @@ from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.comm import messages as m
+from unbroken.comm.all_reduce import AllReduce
 from unbroken.comm.settings import Cadence
 from unbroken.comm.transport import Message
 from unbroken.numerics.step_result import NonFinite, StepStats
@@ -702,4 +703,21 @@ def test_a_garbling_host_does_not_end_the_run_while_a_sound_one_is_paused(
     garble_tensors("h1", side, script, monkeypatch, own=True)
     script.wait(0.6 * DEADLINE)
     paused.thaw()
+    script.finish()
+
+
+@pytest.mark.parametrize("bad", ["h1", "h2", "h3"])
+@pytest.mark.parametrize("stages", [1, 2])
+def test_a_host_that_adds_its_slice_of_a_sum_wrongly_spoils_no_step(
+    bad: str, stages: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """It sends that slice to all its replicas, so they agree."""
+
+    def receive(all_reduce: AllReduce, key: Any) -> Any:
+        received = yield from real(all_reduce, key)
+        return received + 1 if m.host_of(all_reduce._transport.me) == bad and key[-3] == "in" else received
+
+    real, script = AllReduce._receive, training(0, (0, 1, 1, 1, 1), stages, steps=20)
+    script.declare("miscompute")
+    monkeypatch.setattr(AllReduce, "_receive", receive)
     script.finish()

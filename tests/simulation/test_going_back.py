@@ -6,6 +6,7 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
+from tests.checkpoint.test_timelines import save
 from tests.simulation.arithmetic import Shape, Step
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.store import Files
@@ -99,8 +100,28 @@ def test_a_job_that_fails_each_first_attempt_at_a_step_gets_only_one_machine_bar
     assert script.events(events.Failed)[0].in_doubt and len(state(script).barred_machines) == 1
 
 
+def record_finding(files: Files, step: int, steps: int = 1000) -> bool:
+    """Returns whether the run has gone back by itself."""
+    failure = in_doubt.record(files, Finding("h1 computes wrongly.", step, step + 32, culprit="h1"), step, steps)
+    assert (failure is None) == bool(ledger.read(files).barred_machines)
+    return failure is None
+
+
 @pytest.mark.parametrize(("ended", "steps"), [("stopped", 300), ("failed", 300), ("finished", 300), ("finished", 200)])
 def test_an_earlier_ending_keeps_a_run_from_going_back_only_if_it_has_no_steps_left(ended: Any, steps: int) -> None:
-    Ledger(files := Files()).append(c.Save(100, 0, "", ""), c.Save(200, 0, "", ""), c.End(ended, 0.0, 1, 200))
-    failure = in_doubt.record(files, Finding("h1 computes wrongly.", 200, 232, culprit="h1"), 200, steps)
-    assert (failure is None) == bool(ledger.read(files).barred_machines) == (steps > 200)
+    files = Files()
+    for step in (100, 200):
+        save(files, 0, step)
+    Ledger(files).append(c.End(ended, 0.0, 1, step=200, steps=200))
+    assert record_finding(files, 200, steps) == (steps > 200)
+
+
+@pytest.mark.parametrize("harm", ["deleted", "never there"])
+def test_a_run_gives_up_no_checkpoint_unless_it_has_a_whole_one_to_go_back_to(harm: str) -> None:
+    files, in_doubt_steps = Files(), [480, 490, 500]
+    for step in [300] * (harm != "never there") + in_doubt_steps:
+        save(files, 0, step)
+    for path in (path for path in files.list("saves/step-000000300") if path.endswith("safetensors")):
+        files.delete(path)
+    assert not record_finding(files, 500)
+    assert ledger.read(files).saved_steps[-3:] == in_doubt_steps

@@ -513,6 +513,8 @@ class Inventory(_Message, frozen=True):
 
 Link = tuple[int, int]
 """A model chunk and a micro-batch. It stands for that chunk's inputs, and for their gradients."""
+ALL_REDUCE = -1
+"""In place of a chunk, this makes a link stand for an all-reduce. The place of its first layer state follows."""
 
 
 class Vote(_Message, frozen=True):
@@ -522,7 +524,7 @@ class Vote(_Message, frozen=True):
     busy: float
     """Seconds that its quota of passes took, or would have taken without offloading."""
     checksums: dict[Link, int] = {}
-    """Of the activations that it sent and received: see `Attempt.checksums`."""
+    """Of the tensors that it sent and received: see `Attempt.checksums` and `AllReduce.checksum`."""
     held_out: Losses = {}
     layer_seconds: dict[int, float] = {}
     """By layer, the median time of one micro-batch's forward and backward pass."""

@@ -26,7 +26,7 @@ from unbroken.preflight.profile import JobProfile
 
 Votes = Mapping[str, m.Vote]
 
-_CHANGED_ON_THE_WAY = "tensors between stages were not what their sender computed"
+_CHANGED_ON_THE_WAY = "tensors between stages were not what their sender computed, or an all-reduce added wrongly"
 _IF_FAULTY = "If a resume without its host gets past this step, that host is faulty, and earlier steps may be wrong."
 
 
@@ -163,7 +163,10 @@ class VoteCounter:
 
 
 def _ends_of_bad_links(votes: Votes) -> set[str]:
-    """The senders and receivers of the tensors that, in a step or an evaluation, did not arrive as they were sent."""
+    """The senders and receivers of the tensors that, in a step or an evaluation, did not arrive as they were sent.
+
+    If an all-reduce does not balance, those are all its members.
+    """
     if sum(sum(vote.checksums.values()) for vote in votes.values()) % 2**64 == 0:
         return set()
     totals = Counter[m.Link]()

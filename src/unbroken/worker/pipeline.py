@@ -8,7 +8,7 @@ from typing import NamedTuple
 import msgspec
 
 from unbroken.comm.backend import Backend
-from unbroken.comm.messages import Assign, Disputed, SequenceNumber
+from unbroken.comm.messages import ALL_REDUCE, Assign, Disputed, Link, SequenceNumber
 from unbroken.comm.settings import Settings
 from unbroken.comm.transport import Abandoned, Key, Transport
 from unbroken.numerics.samples import Sampler
@@ -151,6 +151,11 @@ class StageRuntime:
         preempted, waited = device.preempted_seconds() - preempted, self._trace.since_last("compute")
         busy, queued = offloads.finish(), min(self._queued_seconds / (self._pass_seconds or 1.0), 1.0)
         return StepTimes(busy, attempt.step.layer_seconds(), preempted, waited, busy * queued)
+
+    def sum_checksums(self) -> dict[Link, int]:
+        """Those of the all-reduces in the last `run_passes`."""
+        places = {name: place for place, name in enumerate(self._replica.profile.layer_states())}
+        return {(ALL_REDUCE, places[all_reduce.name]): all_reduce.checksum() for all_reduce in self._all_reduces}
 
     def evaluate(self, seq: SequenceNumber, disputed: Disputed | None) -> EvaluationShare:
         """Runs this worker's share of the held-out set through the current state."""

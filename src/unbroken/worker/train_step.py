@@ -54,7 +54,8 @@ def train_step(
             spot_checks.submit_evaluation(replica, task.seq.generation)
 
     # Vote. When every worker has voted, the coordinator computes the global loss and norm, and commits the step.
-    vote = Vote(stats, checksums=for_vote(held_out.checksums, attempt.checksums), **times._asdict())
+    checksums = for_vote(held_out.checksums, attempt.checksums, stage.sum_checksums())
+    vote = Vote(stats, checksums=checksums, **times._asdict())
     with trace("commit", "wait"):
         decision = yield replace(vote, held_out=held_out.losses, held_out_batches=held_out.batches, data=files)
 

@@ -8,13 +8,13 @@ machine that is wrong, the run goes back by itself, and that one entry takes the
 import time
 from collections.abc import Sequence
 
-from unbroken.checkpoint import ledger
+from unbroken.checkpoint import catalog, ledger
 from unbroken.checkpoint.ledger import Ledger, LedgerState
 from unbroken.checkpoint.ledger import changes as c
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm.messages import LAST_TIMELINE, Finding
-from unbroken.comm.settings import DOUBT_STEPS
-from unbroken.errors import JobFailed, Refused, UnbrokenError
+from unbroken.comm.settings import DOUBT_STEPS, FEWEST_KEPT
+from unbroken.errors import Damaged, JobFailed, Refused, UnbrokenError
 from unbroken.events import Failed, Started, describe_doubt
 
 
@@ -32,7 +32,7 @@ def record(store: Store, finding: Finding, reached: int, steps: int, timeline: i
 
     def decide(state: LedgerState) -> Sequence[c.Change]:
         doubt = doubt_in(state)
-        return [] if _is_known(state, doubt, finding) else [_going_back(state, doubt, steps) or doubt]
+        return [] if _is_known(state, doubt, finding) else [_going_back(store, state, doubt, steps) or doubt]
 
     try:
         state = Ledger(store).update(decide)
@@ -99,7 +99,7 @@ def refuse_to_keep_doubt(state: LedgerState, from_save: int | None) -> None:
         raise Refused(f"The run's latest steps are in doubt. {_failure(state, state.doubt).message}")
 
 
-def _going_back(state: LedgerState, doubt: c.Doubt, steps: int) -> c.GoBack | None:
+def _going_back(store: Store, state: LedgerState, doubt: c.Doubt, steps: int) -> c.GoBack | None:
     """The change with which the run bars the finding's culprit and goes back by itself. None if it must stop instead.
 
     It never returns to the checkpoint at which it last did that. The second finding would then suggest that the job is
@@ -112,9 +112,25 @@ def _going_back(state: LedgerState, doubt: c.Doubt, steps: int) -> c.GoBack | No
     step = safe_step(state, doubt)
     if any(last.barred and last.start.from_step >= step for last in state.timelines[-1:]):
         return None
+    if not _is_fit_to_resume(store, state, step, doubt):
+        return None
     etcd = state.launch.etcd if state.launch else ""
     start = Started(time.time(), etcd, step, None, steps, True, state.timeline + 1, retracts_from=doubt.first)
     return c.GoBack(start, doubt.culprit, without_advice(doubt))
+
+
+def _is_fit_to_resume(store: Store, state: LedgerState, step: int, doubt: c.Doubt) -> bool:
+    """Going back gives up the checkpoints in doubt for good. If they may be all that is left, a user must decide."""
+    if step == state.first_step:
+        has_pruned = len(state.checkpoints) >= FEWEST_KEPT
+        if has_pruned and doubt.first > step + 2 * DOUBT_STEPS:
+            return False
+    try:
+        if save := state.checkpoint(step):
+            catalog.read_checkpoint(store, save)  # Not its contents, which every host would read at once.
+    except Damaged:
+        return False
+    return True
 
 
 def describe_bar(state: LedgerState, machine: str) -> str:

@@ -164,6 +164,7 @@ class GroupAllReduce(AllReduce):
         self._groups.busy = True
         for elements, route in self._segments:
             sums = bucket.elements[elements.start : elements.stop]
+            self._count(sums, 1)
             totals = yield from self._reduce((seq, self.name, "summed"), sums, route, 0)
             # Gloo may write to a buffer after the collective was abandoned, so it is never given the bucket's own.
             bucket.totals[elements.start : elements.stop].copy_(totals)
@@ -174,6 +175,7 @@ class GroupAllReduce(AllReduce):
     def _reduce(self, key: Key, sums: Tensor, route: Sequence[Hop], depth: int) -> Generator[Key, None, Tensor]:
         """Returns the totals of `sums`: a reduce-scatter in this hop's group, the later hops, and an all-gather."""
         if depth == len(route):
+            self._count(sums, -1)
             return sums.to(self.bucket.total_type)
         hop, group = route[depth], self._groups.each[depth]
         members, kept = self._members_of(hop), len(hop.kept)
