@@ -112,7 +112,7 @@ def test_an_earlier_ending_keeps_a_run_from_going_back_only_if_it_has_no_steps_l
     files = Files()
     for step in (100, 200):
         save(files, 0, step)
-    Ledger(files).append(c.End(ended, 0.0, 1, step=200, steps=200))
+    Ledger(files).append(c.End(ended, 0.0, 1, step=200, steps=200, saved=200))
     assert record_finding(files, 200, steps) == (steps > 200)
 
 

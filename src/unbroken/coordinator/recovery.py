@@ -379,6 +379,9 @@ class Recovery:
                 self._wait_for_a_witness(min(unchecked))
                 return None
             layout, repair = first, None
+        pair = self.ties.place_for_winner(layout.dp_groups, self._names_in(layout), state.step + 1)
+        if pair and self._balancer.fits(other := _swapped(layout, *pair)) and risk(other).rank <= risk(layout).rank:
+            layout, repair = other, None
         self.blame.lacks_witness(sorted((lone | alone).difference(layout.workers)), state.step)
         return layout, repair
 
@@ -388,7 +391,11 @@ class Recovery:
         return bool(layout and ties.are_about(step) and any(self._risk(ties, step, layout)))
 
     def _risk(self, ties: Ties, step: int, layout: Layout) -> Risk:
-        return ties.risk(layout.dp_groups, cache(lambda s: self._profile.layer_states(layout.layers_of(s))), step)
+        return ties.risk(layout.dp_groups, self._names_in(layout), step)
+
+    def _names_in(self, layout: Layout) -> Callable[[int], list[str]]:
+        """Gives a stage's layer states."""
+        return cache(lambda stage: self._profile.layer_states(layout.layers_of(stage)))
 
     def _history_can_check(self, workers: Set[str], layout: Layout, step: int) -> bool:
         """Whether the history is to stand in for these workers' replicas. It does until they first contradict it."""

@@ -33,13 +33,12 @@ class Risk(NamedTuple):
     """They would only repeat a dispute that keeps coming back."""
     on_trial: Set[str]
     """They are alone, so the step may have to be computed again."""
-    misplaced: Set[str]
-    """Another place would tell more. They are the sides among the deadlocked, whose neighbours may confirm the other
-    side, and the sides that were right and are now alone, which could be held to the confirmed result."""
+    repeating: Set[str]
+    """The sides among the deadlocked. Without a third host, a side's neighbours may still confirm the other side."""
 
     @property
     def rank(self) -> tuple[int, ...]:
-        return len(self.unchecked), bool(self.deadlocked), len(self.on_trial), len(self.misplaced)
+        return len(self.unchecked), bool(self.deadlocked), len(self.on_trial), len(self.repeating)
 
 
 class _Dispute:
@@ -233,11 +232,26 @@ class Ties:
 
     # Layouts.
 
+    def place_for_winner(
+        self, groups: Sequence[Sequence[str]], names: Callable[[int], Collection[str]], step: int
+    ) -> tuple[str, str] | None:
+        """Two lone workers that should change places: a side that was right, and the holder of the disputed result.
+
+        The side can then be held to the confirmed result, where it would otherwise compute `step` unchecked.
+        """
+        lone = {group[0]: stage for stage, group in enumerate(groups) if len(group) == 1}
+        for dispute in self._at(step, "sum") + self._at(step, "update"):
+            winners = [worker for worker in lone if m.slot_of(worker) in dispute.winners(since=0)]
+            holders = [worker for worker in lone if dispute.about.name in names(lone[worker])]
+            if winners and holders and holders[0] not in winners:
+                return winners[0], holders[0]
+        return None
+
     def risk(self, groups: Sequence[Sequence[str]], names: Callable[[int], Collection[str]], step: int) -> Risk:
         """Of computing `step` in these data-parallel groups. `names` gives a stage's layer states."""
-        unchecked, deadlocked, misplaced, on_trial = self._blame.unwitnessed(groups), set[str](), set[str](), set[str]()
+        unchecked, deadlocked, repeating, on_trial = self._blame.unwitnessed(groups), set[str](), set[str](), set[str]()
         if not self._disputes:
-            return Risk(unchecked, deadlocked, on_trial, misplaced)
+            return Risk(unchecked, deadlocked, on_trial, repeating)
 
         def lone(party: Party, slots: Collection[str]) -> set[str]:
             return {w for group in groups if len(set(map(party, group))) == 1 for w in group if m.slot_of(w) in slots}
@@ -254,7 +268,6 @@ class Ties:
             on_trial |= (untested := lone(dispute.party, set(map(m.slot_of, dispute.untested(holders)))))
             if dispute.right is not None:
                 unchecked |= untested
-                misplaced |= lone(dispute.party, dispute.winners(since=0)).difference(holders)
                 continue
             if not (parties := dispute.parties(holders)) <= dispute.parties(dispute.claimants):
                 promising |= alone
@@ -264,6 +277,6 @@ class Ties:
                 unchecked.update(holders if dispute.only_repeat(holders) else ())
             if not doubted.isdisjoint(dispute.claimants):
                 deadlocked.update(holders)
-                misplaced.update(worker for worker in holders if m.slot_of(worker) in dispute.sides)
+                repeating.update(worker for worker in holders if m.slot_of(worker) in dispute.sides)
         # Even a doubted side may be alone for this one step, if that can show whether it was right.
-        return Risk(unchecked - (promising - self.refuted(promising)), deadlocked, on_trial, misplaced)
+        return Risk(unchecked - (promising - self.refuted(promising)), deadlocked, on_trial, repeating)
