@@ -390,6 +390,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A layer whose spot checks always raised got no warning if another stage on its host passed](layer-that-always-raises-in-checks.md) | fixed |
 | [A new coordinator evicts an awaited worker at once in a large run, or before a restore](awaited-worker-evicted-at-once.md) | fixed |
 | [A new host that wins while the others lack etcd can evict their healthy workers](winner-evicts-hosts-that-lacked-etcd.md) | fixed |
+| [A new worker that freezes is evicted late if its last report is delayed](delayed-report-of-a-new-worker.md) | fixed |
 | [A pause of the coordinator that ended just before an election made an eviction late](pause-early-in-a-silence-delays-an-eviction.md) | fixed |
 | [A pause of the coordinator that was too short for a failover delayed an eviction](pause-of-the-coordinator-delays-an-eviction.md) | fixed |
 | [A paused coordinator that had been replaced reported an eviction when it woke](replaced-coordinator-reports-on-waking.md) | fixed |

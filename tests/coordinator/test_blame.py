@@ -182,3 +182,13 @@ def test_no_number_of_later_faults_pushes_a_side_of_an_open_tie_out_of_the_recor
             blame.note(m.Fault(f"bad-{start}-{slot}-0", kind, 31, start, claim=bad if kind == "wrong" else None))
     for kept, limit in ((blame.faults, 256), (blame.record(0).faults, 64)):
         assert {good, bad} <= {fault.claim for fault in kept} and len(kept) == limit and kept[-1].generation == 39
+
+
+def test_a_delayed_report_of_a_worker_that_has_no_stamp_yet_does_not_put_off_its_eviction() -> None:
+    """The worker reports twice within 0.1 s, and freezes. The network holds the second report back."""
+    membership = Membership(_DEADLINE)
+    membership.hear(report("new-0-0", 1), needed=False)
+    membership.now = 1.8
+    membership.hear(msgspec.structs.replace(report("new-0-0", 2), coordinator_silence=0.1), needed=False)
+    membership.now = _DEADLINE
+    assert "new-0-0" in membership.stalled()

@@ -215,6 +215,13 @@ def test_a_host_does_not_win_a_dispute_by_surviving_the_other(second_read: int, 
             stats = StepStats({}, {}, {held[worker]: 1.0}, True, True, None, batches=((0, reads[host_of(worker)]),))
             harness.say(worker, Vote(stats, 1.0), _state(3, held[worker]))
     assert bool(harness.machine.log.decisions) == is_applied
+    if not is_applied:  # The run saves the step before, and only then ends.
+        for worker in workers:
+            harness.arrive(worker, _state(3, held[worker]))
+        assert harness.machine.checkpointing.checkpoint.step == 3
+        harness.machine.checkpoint_committed(_checkpoint(3), 3)
+        for worker in workers:
+            harness.arrive(worker, _state(3, held[worker]))
     assert isinstance(harness.machine.ended, events.Failed) != is_applied
 
 

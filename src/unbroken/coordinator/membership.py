@@ -157,12 +157,13 @@ class Membership:
             record.lagging_since = math.inf  # It has taken a command, or its command was no longer repeated.
         # TCP delivers reports for a while after a one-way cut, so they count only if the worker hears the replies.
         stale = 0.0 if record.eviction else max(report.coordinator_silence - self._reply_interval(), 0.0)
+        sent_by = min(self.now - stale, self._latest_sending(record, report))
         if record.eviction or self.now - record.heard_at > _GAP * self._deadline:
             record.in_touch_since = self.now
         record.missed_since = {peer: self.now - silence for peer, silence in report.peer_silences.items()}
         for peer in () if self.is_large_run else record.missed_since.keys() & self.awaited.keys():
             self._missed_since.setdefault(peer, max(record.missed_since[peer], record.in_touch_since))
-        record.report, record.heard_at, record.relay_died_at = report, max(record.heard_at, self.now - stale), math.inf
+        record.report, record.heard_at, record.relay_died_at = report, max(record.heard_at, sent_by), math.inf
         record.skipped, record.waited = self.skipped, self._waited(report)
         if worker not in self.live:
             if record.eviction and not self._may_return(record, needed):
@@ -508,6 +509,12 @@ class Membership:
         has_read_backlog = self.now - self.resumed_at > _BACKLOG * self._deadline and not self.is_large_run
         skipped = self.skipped - record.skipped if has_read_backlog else 0.0
         return min(record.waited + skipped, _MAX_WAITED * self._deadline)
+
+    def _latest_sending(self, record: _Record, report: Report) -> float:
+        """A new worker has no stamp that would expose a delayed report. Its own clock dates that from the last one."""
+        waited = report.coordinator_silence - record.report.coordinator_silence
+        is_new = report.stamp is None and report.seq.generation == 0 and not record.eviction
+        return record.heard_at + waited if is_new and waited > 0 else math.inf
 
     def _age(self, report: Report) -> float:
         """Upper bound on this report's age, in seconds."""
