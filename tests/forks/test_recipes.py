@@ -93,6 +93,7 @@ def test_a_new_clipping_norm_changes_the_first_update(forks: Forks, tmp_path: Pa
         ({}, {"fields": {"seed": 1}}, "cannot change seed"),
         ({}, {"optimizer": "SGD"}, "it is AdamW there and SGD here"),
         ({}, {"options": {"amsgrad": True}}, "amsgrad is False there and True here"),
+        ({"order": 1}, {"order": -1}, "to another place in the list of optimizers"),
         ({}, {"steps": 3}, "beyond the job's 3 steps"),
         ({"optimizer": "own"}, {"optimizer": "own", "ramp": 2.0}, "which value to give `ramp`"),
     ],
@@ -110,3 +111,4 @@ def test_a_refused_resume_names_the_fork_only_if_that_would_be_accepted(forks: F
     run = forks.parent(tmp_path / "run")
     assert f"`--init-from {run}`" in forks.reference(run, status=2, **LOWER).errors
     assert "--init-from" not in forks.reference(run, status=2, width=5).errors
+    assert "--init-from" not in forks.reference(run, status=2, fields={"per_layer": True}).errors

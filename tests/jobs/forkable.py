@@ -64,6 +64,7 @@ def job(
     options: dict[str, Any] | None = None,
     ramp: float = 1.0,
     groups: int = 1,
+    order: int = 0,
     width: int = 4,
     frozen: tuple[str, ...] = (),
     first_changed: int = 64,
@@ -74,7 +75,10 @@ def job(
     first_rate, first_decay = (RATE, DECAY) if schedule in ("switch", "lambda") else (rate, decay)
     kind = partial(Ramp, ramp=ramp) if optimizer == "own" else getattr(torch.optim, optimizer)
 
-    def make(named: list[tuple[str, Tensor]]) -> torch.optim.Optimizer:
+    def make(named: list[tuple[str, Tensor]]) -> Any:
+        if order:  # 1 or -1: a list of two optimizers, or the same list reversed.
+            weights, biases = ([p for _, p in named if p.ndim == ndim] for ndim in (2, 1))
+            return [torch.optim.SGD([{"params": biases}], rate, 0.9), kind([{"params": weights}], lr=rate)][::order]
         given: Any = [{"params": [p]} for _, p in named] if groups > 1 else [p for _, p in named]
         return kind(given, lr=first_rate, weight_decay=first_decay, **options or {})
 

@@ -34,6 +34,7 @@ def adopt(layer_state: LayerState, saved: State, step: int, change: RecipeChange
         layer_state.load(state | {name: write_json(record)}, for_fork=True)
         return
     saved_record.choose_guard(update, record, saved)
+    saved_record.refuse_moved_weights(update, record, saved)
     built = _settings(update)
     _replay_schedule(layer_state, update, step)
     replayed = _settings(update)

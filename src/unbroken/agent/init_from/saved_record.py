@@ -15,7 +15,7 @@ from unbroken.numerics.digests import NOTES
 from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.model import Model
 from unbroken.numerics.names import describe_state
-from unbroken.numerics.state import EXTRA, State, flatten, read_json, write_json
+from unbroken.numerics.state import EXTRA, State, flatten, read_json, unflatten, write_json
 from unbroken.numerics.update.sealed import SealedUpdate
 
 Record = dict[str, Any]
@@ -72,6 +72,25 @@ def match_trainables(layer_state: LayerState, record: Record, change: RecipeChan
     record[_SCALES] = matched(record[_SCALES], [trainable.scale for trainable in layer_state.trainables])
     for optimizer in optimizers:
         optimizer["state"] = matched(optimizer["state"], [None] * len(after))
+
+
+def refuse_moved_weights(update: SealedUpdate, record: Record, saved: State) -> None:
+    """Saved state goes to the optimizer at the same place in the list, so a weight that moves begins without any.
+
+    That is right if it moves to another kind of optimizer, which is told by its other settings.
+    """
+    optimizers = update.built.all_optimizers()
+    places = {p: place for place, one in enumerate(optimizers) for group in one.param_groups for p in group["params"]}
+    for saved_place, flat in enumerate(record.get("optimizers", ())):
+        for (name, parameter), state in zip(update.own.items(), flat["state"], strict=False):
+            if state is None or (place := places.get(parameter, saved_place)) == saved_place:
+                continue
+            groups = unflatten(flat["groups"], saved, parameter.device)
+            if any(optimizers[place].defaults.keys() <= group.keys() for group in groups):
+                raise Refused(
+                    f"A fork cannot move {name} to another place in the list of optimizers, since its saved state "
+                    "would be lost. Let `optimizer` return the parent's optimizers in the parent's order."
+                )
 
 
 def choose_guard(update: SealedUpdate, record: Record, saved: State) -> None:

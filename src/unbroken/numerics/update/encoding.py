@@ -273,7 +273,10 @@ class Decoder:
 
     def _thing(self, label: str) -> Any:
         if label not in self._known.things and not (self._skipped and label.startswith(self._skipped)):
-            raise Unsealed(f"its checkpoint refers to `{label}`, which the job does not define.")
+            raise Unsealed(
+                f"its checkpoint refers to `{label}`, which the job does not define. Undo the change to the optimizer "
+                "or its hooks, or export the weights and load them in the builders."
+            )
         return self._known.things.get(label)
 
 
