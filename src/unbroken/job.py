@@ -84,8 +84,8 @@ class Job:
     eval_every: int, default None
         Steps between evaluations of `eval_dataset`. The initial and the final weights are evaluated too.
     data_files: list of paths, default ()
-        Files, folders or glob patterns that the data sets read where Unbroken cannot see it: in another process, or
-        in a library that opens them in C for each example. Their contents are pinned, like those that it finds.
+        Files, folders or glob patterns that the data sets read, and that Unbroken cannot find by itself. Their
+        contents are pinned, like those of the files that it finds. docs/data.md says when this is needed.
         Example: `["/data/corpus/*.h5"]`
     unpinned_files: list of paths, default ()
         Files, folders or glob patterns that the data sets read, and that may change without changing any example.

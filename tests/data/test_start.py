@@ -3,9 +3,10 @@
 import gc
 import os
 import shutil
+import sqlite3
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
@@ -18,6 +19,7 @@ from torch import Tensor
 
 from tests.agent.test_data_check import JOB as JOB
 from tests.agent.test_data_check import X, record, stepped
+from tests.data.test_watch import Worker, with_side_effect
 from tests.jobs import files
 from unbroken import events
 from unbroken.agent.preflight_runner import batch_reader, data_check
@@ -28,6 +30,8 @@ from unbroken.checkpoint.records import pins
 from unbroken.checkpoint.records.fingerprints import HashList
 from unbroken.checkpoint.store import Store, open_store
 from unbroken.data import watch
+from unbroken.data.pins import DataPlan
+from unbroken.data.writes import noting_writes
 from unbroken.device.interface import default_device
 from unbroken.errors import Refused
 from unbroken.job import Job
@@ -80,10 +84,16 @@ def train(store: Store, job: Job, steps: int) -> None:
     record(store, *(stepped(step, reader.step(step)) for step in range(1, steps + 1)))
 
 
+def plan_of(store: Store, job: Job, from_save: int = 0, warn: Callable[[str], None] = pytest.fail) -> DataPlan:
+    with noting_writes() as written:
+        first_batch = first_batch_hashes(empty_model(job))
+    samples = Samples({}, first_batch, frozenset(written))
+    return DataCheck(InputCheck(store, from_save, warn), job, samples, 240, is_brief=False).run()
+
+
 def start(store: Store, job: Job, from_save: int = 0) -> list[str]:
     """Checks the data as a starting host does, and returns the warnings."""
-    recorded = InputCheck(store, from_save, (warnings := list[str]()).append)
-    DataCheck(recorded, job, Samples({}, first_batch_hashes(empty_model(job))), 0, is_brief=False).run()
+    plan_of(store, job, from_save, (warnings := list[str]()).append)
     return warnings
 
 
@@ -134,6 +144,40 @@ def test_a_copy_may_be_anywhere_but_must_have_the_same_contents(store: Store, tm
 def test_files_that_the_batches_to_come_open_are_pinned_at_the_start(store: Store, tmp_path: Path) -> None:
     start(store, files.job(str(files.write_shards(tmp_path / "data", shards=10)), "opened for each example", 100))
     assert {f"{tmp_path}/data/{n}.bin" for n in range(10)} <= pins.read_pins(store, *pins.read_baseline(store)).keys()
+
+
+def test_files_that_a_library_opens_in_c_are_found(store: Store, tmp_path: Path) -> None:
+    job = replace(files.job(str(data := files.write_shards(tmp_path / "data")), "named in data_files"), data_files=())
+    worker = Worker(job, plan_of(store, job))
+    files.edit(data / "2.bin", shard=2, row=39)
+    assert [worker.step(step).changed for step in (1, 10, 11)] == ["", "", f"{data}/2.bin"]
+
+
+@pytest.mark.parametrize("statement", ["select * from t", "insert into t values (random())"], ids=["data", "cache"])
+def test_a_database_is_pinned_unless_the_data_set_writes_it(store: Store, tmp_path: Path, statement: str) -> None:
+    def run(statement: str) -> None:
+        with closing(sqlite3.connect(path, isolation_level=None)) as database:
+            database.execute("pragma synchronous = off").execute(statement).fetchall()
+
+    path = files.write_shards(tmp_path / "data") / "rows.db"
+    run("create table t (v)")
+    job = replace(with_side_effect(path.parent, lambda _: run(statement)), steps=2)
+    worker = Worker(job, plan_of(store, job))
+    assert not worker.step(1).changed
+    run("insert into t values (1)")
+    assert worker.step(2).changed == (str(path) if "select" in statement else "")
+
+
+def test_a_cache_that_the_preflight_has_written_may_be_made_anew(store: Store, tmp_path: Path) -> None:
+    def read_cache(_: int) -> None:
+        if not cache.exists():
+            cache.write_bytes(os.urandom(8))
+        cache.read_bytes()
+
+    cache = files.write_shards(tmp_path / "data") / "cache"
+    for _ in range(2):
+        assert start(store, with_side_effect(cache.parent, read_cache)) == []
+        cache.unlink()
 
 
 def test_an_example_may_be_mended_after_the_job_has_failed_on_it(store: Store) -> None:

@@ -10,6 +10,7 @@ import shutil
 import tempfile
 from collections.abc import Callable, Iterator
 from dataclasses import replace
+from importlib.machinery import SourceFileLoader
 from pathlib import Path
 from typing import Any
 
@@ -24,7 +25,7 @@ from unbroken.data import finder, hashing, mappings
 from unbroken.data.memory import DataInMemory
 from unbroken.data.names import translation
 from unbroken.data.pins import BLOCK_BYTES, WRITTEN, DataPlan, DataUsed, block_key, new_pins, split_key
-from unbroken.data.watch import DataWatch
+from unbroken.data.watch import DataWatch, anchors_of
 from unbroken.errors import Refused
 from unbroken.events import Pin
 from unbroken.job import Job
@@ -212,9 +213,8 @@ def use_a_temporary_file(index: int) -> None:
 
 
 def import_anew(path: Path, index: int) -> None:
-    path.with_suffix(".py").write_text(f"NUMBER = {index}")
-    exec(path.with_suffix(".py").read_text(), {})
-    __import__("this" if index < 0 else "wave")
+    torch.save(index, path.with_suffix(".py"))  # No audit event tells of this write.
+    SourceFileLoader("module", str(path)).get_data(str(path.with_suffix(".py")))
 
 
 ORDINARY: dict[str, Callable[[Path, int], object]] = {
@@ -251,6 +251,37 @@ def test_what_a_layer_maps_is_no_data(folder: Path) -> None:
     weights = torch.load(folder / "3.pt", mmap=True)
     worker.watch.ignore_other_files()
     assert weights.sum() and names_in(worker.step(1), folder) == {"0.bin"}
+
+
+def test_a_corpus_of_python_files_is_data(folder: Path) -> None:
+    (folder / "sample.py").write_text("pass")
+    assert "sample.py" in names_in(
+        Worker(with_side_effect(folder, lambda _: (folder / "sample.py").read_text())).step(1), folder
+    )
+
+
+@pytest.mark.parametrize("reader", ["memmap for each example", "memmap"])
+def test_a_link_that_leads_to_other_contents_is_an_edit(folder: Path, tmp_path: Path, reader: str) -> None:
+    """A file that `job()` maps shows that only in a worker that starts later."""
+    (links := tmp_path / "links").mkdir()
+    (links / "0.bin").symlink_to(folder / "0.bin")
+    worker = Worker(files.job(str(links), reader))
+    plan = DataPlan(pins=worker.step(1).pins, loaded_with_job=anchors_of(worker.watch.all_known().paths()))
+    (links / "0.bin").unlink()
+    (links / "0.bin").symlink_to(folder / "1.bin")
+    if reader == "memmap":
+        del worker
+        gc.collect()
+        worker = Worker(files.job(str(links), reader), plan)
+    assert worker.step(2).changed
+
+
+def test_an_arrow_cache_counts_without_the_fingerprint_of_its_source(tmp_path: Path) -> None:
+    def hashed(fingerprint: bytes, rows: bytes) -> int:
+        (tmp_path / "cache.arrow").write_bytes(b'{"info": {}, "fingerprint": "%s"}%s' % (fingerprint * 16, rows))
+        return hashing.hash_block(str(tmp_path / "cache.arrow"), 0)
+
+    assert hashed(b"a", b"rows") == hashed(b"b", b"rows") != hashed(b"a", b"other")
 
 
 def test_memory_where_a_mapping_used_to_be_is_left_alone() -> None:

@@ -77,7 +77,7 @@ def recheck_job(host: Host, job: CheckedJob) -> CheckedJob:
 
 def match_run(host: Host, preflight: PreflightResult) -> RunRecord:
     """Records a new run in --dir, or refuses a job or data that differ from those of the run there."""
-    samples = Samples(preflight.bits.examples, preflight.first_batch)
+    samples = Samples(preflight.bits.examples, preflight.first_batch, preflight.written)
     changed = partial(_changed_inputs, host, DataCheckRole(host.settings, preflight.rates, samples, not host.is_local))
     register = partial(register_run, host.store, preflight, host.settings.workers > 0, changed)
     copy = partial(_copy_parent_s_checkpoint, host, preflight)

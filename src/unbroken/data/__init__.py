@@ -3,8 +3,8 @@
 pins       what a pin is, and how a step's pins compare with the run's
 watch      `DataWatch`, which gives the pins of all that a process has loaded since its last vote
 lone_watch the same for `unbroken reference`, which compares its pins itself
-finder     which files the loads have used, with `mappings` (the touched pages), `accesses` (files read unseen)
-           and `data_paths` (which files can be data at all)
+finder     which files the loads have used. It builds on `mappings` (the touched pages), `unseen_reads` and
+           `accesses` (reads in C), `writes` (caches) and `data_paths` (which files can be data at all)
 hashing    hashes those files, or only the used blocks of a mapped one, unless they are known not to have changed
 names      gives a file the same name on every host, wherever its copy lies
 memory     hashes the data that `job()` has read into memory or generated

@@ -1,4 +1,7 @@
-"""Tells which of many files have been read, even by a library in C or by another process. It uses Linux's inotify."""
+"""Tells which files have been read, even by a library in C or by another process. It uses Linux's inotify.
+
+It watches folders, so the reads of every process on this machine count. Reaching a limit of inotify raises `OSError`.
+"""
 
 import ctypes
 import os
@@ -7,39 +10,50 @@ from collections.abc import Iterable
 from contextlib import suppress
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
-_IN_ACCESS, _IN_OPEN, _IN_Q_OVERFLOW = 0x1, 0x20, 0x4000
+_IN_ACCESS, _IN_MODIFY, _IN_OPEN, _IN_Q_OVERFLOW, _IN_ISDIR = 0x1, 0x2, 0x20, 0x4000, 0x40000000
 _EVENT = struct.Struct("iIII")
 """The watch, the kind of event, a cookie, and the length of the file's name, which follows."""
 
 
-class Accesses:
-    """Watches the files' folders, so the reads of every process on this machine count. Raises `OSError` at a limit."""
-
-    def __init__(self, paths: Iterable[str]) -> None:
+class FolderAccesses:
+    def __init__(self, folders: Iterable[str], with_writes: bool = False) -> None:
+        self.written: set[str] = set()
+        """All the files that have been written so far, if it watches `with_writes`."""
         self._events = open(_checked(_LIBC.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)), "rb", buffering=0)  # noqa: SIM115
-        self._paths: dict[tuple[int, bytes], list[str]] = {}
-        """By the folder's watch and the name in it. Several symbolic links may lead to one file."""
-        watches: dict[bytes, int] = {}
-        for path in paths:
-            folder, name = os.path.split(os.fsencode(os.path.realpath(path)))
-            if folder not in watches:
-                kinds = _IN_ACCESS | _IN_OPEN
-                watches[folder] = _checked(_LIBC.inotify_add_watch(self._events.fileno(), folder, kinds))
-            self._paths.setdefault((watches[folder], name), []).append(path)
+        kinds = _IN_ACCESS | _IN_OPEN | _IN_MODIFY * with_writes
+        self._folders = {
+            _checked(_LIBC.inotify_add_watch(self._events.fileno(), os.fsencode(folder), kinds)): folder
+            for folder in folders
+        }
 
-    def take(self) -> set[str]:
-        """The files that have been read since the last call. All of them, if the kernel has lost track."""
-        read = set[str]()
+    def take(self) -> set[str] | None:
+        """The files that have been read since the last call. None if the kernel has lost track."""
+        read, has_all = set[str](), True
         with suppress(BlockingIOError):
             while events := os.read(self._events.fileno(), 1 << 16):
                 position = 0
                 while position < len(events):
                     watch, kind, _, length = _EVENT.unpack_from(events, position)
                     position += _EVENT.size + length
-                    read.update(self._paths.get((watch, events[position - length : position].rstrip(b"\0")), ()))
-                    if kind & _IN_Q_OVERFLOW:
-                        read.update(*self._paths.values())
-        return read
+                    has_all &= not kind & _IN_Q_OVERFLOW
+                    if length and not kind & _IN_ISDIR:
+                        name = os.fsdecode(events[position - length : position].rstrip(b"\0"))
+                        (self.written if kind & _IN_MODIFY else read).add(os.path.join(self._folders[watch], name))
+        return read if has_all else None
+
+
+class FileAccesses:
+    def __init__(self, paths: Iterable[str]) -> None:
+        self._paths: dict[str, list[str]] = {}
+        """By the real path, since several symbolic links may lead to one file."""
+        for path in paths:
+            self._paths.setdefault(os.path.realpath(path), []).append(path)
+        self._accesses = FolderAccesses(set(map(os.path.dirname, self._paths)))
+
+    def take(self) -> list[str]:
+        """The files that have been read since the last call. All of them, if the kernel has lost track."""
+        read = self._accesses.take()
+        return [path for real in (self._paths if read is None else read) for path in self._paths.get(real, ())]
 
 
 def _checked(result: int) -> int:

@@ -14,7 +14,7 @@ from unbroken.job import Job
 _SYSTEM = ("/proc/", "/sys/", "/etc/", "/usr/lib/", "/usr/lib64/", "/usr/share/", "/run/secrets/", "/var/run/")
 _CREDENTIALS = ("~/.aws/", "~/.config/", "~/.netrc", "~/.cache/huggingface/token")
 """A data set that reads from a server opens these, and they are renewed while it runs."""
-_CODE_OR_DEVICE = r"/dev/(?!shm/)|.*/(site|dist)-packages/|.*\.(py|pyc|so)$"
+_CODE_OR_DEVICE = r"/dev/(?!shm/)|.*/(site|dist)-packages/|.*\.(pyc|so)$"
 
 
 class DataPaths:

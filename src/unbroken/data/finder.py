@@ -1,12 +1,14 @@
-"""Finds the files that a job's loads use. There are three ways to read a file, and each shows differently:
+"""Finds the files that a job's loads use. There are four ways to read a file, and each shows differently:
 
 opened     Python's audit hook reports each `open` during a load. The whole file counts as used.
 mapped     The page table shows which pages were touched, so only their blocks count.
 standing   The file stays open between loads, or `data_files` names it. Nothing shows which part is read.
+unseen     A library opens it in C: see unseen_reads.py.
 """
 
 import fcntl
 import inspect
+import linecache
 import mmap
 import os
 import stat
@@ -16,21 +18,22 @@ import time
 import traceback
 import weakref
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import cache
+from itertools import islice
 from pathlib import Path
 from types import FrameType
 from typing import Any
 
-from unbroken.data.accesses import Accesses
+from unbroken.data.accesses import FileAccesses
 from unbroken.data.data_paths import DataPaths
 from unbroken.data.mappings import Mapping, MappingTable, parse_maps, read_maps
-from unbroken.data.pins import BLOCK_BYTES
+from unbroken.data.pins import BLOCK_BYTES, DataPlan
+from unbroken.data.unseen_reads import UnseenReads
+from unbroken.data.writes import path_in
 
-_WRITING = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND
-"""O_RDWR is not among them, since `numpy.memmap` opens a file that way by default."""
 _FEW_FILES, _FEW_BYTES = 64, 256 << 20
 """Up to so many standing files simply count as used by every step."""
 _SCAN_SHARE = 0.01
@@ -51,15 +54,15 @@ class Used:
 
     def paths(self) -> list[str]:
         """Of the files that were only read."""
-        return [path for path in (*(mapping.path for mapping in self.blocks), *self.whole) if path not in self.written]
+        return [path for path in (*(mapping.name for mapping in self.blocks), *self.whole) if path not in self.written]
 
 
 class FileFinder:
     """Create it once the job is loaded, and before any example is."""
 
-    def __init__(self, paths: DataPaths, writable: Collection[str], run_directory: str = "") -> None:
-        """`writable` is `DataInMemory.writable`. Other writable mappings are no data: a database's locks, say."""
-        self._paths, self._used = paths, Used()
+    def __init__(self, paths: DataPaths, plan: DataPlan, run_directory: str = "") -> None:
+        self._unseen = UnseenReads(plan.unseen)
+        self._paths, self._used = paths, Used(written=set(filter(paths.may_be_data, plan.written)))
         self._own_folder = os.path.realpath(run_directory) + "/" if run_directory else "/proc/"
         self._loader: int | None = None
         """The thread that is loading a batch, if one is."""
@@ -72,7 +75,8 @@ class FileFinder:
         self._sizes = open("/proc/self/statm", "rb", buffering=0)  # noqa: SIM115
         self._lines, self._scan_due = read_maps(), 0.0
         mapped = (mapping for mapping in parse_maps(self._lines) if paths.may_be_data(mapping.path))
-        self._set_mappings(mapping for mapping in mapped if mapping.mode != "rw-s" or mapping.path in writable)
+        # Other writable mappings are no data: a database's locks, say.
+        self._set_mappings(mapping for mapping in mapped if mapping.mode != "rw-s" or mapping.path in plan.writable)
         self._table.take_touched()  # What `job()` made of those pages is in memory, and is pinned there.
         self._accounted_for, self._may_hold_more = set[str](), False
         self._standing, self._accesses = [*paths.named, *self._held_files()], None
@@ -81,7 +85,7 @@ class FileFinder:
         """The files that loads have opened and kept open. Every step counts them as used."""
         if len(self._standing) > _FEW_FILES or sum(map(os.path.getsize, self._standing)) > _FEW_BYTES:
             with suppress(OSError):  # Then every step looks at all of them, which costs only time.
-                self._accesses = Accesses(self._standing)
+                self._accesses = FileAccesses(self._standing)
         _finders.add(self)
         _install_hook()
 
@@ -96,7 +100,8 @@ class FileFinder:
         pages, descriptor = self._mapped_pages(), _free_descriptor()
         self._loader = threading.get_ident()
         try:
-            yield
+            with self._unseen.during_a_load(self._used.whole):
+                yield
         finally:
             self._loader = None
             self._may_hold_more |= bool(self._opened)
@@ -138,12 +143,10 @@ class FileFinder:
             with suppress(OSError):  # The descriptor is -1 for plain memory.
                 self._mapped_by_python[os.readlink(f"/proc/self/fd/{arguments[0]}")] += 1
                 self._callers.append(next(_callers_of_the_hook()))
-        elif not isinstance(given := arguments[event == "os.rename"], int):
-            if not self._paths.may_be_data(path := os.path.abspath(os.fsdecode(given))):
-                return
-            if event == "os.rename" or arguments[2] & _WRITING:
+        elif (found := path_in(event, arguments)) and self._paths.may_be_data(path := found[0]):
+            if found[1]:
                 self._used.written |= {path, os.path.realpath(path)}
-            else:
+            elif not (path.endswith(".py") and _is_reading_code()):
                 self._opened[path] = None
 
     def _mapped_pages(self) -> bytes:
@@ -165,17 +168,18 @@ class FileFinder:
         lines = read_maps()
         new = [one for one in parse_maps(lines - self._lines) if self._paths.may_be_data(one.path)]
         for ended in self._drop_ended_mappings(lines):  # Its pages can no longer tell what was read.
-            self._used.whole[ended.path] = None
+            self._used.whole[ended.name] = None
         new = [mapping for mapping in new if mapping.mode != "rw-s" or mapping.path in self._mapped_by_python]
-        if new:
-            self._set_mappings([*self._mappings.values(), *new])
         # A file that was opened only to be mapped counts by its blocks. A header may have been read from the first.
         alive = Counter(mapping.path for mapping in new)
         only_mapped = {path for path, count in self._mapped_by_python.items() if alive[path] >= count}
-        if only_mapped:
-            self._opened = {path: None for path in self._opened if os.path.realpath(path) not in only_mapped}
-            for mapping in (mapping for mapping in new if mapping.path in only_mapped):
-                self._used.blocks.setdefault(mapping, set()).add(0)
+        opened_as = {os.path.realpath(path): path for path in self._opened} if new else {}
+        new = [mapping._replace(opened_as=opened_as.get(mapping.path, "")) for mapping in new]
+        for mapping in (mapping for mapping in new if mapping.path in only_mapped):
+            self._opened.pop(mapping.opened_as, None)
+            self._used.blocks.setdefault(mapping, set()).add(0)
+        if new:
+            self._set_mappings([*self._mappings.values(), *new])
 
     def _drop_ended_mappings(self, lines: set[bytes]) -> list[Mapping]:
         gone, self._lines = self._lines - lines, lines
@@ -219,6 +223,12 @@ def _free_descriptor() -> int:
 def _is_own_thread() -> bool:
     """Whether this thread is one of Unbroken's, such as the one that writes checkpoints, and not one of the job's."""
     return any(frame.f_code.co_filename.startswith(_OWN_CODE) for frame in _callers_of_the_hook())
+
+
+def _is_reading_code() -> bool:
+    """Whether Python itself opens the file, for an import or a traceback. A corpus may consist of Python files too."""
+    files = (frame.f_code.co_filename for frame in islice(_callers_of_the_hook(), 3))
+    return any(file.startswith("<frozen importlib") or file == linecache.__file__ for file in files)
 
 
 def _callers_of_the_hook() -> Iterator[FrameType]:

@@ -1,6 +1,7 @@
 """Hashes a data file, or one block of it. A *stamp* spares the reading: it names one state of one copy of a file."""
 
 import os
+import re
 import stat
 import time
 from contextlib import suppress
@@ -17,6 +18,8 @@ CLOCK_SECONDS = 2.0
 """Two changes within this time may give a file the same times, on the coarsest of file systems."""
 _DIRTY_SECONDS = 40.0
 """A write through a mapping sets the file's times only if its page is clean. Linux cleans a page within this time."""
+_ARROW_FINGERPRINT = re.compile(rb'"fingerprint": "[0-9a-f]{16}"')
+"""Hugging Face's `datasets` writes it into a cache's header. It depends on the source's path and modification time."""
 
 
 def regular_status(path: str) -> os.stat_result | None:
@@ -34,7 +37,7 @@ def stamp_of(status: os.stat_result, is_cheap_to_hash: bool) -> int:
 
 
 def hash_block(path: str, block: int) -> int:
-    return _hash(_read_block(path, block))
+    return _hash(_read_block(path, block), path, block)
 
 
 def hash_mapped_block(mapping: Mapping, block: int) -> int:
@@ -49,7 +52,7 @@ def hash_mapped_block(mapping: Mapping, block: int) -> int:
         with open("/proc/self/mem", "rb", buffering=0) as memory:  # A bad page gives an error here, and not SIGBUS.
             address = mapping.start + start - mapping.offset
             data[start - first : end - first] = os.pread(memory.fileno(), end - start, address)
-    return _hash(data)
+    return _hash(data, mapping.path, block)
 
 
 def _read_block(path: str, block: int) -> bytes:
@@ -58,7 +61,9 @@ def _read_block(path: str, block: int) -> bytes:
         return file.read(max(min(BLOCK_BYTES, os.fstat(file.fileno()).st_size - file.tell()), 0))
 
 
-def _hash(data: bytes | bytearray) -> int:
+def _hash(data: bytes | bytearray, path: str, block: int) -> int:
+    if block == 0 and path.endswith(".arrow"):
+        data = _ARROW_FINGERPRINT.sub(b"", data, count=1)
     return xxhash.xxh3_64_intdigest(data) or 1  # 0 stands for `WRITTEN`.
 
 

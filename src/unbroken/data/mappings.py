@@ -41,6 +41,12 @@ class Mapping(NamedTuple):
     """In the file, in bytes."""
     inode: int
     path: str
+    opened_as: str = ""
+    """The path that the data set has used, if that is known. It may be a symbolic link, and lead elsewhere later."""
+
+    @property
+    def name(self) -> str:
+        return self.opened_as or self.path
 
 
 def read_maps() -> set[bytes]:

@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from functools import cache, cached_property
 from itertools import islice
-from pathlib import Path
+from pathlib import Path, PurePath
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
@@ -29,7 +29,7 @@ from unbroken.numerics.digests import digest
 
 _FEW_ITEMS, _FEW_ENTRIES, _FEW_CHARACTERS = 16, 256, 1024
 """The most that a list or an array, a dictionary, and a text can have without being bulk."""
-_DEEPEST = 40
+_DEEPEST, _MOST_PATHS = 40, 10_000
 _WORTH_REMEMBERING = 64
 """Values. A smaller object is hashed again each time it is reached."""
 _COPIED_BYTES = 64 << 20
@@ -56,6 +56,8 @@ class DataInMemory:
         """By a name such as `dataset.tensors[0]`."""
         self.writable: set[str] = set()
         """The existing files that the data sets have mapped for writing, as `numpy.memmap` does by default."""
+        self.paths: set[str] = set()
+        """What may be the paths of files or folders. Of a long list, only the folders are here."""
         self._mapped = MappingTable(parse_maps(read_maps()))
         self._seen: dict[int, object] = {}
         self._known: dict[int, tuple[object, str]] = {}
@@ -69,6 +71,8 @@ class DataInMemory:
         if id(value) in self._seen or depth > _DEEPEST:
             return
         self._seen[id(value)] = value
+        if isinstance(value, PurePath) or (isinstance(value, str) and 0 < len(value) <= _FEW_CHARACTERS):
+            self.paths.add(str(value))
         if not _is_bulk(value):
             for suffix, part in _parts(value):
                 self._look_for_bulk(name + suffix, part, depth + 1)
@@ -82,7 +86,11 @@ class DataInMemory:
             return repr(value)
         if isinstance(value, str | os.PathLike):
             text = os.fsdecode(value)
-            return _without_folder(text) if _is_path(value) else digest(text.encode(errors="replace"))
+            if not _is_path(value):
+                return digest(text.encode(errors="replace"))
+            if len(self.paths) < _MOST_PATHS:
+                self.paths.add(text.rpartition("/")[0])
+            return _without_folder(text)
         if known := self._known.get(id(value)):
             return known[1]
         self._known[id(value)], before = (value, ""), self._values  # A value that contains itself ends here.
@@ -240,6 +248,7 @@ def _named_by(function: FunctionType) -> Iterator[tuple[str, object]]:
     if not _is_own_module(function.__module__):
         return
     yield " > defaults", (function.__defaults__, function.__kwdefaults__)
+    yield from ((" > constant", text) for text in function.__code__.co_consts if _is_path(text))
     names = sorted(_names_in(function.__code__))
     for name in (name for name in names if name in function.__globals__):
         if not isinstance(found := function.__globals__[name], ModuleType):

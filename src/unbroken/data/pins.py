@@ -30,6 +30,12 @@ class DataPlan(msgspec.Struct, frozen=True):
     """`DataInMemory.digests`, which each worker must find again. None if the data has not been checked."""
     writable: frozenset[str] = frozenset()
     """`DataInMemory.writable`."""
+    written: frozenset[str] = frozenset()
+    """`PreflightResult.written`."""
+    unseen: dict[str, list[str]] = {}
+    """What `find_unseen_reads` has found."""
+    loaded_with_job: dict[str, int] = {}
+    """The anchors among the files that `job()` has mapped or opened. A worker may find them under other paths."""
     has_files: bool = False
     loads_into_zeros: bool = False
     """Whether batches have uninitialised padding."""

@@ -9,6 +9,7 @@ from itertools import islice
 from unbroken.data import hashing, mappings
 from unbroken.data.data_paths import DataPaths
 from unbroken.data.finder import FileFinder, Used
+from unbroken.data.names import FileNames, printable, translation
 from unbroken.data.pins import (
     BLOCK_BYTES,
     MOST_REMEMBERED,
@@ -27,6 +28,7 @@ from unbroken.numerics.digests import keyed
 
 Found = Iterator[tuple[str, Pin]]
 
+_MOST_ANCHORS = 100_000
 _UNKNOWN = Pin(1, 0)
 _START_SECONDS = 1.0
 """How long a start may hash files that no step has used yet."""
@@ -34,6 +36,12 @@ _START_SECONDS = 1.0
 
 class _OutOfTime(Exception):
     pass
+
+
+def anchors_of(paths: Iterable[str]) -> dict[str, int]:
+    """See `Anchors`. Of very many files, some are enough to show where their folders are."""
+    statuses = ((path, hashing.regular_status(path)) for path in islice(paths, _MOST_ANCHORS))
+    return {printable(path): status.st_size for path, status in statuses if status}
 
 
 class DataWatch:
@@ -44,6 +52,7 @@ class DataWatch:
         self.each_block: Callable[[], AbstractContextManager[object]] = nullcontext
         """Goes around each read. A worker makes it a call of its own, so that a large file is not taken for a hang."""
         self._finder: FileFinder | None = None
+        self._as_on_host = FileNames()
         self._of_run: Pins = dict(self.plan.pins)
         self._own: Pins = {}
         """What this process has hashed, with the stamps of its own copy."""
@@ -54,7 +63,11 @@ class DataWatch:
 
     def begin(self, job: Job) -> None:
         """Call it once the job is loaded, and before any example is."""
-        self._finder = FileFinder(DataPaths(job), self.plan.writable, self._run_directory)
+        self._finder = FileFinder(DataPaths(job), self.plan, self._run_directory)
+        # A symbolic link may lead to another file than when the host started, and a temporary file has a new name.
+        known = self.plan.loaded_with_job
+        if known and not known.keys() <= set(map(printable, paths := self.all_known().paths())):
+            self._as_on_host = translation(anchors_of(paths), known)
 
     def loading(self) -> AbstractContextManager[None]:
         """For `Model.loading`."""
@@ -124,11 +137,11 @@ class DataWatch:
         return pins
 
     def pins_of(self, used: Used) -> Found:
-        names = self.plan.names
+        names = self._name_of
         written = {names(path): WRITTEN for path in used.written}
         yield from ((name, pin) for name, pin in written.items() if self._of_run.get(name) != WRITTEN)
         for mapping, blocks in used.blocks.items():
-            if not is_written(name := names(mapping.path), self._of_run, written):
+            if not is_written(name := names(mapping.name), self._of_run, written):
                 yield from self._pins_of_mapping(mapping, name, blocks)
         for path in used.whole:
             # A file that is gone was a temporary one, or a cache that the data set has looked for in vain.
@@ -140,6 +153,9 @@ class DataWatch:
         for name, block in map(split_key, keys):
             if status := hashing.regular_status(path := self.plan.paths(name)):
                 yield from self._pins_of_file(path, status, name, block)
+
+    def _name_of(self, path: str) -> str:
+        return self.plan.names(self._as_on_host(path))
 
     def _pins_of_mapping(self, mapping: mappings.Mapping, name: str, blocks: Iterable[int]) -> Found:
         status = hashing.regular_status(mapping.path)
@@ -167,8 +183,10 @@ class DataWatch:
                 hashes[number] = hashing.hash_block(path, number)
         self._note_change(hashing.regular_status(path) or status)
         pin = Pin(keyed(*hashes.values()) if block is None else hashes[block], stamp)
-        if stamp and (len(self._own) < MOST_REMEMBERED or len(hashes) > 1):
+        if stamp:
             self._own[key] = pin
+            if len(self._own) > MOST_REMEMBERED:
+                self._own = dict(islice(self._own.items(), MOST_REMEMBERED // 2, None))
         yield key, pin
         if block is None:  # Another process may have mapped this file, and so have pinned its blocks.
             parts = {block_key(name, number): Pin(contents, 0) for number, contents in hashes.items()}

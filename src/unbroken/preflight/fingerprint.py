@@ -62,10 +62,11 @@ class BitsIdentity(msgspec.Struct, frozen=True):
 
 
 class Samples(msgspec.Struct, frozen=True):
-    """`BitsIdentity.examples` and `PreflightResult.first_batch`."""
+    """What the preflight has found of the data: see `BitsIdentity` and `PreflightResult`."""
 
     examples: dict[int, str] = {}
     first_batch: dict[str, int] = {}
+    written: frozenset[str] = frozenset()
 
 
 class PreflightResult(msgspec.Struct, frozen=True):
@@ -86,6 +87,8 @@ class PreflightResult(msgspec.Struct, frozen=True):
     rates: RateHashes = RateHashes()
     first_batch: dict[str, int] = {}
     """See `first_batch_hashes`."""
+    written: frozenset[str] = frozenset()
+    """The files that the job has written after `job()`, such as a data set's cache."""
     data: DataPlan = DataPlan()
     """The agent adds it, once it has compared the data with the run's."""
     optimizers: OptimizerPlan = OptimizerPlan()

@@ -5,7 +5,7 @@ It does only what is quick, so that a wrong copy is turned away at once. The ste
 
 import math
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from itertools import chain, islice
@@ -17,17 +17,19 @@ from msgspec.structs import replace
 from unbroken.agent.fork_client import DataCheckRole, DataFinding, DataNotReproducible
 from unbroken.agent.preflight_runner.batch_reader import BatchReader, Unreadable
 from unbroken.agent.preflight_runner.recorded_inputs import InputCheck
+from unbroken.agent.preflight_runner.subprocesses import NoAnswer, in_child
 from unbroken.checkpoint.records import pins
 from unbroken.checkpoint.records.fingerprints import HashList
 from unbroken.checkpoint.records.pins import Baseline
 from unbroken.checkpoint.records.run import read_bits
 from unbroken.checkpoint.store import StoreError, open_store
 from unbroken.checkpoint.store.timeouts import for_host
-from unbroken.data.hashing import regular_status
+from unbroken.data.data_paths import DataPaths
 from unbroken.data.memory import DataInMemory
-from unbroken.data.names import printable, translation
-from unbroken.data.pins import MOST_REMEMBERED, DataPlan, changed_keys, describe_change, is_written
-from unbroken.data.watch import DataWatch
+from unbroken.data.names import translation
+from unbroken.data.pins import MOST_REMEMBERED, WRITTEN, DataPlan, changed_keys, describe_change, is_written
+from unbroken.data.unseen_reads import Suffixes, find_unseen_reads
+from unbroken.data.watch import DataWatch, anchors_of
 from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.events import Failed, Pins
 from unbroken.job import Job
@@ -80,9 +82,11 @@ class DataCheck:
         """`samples` are the preflight's, which has loaded the job in another process."""
         self._recorded, self._store, self._samples, self._is_brief = recorded, recorded.store, samples, is_brief
         memory = DataInMemory(job)
-        self._plan = DataPlan(memory=memory.digests, writable=frozenset(memory.writable))
+        self._plan = DataPlan(memory=memory.digests, writable=frozenset(memory.writable), written=samples.written)
+        self._plan = replace(self._plan, unseen=self._find_unseen_reads(job, memory.paths, timeout))
         self._watch = DataWatch(self._plan, directory)
         self._watch.begin(job)
+        self._plan = replace(self._plan, loaded_with_job=anchors_of(self._watch.all_known().paths()))
         self._reader = reader = BatchReader(job, timeout, self._watch.loading)
         if part := _first_difference(samples.first_batch, reader.first_batch()):
             raise DataNotReproducible(f"The first batch had another {part}. {_DROP_IT}.")
@@ -90,8 +94,7 @@ class DataCheck:
             reader.look_for_padding()
             reader.load_from_all_over()
         self._used, known = self._watch.take_used(), self._watch.all_known()
-        paths = chain(known.paths(), self._used.paths())
-        self._anchors = {printable(path): found.st_size for path in paths if (found := regular_status(path))}
+        self._anchors = anchors_of(known.paths()) | anchors_of(self._used.paths())
 
     def run(self) -> DataPlan:
         while True:
@@ -107,6 +110,24 @@ class DataCheck:
             if pins.create_baseline(self._store, number + 1, taken):
                 return self._plan_with(taken.files)
 
+    def _find_unseen_reads(self, job: Job, named: Iterable[str], timeout: float) -> Suffixes:
+        def load_and_find() -> list[bytes]:
+            (watch := DataWatch(self._plan)).begin(job)
+            (reader := BatchReader(job, timeout, watch.loading)).first_batch()
+            if not self._is_brief:
+                reader.load_from_all_over()
+            used = watch.take_used()
+            return [os.fsencode(path) for path in (*used.paths(), *used.written, *watch.all_known().paths())]
+
+        def load() -> list[str]:
+            return list(map(os.fsdecode, in_child(lambda: "the data set", load_and_find, bytes, 1, timeout)))
+
+        try:
+            return find_unseen_reads(named, DataPaths(job), load)
+        except (OSError, NoAnswer) as error:
+            self._recorded.warn(f"Files that a library reads in C could not be looked for. Use `data_files`. {error}")
+            return {}
+
     def _older_baseline(self) -> Baseline:
         """What a run without pins knows of its data. That is nothing, if it is new."""
         steps, held_out = (dict(enumerate(HashList(self._store, name).read(), 1)) for name in ("steps", "held-out"))
@@ -119,7 +140,8 @@ class DataCheck:
         names, paths = translation(self._anchors, expected.anchors), translation(expected.anchors, self._anchors)
         self._watch.plan = replace(self._plan, names=names, paths=paths)
         self._watch.know(pinned)
-        newest_first = (key for key in reversed(pinned) if not is_written(key, pinned))
+        caches = {names(path): WRITTEN for path in self._used.written}
+        newest_first = (key for key in reversed(pinned) if not is_written(key, pinned, caches))
         found = self._watch.as_time_allows(self._watch.pins_of_keys(newest_first), self._reader.now)
         for key in changed_keys(pinned, found):
             raise Refused(describe_change(key))

@@ -24,6 +24,7 @@ from unbroken.agent.preflight_runner.subprocesses import CallLog, NoAnswer, in_c
 from unbroken.checkpoint.shards import check_round_trip
 from unbroken.comm import frames
 from unbroken.data.watch import DataWatch
+from unbroken.data.writes import noting_writes
 from unbroken.errors import JobFailed, Refused
 from unbroken.job import Job
 from unbroken.numerics.batches import held_out
@@ -73,9 +74,11 @@ def preflight(
     with while_loading or nullcontext():
         began, job = time.monotonic(), open_job(file, threads=False)
     loading = {STARTING: CallTimes(0.0, time.monotonic() - began)}
-    result = _preflight(job, file, call_timeout, memory, saved_step)
-    first_batch = _hash_first_batch(job, file.arithmetic.threads, call_timeout)
-    return msgspec.structs.replace(result, call_times=result.call_times | loading, first_batch=first_batch)
+    with noting_writes() as written:
+        result = _preflight(job, file, call_timeout, memory, saved_step)
+        first_batch = _hash_first_batch(job, file.arithmetic.threads, call_timeout)
+    times = result.call_times | loading
+    return msgspec.structs.replace(result, call_times=times, first_batch=first_batch, written=frozenset(written))
 
 
 def _preflight(job: Job, file: JobFile, call_timeout: float, memory: int, saved_step: int) -> PreflightResult:
