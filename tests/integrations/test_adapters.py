@@ -1,6 +1,8 @@
 """Adapters train as in peft, and their export loads there."""
 
 import copy
+import os
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -11,16 +13,25 @@ from transformers import AutoModelForCausalLM
 
 from tests.integrations import tiny_models
 from tests.integrations.tiny_models import agree, examples, job_of, own_results, results, save_model, tiny_config
-from tests.support.harness import sets, unbroken
+from tests.support.harness import ROOT, sets, unbroken
 from tests.support.inprocess import train
 from unbroken.errors import Refused
 from unbroken.huggingface import CausalLM, export
+from unbroken.job import load_job
 from unbroken.numerics.model import empty_model
 from unbroken.numerics.reference import build_whole
 
 peft = pytest.importorskip("peft")
 JOB = Path(tiny_models.__file__)
 TOKENS = torch.stack([example["input_ids"] for example in examples("plain")])
+OVERRIDDEN = """
+from peft import LoraConfig
+from tests.integrations.tiny_models import job_of
+from unbroken.huggingface import CausalLM
+
+def job(folder: str):
+    return job_of(CausalLM(folder, LoraConfig(), rms_norm_eps=0.5, num_hidden_layers=1))
+"""
 
 
 @pytest.mark.parametrize(
@@ -54,6 +65,26 @@ def test_an_adapter_loads_in_peft(pretrained: bool, tmp_path: Path) -> None:
     loaded = (peft.AutoPeftModelForCausalLM if pretrained else AutoModelForCausalLM).from_pretrained(out)
     trained = nn.Sequential(*train(tiny_models.job(**given))[1].layers.values())
     torch.testing.assert_close(loaded(TOKENS).logits, trained(TOKENS))
+
+
+def test_an_adapter_s_export_keeps_the_overrides_of_the_configuration(tmp_path: Path) -> None:
+    save_model("qwen2", folder := tmp_path / "model", depth=2, tie_word_embeddings=True)
+    (job := tmp_path / "job.py").write_text(OVERRIDDEN)
+    unbroken(
+        "reference",
+        job,
+        *sets(folder=str(folder)),
+        "--dir",
+        tmp_path / "run",
+        env={"PYTHONPATH": os.pathsep.join(map(str, [ROOT, *sys.path]))},
+    )
+    export(str(tmp_path / "run"), str(out := tmp_path / "out"))
+    trained = nn.Sequential(*train(load_job(job, [f"folder={folder}"]))[1].layers.values())
+    torch.testing.assert_close(AutoModelForCausalLM.from_pretrained(out)(TOKENS).logits, trained(TOKENS))
+
+
+def test_the_older_name_of_dtype_counts() -> None:
+    assert CausalLM(tiny_config("llama"), torch_dtype=torch.bfloat16).skeleton.dtype == torch.bfloat16
 
 
 @pytest.mark.parametrize(

@@ -57,7 +57,7 @@ class Adapters:
     def config_file(self, origin: Mapping[str, str | None]) -> bytes:
         """`origin` has the settings that say where peft finds the model without its adapters."""
         settings = self._wrapped.peft_config["default"].to_dict()
-        settings |= {**origin, "inference_mode": True}
+        settings |= {**origin, "inference_mode": True, "task_type": settings["task_type"] or "CAUSAL_LM"}
         return json.dumps(settings, indent=2, sort_keys=True, default=sorted).encode()
 
 

@@ -60,7 +60,10 @@ class CausalLM(LibraryModel):
         self._origin = {"base_model_name_or_path": str(self.folder)}
         if self.folder and is_on_hub(source):
             self._origin = {"base_model_name_or_path": source, "revision": self.folder.name}  # The commit.
+        dtype = settings.pop("torch_dtype", None) or dtype  # Its older name in `from_pretrained`.
         config = read_config(source, self.folder, settings)
+        idle = {name: value for name, value in settings.items() if name == "use_cache"}
+        self._is_overridden = settings != idle and config.to_dict() != read_config(source, self.folder, idle).to_dict()
         self.skeleton = new_skeleton(config, dtype)
         self._weights = Weights(self.folder, self.skeleton) if self.folder and pretrained is not False else None
         if self.folder and self._weights and self._weights.has_own_head(dtype):
@@ -103,7 +106,8 @@ class CausalLM(LibraryModel):
             return ModelRecord(files, shapes, self.names).encode()
         saved = self._adapters.saved_names()
         adapter_names = {name: saved[full] for name, full in self._full_names.items() if full in saved}
-        if not self._weights:  # New weights exist nowhere else, so they are exported with the adapters.
+        # New weights exist nowhere else, and peft would load the source without the overrides. So all is exported.
+        if not self._weights or self._is_overridden:
             config = self._adapters.config_file({"base_model_name_or_path": None})
             return ModelRecord(files, shapes, self._names_without_adapters(), adapter_names, config).encode()
         left_out = frozenset(name for name in own if isinstance(own[name], nn.Parameter) and name not in adapter_names)

@@ -17,7 +17,7 @@ class ModelRecord(msgspec.Struct, frozen=True):
     shapes: dict[str, list[int]]
     """Of all weights, by their names in checkpoints. A tied weight is there once."""
     names: dict[str, str]
-    """From the names in checkpoints to those in transformers. Empty if adapters are trained on a pretrained model."""
+    """From the names in checkpoints to those in transformers. Empty if only adapters are exported."""
     adapter_names: dict[str, str] = {}
     """From the names in checkpoints to those in peft's file."""
     adapter_config: bytes | None = None

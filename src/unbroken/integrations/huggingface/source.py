@@ -3,6 +3,7 @@
 import copy
 import os
 from collections.abc import Mapping
+from itertools import cycle, islice
 from pathlib import Path
 from typing import Any
 
@@ -63,6 +64,8 @@ def read_config(source: Source, folder: Path | None, settings: Mapping[str, Any]
         if not hasattr(owner, name):
             raise Refused(f"CausalLM has no argument {name}, and {type(config).__name__} has no such setting.")
         setattr(owner, name, value)
+        if name == "num_hidden_layers" and "layer_types" not in settings and getattr(owner, "layer_types", None):
+            owner.layer_types = list(islice(cycle(owner.layer_types), value))  # It must have one for each block.
     config.return_dict = True  # The layers read the model's outputs by name.
     return config
 
