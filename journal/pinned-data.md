@@ -44,6 +44,7 @@ An edit that is undone between the load and the vote leaves the right hash. The 
   A start now watches the data set's folders with inotify while a fork loads some batches. inotify does not say who read, so a file must be read in two loads and not in a pause.
 - A mapped file was named by its real path, so a link that was repointed looked like a new file. A cache that only the preflight had written looked like data.
   And the cache of Hugging Face's `map` has a hash of its source's path and time in its header, which made a sound copy look edited.
+- Any text with a slash and no space was taken for a path, and so fractions and dates in memory were not pinned. Now its folder must exist.
 - Spot checks were forgotten. When all shards were overwritten during a run, the checker read the edit before any worker voted in 2 of 3 runs, and put up to 100 sound steps in doubt.
   A sample now carries its step's pins, and a difference counts only if the checker's files match them.
 - Dropping a whole page table's range was unsafe: a mapping may end unnoticed, and the heap may take its place. Each mapping is now confirmed first.
@@ -70,7 +71,7 @@ Hugging Face data sets (from disk, shuffled, mapped, in memory), h5py, LMDB, pan
 
 On a quiet machine, a GPT with two blocks of width 32 on four workers had the same bits before and after the first version of the pins. In four alternating runs each, its step took
 29.2 to 34.2 ms before (median 32.4) and 31.6 to 36.2 ms after (median 35.1). Timed within a worker, the watch itself then took 0.5 ms of a step with eight loads. The first step came 0.6 s later.
-Hashing data in memory takes 0.05 s for a tensor of 1 GiB, 2.9 s for 200,000 pairs of small tensors, and 5.1 s for a million paths with labels. Each process that loads the job pays that.
+Hashing data in memory takes 0.05 s for a tensor of 1 GiB, 2.9 s for 200,000 pairs of small tensors, and 3.9 s for a million paths with labels. Each process that loads the job pays that.
 
 ## A mean beside a count
 

@@ -30,6 +30,11 @@ class Record:
     label: float
 
 
+@dataclass
+class Features:
+    tokens: list[float]
+
+
 def digests(held: object) -> set[str]:
     return set(DataInMemory(replace(JOB, dataset=Hooked(held))).digests.values())
 
@@ -54,8 +59,11 @@ HOLDERS: dict[str, Callable[[list[float]], object]] = {
     "dictionary": lambda values: dict(enumerate(values)),
     "records": lambda values: [{"text": f"a b {value}", "path": "/data/1.txt"} for value in values],
     "objects": lambda values: [Record(value) for value in values],
+    "plain objects": lambda values: [Features([value] * 20) for value in values],
     "objects that refer to each other": cyclic,
     "text": str,
+    "texts with a slash": lambda values: [f"{value}/2" for value in values],
+    "comments": lambda values: [f"// {value} /" for value in values],
     "bytes": lambda values: numpy.array(values).tobytes(),
     "paths": lambda values: [Path(f"/data/{value}.jpg") for value in values],
     "closure": lambda values: lambda index: values[index],
@@ -80,13 +88,14 @@ def test_a_global_that_the_data_set_names_shows(monkeypatch: pytest.MonkeyPatch)
     assert digests(lookup) != before
 
 
-def test_what_belongs_to_the_host_or_the_process_does_not_count() -> None:
+def test_what_belongs_to_the_host_or_the_process_does_not_count(tmp_path: Path) -> None:
     def held(host: int) -> object:
+        (folder := tmp_path / f"copy{host}" / "cat").mkdir(parents=True, exist_ok=True)
         return SimpleNamespace(
             rank=torch.tensor([host]),
             options={"steps": 100 * host, **{f"option{number}": number for number in range(40)}},
-            shards=[SimpleNamespace(folder=f"/mnt/{host}", path=Path(f"/{host}/{n}.bin")) for n in range(50)],
-            images=[(f"copy{host}/cat/{number}.jpg", number) for number in range(50)],
+            shards=[SimpleNamespace(folder=str(folder.parent), path=Path(f"/{host}/{n}.bin")) for n in range(50)],
+            images=[(f"{folder}/{number}.jpg", number) for number in range(50)],
             generators=(random.Random(), numpy.random.default_rng(), numpy.random.RandomState(), torch.Generator()),
             others=(time.time(), os.environ, logging.getLogger(), threading.Lock(), os),
         )

@@ -8,9 +8,9 @@ import ctypes
 import os
 import sys
 import sysconfig
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from functools import cache, cached_property
+from functools import cache, cached_property, lru_cache
 from itertools import islice
 from pathlib import Path, PurePath
 from types import CodeType, FunctionType, MethodType, ModuleType
@@ -35,6 +35,7 @@ _WORTH_REMEMBERING = 64
 _COPIED_BYTES = 64 << 20
 _SCALARS = (type(None), bool, int, float, complex, numpy.generic)
 _SEQUENCES = (list, tuple, set, frozenset)
+_PLAIN_CONTAINERS = frozenset({dict, *_SEQUENCES})
 _CLIENTS = {"boto3", "botocore", "fsspec", "gcsfs", "httpx", "requests", "s3fs", "tqdm", "urllib3", "wandb"}
 _WITHOUT_DATA = (sys.stdlib_module_names | _CLIENTS) - {
     "__main__",
@@ -84,8 +85,8 @@ class DataInMemory:
         self._values += 1
         if isinstance(value, _SCALARS):
             return repr(value)
-        if isinstance(value, str | os.PathLike):
-            text = os.fsdecode(value)
+        if isinstance(value, str | PurePath):
+            text = str(value)
             if not _is_path(value):
                 return digest(text.encode(errors="replace"))
             if len(self.paths) < _MOST_PATHS:
@@ -94,22 +95,26 @@ class DataInMemory:
         if known := self._known.get(id(value)):
             return known[1]
         self._known[id(value)], before = (value, ""), self._values  # A value that contains itself ends here.
-        if isinstance(value, Tensor | numpy.ndarray) or _is_buffer(value):
+        if type(value) not in _PLAIN_CONTAINERS and (isinstance(value, Tensor | numpy.ndarray) or _is_buffer(value)):
             hashed = self._digest_of_array(value, depth)
         else:
             hashed = self._digest_of_parts(value, depth) if depth <= _DEEPEST else ""
-        if self._values - before < _WORTH_REMEMBERING:
+        if self._values - before < _WORTH_REMEMBERING and not isinstance(value, type):
             del self._known[id(value)]
         else:
             self._known[id(value)] = value, hashed
         return hashed
 
     def _digest_of_parts(self, value: Any, depth: int) -> str:
+        if type(value) is list and len(value) > _FEW_ENTRIES and _are_plain_records(value):
+            value = [type(value[0]), list(map(vars, value))]
         if isinstance(value, (dict, *_SEQUENCES)) and len(value) > _FEW_ITEMS and _begins_plainly(value):
             with suppress(TypeError, ValueError, OverflowError, RecursionError):  # A hundred times as fast.
                 self._values += len(value)
                 return digest(msgspec.msgpack.encode(value, order="deterministic"))
-        parts = value.items() if isinstance(value, dict) else (part for _, part in _parts(value))
+        parts: Iterable[object] = value.items() if isinstance(value, dict) else value
+        if not isinstance(value, dict) and type(value) not in _PLAIN_CONTAINERS:
+            parts = [part for _, part in _parts(value)]
         hashes = [self._digest(part, depth + 1) for part in parts]
         ordered = sorted(hashes) if isinstance(value, dict | set | frozenset) else hashes
         return digest(" ".join(ordered).encode(errors="replace")) if any(hashes) else ""
@@ -187,14 +192,27 @@ def _bounds(value: Any) -> tuple[int, int]:
 
 
 def _is_path(value: object) -> bool:
-    if isinstance(value, str) and "/" in value and "\n" not in value and len(value) <= _FEW_CHARACTERS:
-        return value.startswith("/") or " " not in value
-    return isinstance(value, os.PathLike)
+    """A text with a slash may also be a fraction, a date or a comment. So its folder must exist."""
+    if isinstance(value, str) and (slash := value.find("/", 1)) > 0 and len(value) <= _FEW_CHARACTERS:
+        return _is_folder(value[:slash]) and _is_folder(value.rpartition("/")[0])
+    return isinstance(value, PurePath)
+
+
+@lru_cache(_MOST_PATHS)
+def _is_folder(path: str) -> bool:
+    return os.path.isdir(path.rstrip("/"))
 
 
 def _without_folder(path: str) -> str:
     """A copy of the data may be in any folder. A name without a suffix is likely to be such a folder itself."""
     return name if "." in (name := path.rpartition("/")[2]) else "/"
+
+
+def _are_plain_records(items: list[Any]) -> bool:
+    """Whether they are objects of one class with nothing but plain attributes, as tokenized examples often are."""
+    kind = type(items[0])
+    is_record = kind.__bases__ == (object,) and _is_own_module(kind.__module__) and not hasattr(kind, "__slots__")
+    return is_record and _begins_plainly(vars(items[0]), 1) and all(type(item) is kind for item in items)
 
 
 def _begins_plainly(value: Any, depth: int = 0) -> bool:
