@@ -18,9 +18,11 @@ _CODE_OR_DEVICE = r"/dev/(?!shm/)|.*/(site|dist)-packages/|.*\.(pyc|so)$"
 
 
 class DataPaths:
-    def __init__(self, job: Job) -> None:
+    def __init__(self, job: Job, run_directory: str = "") -> None:
+        """Give the `run_directory` to leave out all that is in it."""
+        left_out = [*job.unpinned_files, *filter(None, [run_directory])]
         folders = (*_SYSTEM, *map(os.path.expanduser, _CREDENTIALS), sysconfig.get_path("stdlib") + "/")
-        unpinned = {form(path) for path in job.unpinned_files for form in (os.path.abspath, os.path.realpath)}
+        unpinned = {form(path) for path in left_out for form in (os.path.abspath, os.path.realpath)}
         patterns = [fnmatch.translate(path + end) for path in unpinned for end in ("", "/*")]
         self._not_data = re.compile("|".join([_CODE_OR_DEVICE, *map(re.escape, folders), *patterns]))
         self.named = [path for pattern in job.data_files for path in _expand(os.fspath(pattern))]

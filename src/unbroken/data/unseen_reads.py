@@ -53,10 +53,10 @@ def find_unseen_reads(named: Iterable[str], paths: DataPaths, load: Callable[[],
     """
     roots = {path if os.path.isdir(path) else os.path.dirname(path) for path in filter(os.path.exists, named)}
     roots = {os.path.abspath(root) for root in (*roots, *map(os.path.dirname, _open_databases()))} - {"/"}
-    if not (folders := _folders_under(sorted(root for root in roots if paths.may_be_data(root + "/")))):
+    if not (folders := _folders_under(sorted(roots), paths)):
         return {}
     accesses, began = FolderAccesses(folders, with_writes=True), time.monotonic()
-    explained = {_suffix(path) for path in load()}
+    explained = {".py", *map(_suffix, load())}  # Other hosts on this machine may be loading the job.
     unseen = {path for path in accesses.take() or () if _suffix(path) not in explained and paths.may_be_data(path)}
     if unseen:
         load()
@@ -76,11 +76,11 @@ def _suffix(path: str) -> str:
     return os.path.splitext(path.removesuffix("-wal"))[1]
 
 
-def _folders_under(roots: Iterable[str]) -> list[str]:
+def _folders_under(roots: Iterable[str], paths: DataPaths) -> list[str]:
     """The upper ones first, as far as the limits allow."""
     found, due, end = dict[str, None](), deque(roots), time.monotonic() + _LISTING_SECONDS
     while due and len(found) < _MOST_FOLDERS:
-        if (folder := due.popleft()) not in found and os.access(folder, os.R_OK):
+        if (folder := due.popleft()) not in found and paths.may_be_data(folder + "/") and os.access(folder, os.R_OK):
             found[folder] = None
             with suppress(OSError), os.scandir(folder) as entries:
                 for entry in entries:

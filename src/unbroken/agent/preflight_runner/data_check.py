@@ -83,7 +83,7 @@ class DataCheck:
         self._recorded, self._store, self._samples, self._is_brief = recorded, recorded.store, samples, is_brief
         memory = DataInMemory(job)
         self._plan = DataPlan(memory=memory.digests, writable=frozenset(memory.writable), written=samples.written)
-        self._plan = replace(self._plan, unseen=self._find_unseen_reads(job, memory.paths, timeout))
+        self._plan = replace(self._plan, unseen=self._find_unseen_reads(job, memory.paths, timeout, directory))
         self._watch = DataWatch(self._plan, directory)
         self._watch.begin(job)
         self._plan = replace(self._plan, loaded_with_job=anchors_of(self._watch.all_known().paths()))
@@ -110,7 +110,7 @@ class DataCheck:
             if pins.create_baseline(self._store, number + 1, taken):
                 return self._plan_with(taken.files)
 
-    def _find_unseen_reads(self, job: Job, named: Iterable[str], timeout: float) -> Suffixes:
+    def _find_unseen_reads(self, job: Job, named: Iterable[str], timeout: float, directory: str) -> Suffixes:
         def load_and_find() -> list[bytes]:
             (watch := DataWatch(self._plan)).begin(job)
             (reader := BatchReader(job, timeout, watch.loading)).first_batch()
@@ -123,7 +123,7 @@ class DataCheck:
             return list(map(os.fsdecode, in_child(lambda: "the data set", load_and_find, bytes, 1, timeout)))
 
         try:
-            return find_unseen_reads(named, DataPaths(job), load)
+            return find_unseen_reads(named, DataPaths(job, directory), load)
         except (OSError, NoAnswer) as error:
             self._recorded.warn(f"Files that a library reads in C could not be looked for. Use `data_files`. {error}")
             return {}
