@@ -19,7 +19,6 @@ from msgspec import inspect
 from tests.support.harness import GPT, PATIENCE, sets, unbroken
 from tests.support.loopback import KEYS, network_of
 from tests.test_security import SMALL
-from unbroken.agent.knocking import Knock, knock
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.manifest import Manifest, decode_manifest, folder, manifest_path
 from unbroken.checkpoint.records import logs
@@ -29,6 +28,7 @@ from unbroken.checkpoint.store import open_store
 from unbroken.cli.inspection import format_status
 from unbroken.comm import frames
 from unbroken.comm import messages as m
+from unbroken.comm.knocking import Knock, knock
 from unbroken.comm.sockets import Codec, encode
 from unbroken.comm.transport import Transport, _Piece, _Ping
 from unbroken.device.host import memory_of

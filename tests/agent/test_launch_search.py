@@ -29,6 +29,7 @@ from unbroken.checkpoint.ledger.changes import End, GoBack, Keep
 from unbroken.checkpoint.records.run import Status, write_status
 from unbroken.checkpoint.store import StoreError, borrowed, open_store
 from unbroken.comm.etcd import Etcd, EtcdAway
+from unbroken.comm.knocking import knock
 from unbroken.comm.shared_flags import shared_flags
 from unbroken.comm.sockets import Keys
 from unbroken.errors import Refused, Superseded
@@ -159,6 +160,19 @@ def test_another_member_looks_if_the_coordinator_lacks_the_store(
     watcher = watch()
     eventually(lambda: watcher.look_for(1) is Outcome.WAIT and "cannot read" in str(watcher.warnings), "the warning")
     live.lend = lambda request: borrowed.serve(founder.store, request)
+    assert watcher.await_answer() is Outcome.JOIN
+
+
+def test_a_host_that_can_only_call_out_stays_out_until_its_firewall_is_mended(
+    live: StandInCoordinator, watch: Watch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    watcher = watch("--workers", 64)
+    with monkeypatch.context() as firewall:
+        firewall.setattr("unbroken.coordinator.proofs.knock", lambda *_: None)
+        eventually(
+            lambda: watcher.look_for(1) is Outcome.WAIT and "cannot connect" in str(watcher.warnings), "a warning"
+        )
+        assert watcher.look_for(40) is Outcome.WAIT and watcher.is_cut_off
     assert watcher.await_answer() is Outcome.JOIN
 
 
@@ -426,9 +440,10 @@ def test_a_launch_that_was_frozen_for_longer_can_never_write_again(
 
 
 def test_a_host_that_cannot_reach_itself_may_join_a_launch_but_never_makes_or_leads_one(
-    founder: Host, run_dir: Path
+    founder: Host, run_dir: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     line = run_dir, founder.settings.etcd, "--advertise", "127.0.0.2"  # It listens on 127.0.0.1 only.
+    monkeypatch.setattr("unbroken.coordinator.proofs.knock", lambda to, _: knock(to.replace(".2:", ".1:")))  # As NAT.
     with pytest.raises(Refused, match=r"cannot reach itself at 127\.0\.0\.2"):
         enter(host_of(*line, "--deadline", 0.1))
     assert ledger.read(founder.store).launch is None

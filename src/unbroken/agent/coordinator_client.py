@@ -21,12 +21,12 @@ import zmq
 from unbroken.agent.connections import AgentConnections
 from unbroken.agent.election_backoff import ElectionBackoff, backoff
 from unbroken.agent.fork_client import CandidateRole, Child, ForkClient
-from unbroken.agent.knocking import Knock, knock
 from unbroken.agent.roster_copy import RosterCopy
 from unbroken.agent.standing import Standing
 from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.etcd import EtcdAway
+from unbroken.comm.knocking import Knock, knock
 from unbroken.comm.system import REAL_SYSTEM, Inbox
 from unbroken.coordinator.election import Candidacy, Claim, Election, Leadership
 from unbroken.errors import Refused, WentBack

@@ -23,12 +23,12 @@ from typing import NamedTuple
 
 from unbroken.agent import beacon
 from unbroken.agent.host import Host
-from unbroken.agent.knocking import Knock, any_shakes_hands, knock, knock_on_all
 from unbroken.agent.last_entry import Memory
 from unbroken.agent.proof import Prover, Verdict
 from unbroken.checkpoint.ledger.changes import Launch
 from unbroken.checkpoint.records.run import Status, read_status
 from unbroken.checkpoint.store import Store, StoreError
+from unbroken.comm.knocking import Knock, any_shakes_hands, knock, knock_on_all
 from unbroken.comm.shared_flags import SharedFlags
 from unbroken.comm.sockets import Keys, Network
 from unbroken.coordinator.election import Claim, Election, has_claim, lease_seconds
@@ -47,7 +47,7 @@ _WARN_AFTER_SECONDS = 3.0
 class Outcome(Enum):
     WAIT = auto()
     CUT_OFF = auto()
-    """The host fits a live launch as far as it can tell, and has to wait for a way to its coordinator."""
+    """The host fits a live launch as far as it can tell, and has to wait for a way to and from its coordinator."""
     JOIN = auto()
     LAUNCH = auto()
 
@@ -166,13 +166,15 @@ class LaunchSearch:
             return Outcome.LAUNCH
         if self._is_alive or self._has_running_workers_with_other_flags(signs):
             self._refuse_a_misfit(signs)
-        if verdict is Verdict.SHARED:
+        # Workers that nobody can reach would get the others evicted as cut off, if they were the larger side.
+        if self._verdict is Verdict.SHARED and signs.coordinator and self._prover.was_called_back(_LONGEST_LOOK):
             self.coordinator = signs.coordinator
             return Outcome.JOIN
         if self._needs_a_leader():
             return Outcome.JOIN
         self._explain_the_wait(signs)
-        is_cut_off = self._is_alive and signs.claim and _since(self._clocks.answered) > self._deadline
+        last_contact = self._clocks.began if self._verdict is Verdict.SHARED else self._clocks.answered
+        is_cut_off = self._is_alive and signs.claim and _since(last_contact) > self._deadline
         return Outcome.CUT_OFF if is_cut_off else Outcome.WAIT
 
     def close(self) -> None:
@@ -312,6 +314,9 @@ class LaunchSearch:
             return
         if self._verdict is Verdict.CANNOT_READ:
             self._warn("The run's hosts cannot read the store, so they cannot tell that this host shares it.")
+        elif self._verdict is Verdict.SHARED:
+            here = self._host.settings.advertise
+            self._warn(f"The coordinator cannot connect to this host at {here}. Check --advertise and the firewall.")
         elif self._is_alive and _since(self._clocks.answered) > 3 * self._deadline:
             advice = "Check the firewall and the routes."
             self._warn(f"This host cannot reach the coordinator at {signs.coordinator}. {advice}")

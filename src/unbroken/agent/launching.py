@@ -3,7 +3,7 @@
 A *launch* is one cluster's right to the run. Its random id gives the keys of all connections and the name of the
 election in etcd, and it fixes the flags that hosts must share. So the hosts of two launches never meet.
 
-launch_search   whether the last launch is alive, and whether this host fits it; `knocking` tries its ports
+launch_search   whether the last launch is alive, and whether this host fits it
 proof           shows a live launch that this host has its store
 beacon          shows this host that a launch with no coordinator is alive
 last_entry      keeps a bare mount point or an old copy from launching; `mounts` does so with no memory of the run

@@ -32,6 +32,8 @@ class Prover:
         self._store, self._network = store, network
         self._connection: Connection[m.Proof] | None = None
         self._name, self._repeats, self._asked_at = "", 0, -math.inf
+        self._door, self._address = network.listen(zmq.PULL)
+        self._callers = self._door.get_monitor_socket(zmq.EVENT_ACCEPTED)
 
     def ask(self, address: str, seconds: float) -> Verdict:
         """Waits at most `seconds` for an answer. One that comes later is returned by the next call."""
@@ -52,7 +54,12 @@ class Prover:
                 return verdict
             connection.socket.poll(_POLL_MS)
 
+    def was_called_back(self, seconds: float) -> bool:
+        """Whether the coordinator has connected to this host, or does so within `seconds`."""
+        return bool(self._callers.poll(int(1000 * seconds)))
+
     def close(self) -> None:
+        self._door.disable_monitor()
         self._disconnect()
         self._remove_file()
 
@@ -60,7 +67,7 @@ class Prover:
         if not self._name:
             self._store.create(proof_path(name := secrets.token_hex(16)), b"")
             self._name, self._repeats = name, 0
-        connection.send(m.ProofRequest(self._name, self._repeats))
+        connection.send(m.ProofRequest(self._name, self._repeats, self._address))
         self._repeats, self._asked_at = self._repeats + 1, time.monotonic()
 
     def _connect(self, address: str) -> Connection[m.Proof]:

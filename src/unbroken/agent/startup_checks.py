@@ -7,10 +7,10 @@ import socket
 import time
 from contextlib import ExitStack
 
-from unbroken.agent.knocking import Knock, knock
 from unbroken.checkpoint.records.run import read_run, read_status
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.checkpoint.store.timeouts import for_host
+from unbroken.comm.knocking import Knock, knock
 from unbroken.comm.settings import Settings
 from unbroken.errors import Refused
 from unbroken.numerics.digests import digest

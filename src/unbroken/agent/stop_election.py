@@ -9,9 +9,9 @@ from contextlib import suppress
 from typing import NoReturn
 
 from unbroken.agent.coordinator_client import CoordinatorClient
-from unbroken.agent.knocking import Knock, knock
 from unbroken.checkpoint.records.run import Status, read_status
 from unbroken.checkpoint.store import Store
+from unbroken.comm.knocking import Knock, knock
 from unbroken.comm.settings import Settings
 from unbroken.coordinator.election import Claim, last_stop_claim
 from unbroken.errors import UnbrokenError

@@ -819,6 +819,8 @@ class ProofRequest(_Message, frozen=True):
 
     name: str
     repeats: int
+    address: str
+    """Where the host listens, to find out whether it can be reached."""
 
 
 class Proof(_Message, frozen=True):

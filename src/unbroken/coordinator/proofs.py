@@ -1,6 +1,7 @@
 """The coordinator's side of a new host's proof that it has the run's own store, and not a copy of it.
 
 The host creates an empty file with a random name, and the coordinator says whether it finds that file.
+It also connects back, since a firewall may let the host call out and nobody call in.
 agent/proof.py is the host's side.
 """
 
@@ -14,12 +15,15 @@ from functools import partial
 from unbroken.checkpoint.store import Store
 from unbroken.checkpoint.store.timeouts import ReadThreads
 from unbroken.comm import messages as m
+from unbroken.comm.knocking import knock
+from unbroken.comm.system import REAL_SYSTEM
 from unbroken.errors import UnbrokenError
 
 Answer = Callable[[m.Proof], None]
 
 _NAME = re.compile(r"[0-9a-f]{32}")
 _MOST_AWAITED = 4096
+_KNOCK_SECONDS = 5.0  # On some networks the first packet to a host takes seconds.
 
 
 def proof_path(name: str) -> str:
@@ -45,6 +49,7 @@ class ProofReader:
         """A host that asks again shows that this one may lack the store, so a worker of another host looks too."""
         if not _NAME.fullmatch(request.name):
             return
+        REAL_SYSTEM.start("knock", partial(knock, request.address, _KNOCK_SECONDS))
         self._threads.start(partial(self._read, request.name, answer))
         if not request.repeats:
             return

@@ -23,6 +23,7 @@ from unbroken.checkpoint.store.timeouts import request_seconds
 from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.etcd import Etcd
+from unbroken.comm.knocking import Knock, knock
 from unbroken.comm.listener import Listener
 from unbroken.comm.sockets import Keys, Network, Socket, encode
 from unbroken.comm.system import REAL_SYSTEM, Inbox
@@ -302,13 +303,11 @@ class _Server:
 
     def _find_dead(self, request: FindDead) -> None:
         """Runs on a thread of its own."""
-        host, _, port = request.address.rpartition(":")
-        try:
-            for pause in _KNOCK_PAUSES:
-                time.sleep(pause)
-                socket.create_connection((host, int(port)), timeout=_KNOCK_SECONDS).close()
-        except (OSError, ValueError, OverflowError):
-            self._inbox.post(partial(self._coordinator.found_dead, request.worker))
+        for pause in _KNOCK_PAUSES:
+            time.sleep(pause)
+            if knock(request.address, _KNOCK_SECONDS) is not Knock.ACCEPTED:
+                return self._inbox.post(partial(self._coordinator.found_dead, request.worker))
+        return None
 
     def _take_reply(self, reply: m.StoreReply) -> None:
         self._store.take(reply)
