@@ -14,6 +14,8 @@ The older coordinator can still delete manifests, but a later timeline's receipt
 
 Another folder for the later timelines' shards would not have protected the checkpoint that the run went back to. A claim that never expires would be lost with etcd's data.
 
-**Test.** `tests/agent/test_backups.py::test_a_timeline_s_checkpoints_are_out_of_an_older_version_s_reach`. It was also tried with a real host of fae5830, in a directory and on S3.
+**Since then.** The ledger replaced that code, and an independent reader found the bug again with a frozen host of 11de66a: it deleted three of four checkpoints. That version looks for a finding before each commit and clean-up,
+so a conversion now leaves one that says "Upgrade this host" (`stop_older_coordinators`). A real host of 11de66a then exited 2 and deleted nothing.
+A coordinator of format 1 that is still running looks only when it is elected, so upgrade from that format with all hosts stopped.
 
-**Cost.** Two odd folders in `saves/`. The older coordinator warns that it cannot clean up, and fills the store with checkpoints that do not count until it is ended or replaced. It may prune those from before the one that the run went back to.
+**Test.** `tests/checkpoint/test_older_formats.py::test_a_coordinator_of_format_2_that_wakes_finds_a_reason_to_stop_and_this_version_does_not`.

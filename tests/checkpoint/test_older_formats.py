@@ -3,7 +3,7 @@
 import json
 import shutil
 from collections.abc import Callable
-from itertools import count
+from itertools import chain, count, takewhile
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +22,7 @@ from tests.support.harness import sets, unbroken
 from unbroken.checkpoint import catalog, ledger
 from unbroken.checkpoint.ledger import Head, Ledger
 from unbroken.checkpoint.ledger.changes import Launch
+from unbroken.checkpoint.ledger.older_formats import stop_older_coordinators
 from unbroken.checkpoint.manifest import folder, manifest_path
 from unbroken.checkpoint.records.run import standing_failure
 from unbroken.checkpoint.store import Store, open_store
@@ -92,6 +93,20 @@ def test_a_run_reads_the_same_before_and_after_its_conversion(
     clean(store)
     assert_reads_as_recorded(directory, tmp_path / "out")
     assert standing_failure(store) is None
+
+
+@pytest.mark.parametrize("name", STORES)
+def test_a_coordinator_of_format_2_that_wakes_finds_a_reason_to_stop_and_this_version_does_not(
+    name: str, tmp_path: Path
+) -> None:
+    """That version reads timeline 0's findings by these names, up to the first that is absent."""
+    before = ledger.read(store := opened(name, tmp_path), with_history=True)
+    for _ in range(2):
+        stop_older_coordinators(store)
+    paths = chain(["in-doubt.json"], (f"in-doubt.0.{version}.json" for version in count(1)))
+    findings = [json.loads(data) for data in takewhile(lambda data: data is not None, map(store.get, paths)) if data]
+    assert [finding["status"] for finding in findings if finding.get("in_doubt") == [0, 0]] == [2]
+    assert ledger.read(store, with_history=True) == before
 
 
 @pytest.mark.parametrize("name", ["1-gone-back", "2-killed-returning", "2-late-finding-stands"])

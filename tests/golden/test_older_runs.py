@@ -106,3 +106,4 @@ def test_a_resume_closes_the_run_to_older_versions_and_remembers_its_arithmetic(
     for _ in range(2):
         assert hashes_of(reference(command, "late-numpy", directory, status=2)) == expected[: LATE_STEP - 1]
         assert json.loads((directory / "run.json").read_text())["job"]["format"] == 3
+    assert "Upgrade this host" in (directory / "in-doubt.json").read_text()

@@ -102,7 +102,7 @@ def _doubts(state: ledger.LedgerState, events: Sequence[Event]) -> list[str]:
     for event in events if not doubts else ():
         if isinstance(event, Stepped):
             reached = max(reached, event.step)
-        elif isinstance(event, Failed) and event.in_doubt and event.in_doubt[0] <= reached:
+        elif isinstance(event, Failed) and event.in_doubt and 0 < event.in_doubt[0] <= reached:
             return [event.message]
     return doubts
 

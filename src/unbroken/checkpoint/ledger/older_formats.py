@@ -1,4 +1,4 @@
-"""Reads a run from before the ledger (formats 1 and 2) into the state that a ledger would give. It writes nothing.
+"""Reads a run from before the ledger (formats 1 and 2) into the state that a ledger would give.
 
 The run's first append stores that state in entry 1, which converts the run in one atomic write. The files that are
 read here stay, since a checkpoint's manifest may be among them, but no longer decide anything.
@@ -32,6 +32,7 @@ from unbroken.events import Event, Failed, LaidOut, Saved, Started, describe_dou
 from unbroken.numerics.digests import digest
 
 _LARGEST = 1 << 30
+_STOP = Failed(0.0, "A later version of Unbroken has converted this run. Upgrade this host.", Refused.status, (0, 0))
 _UNREADABLE = msgspec.DecodeError, ValueError, RecursionError
 
 _Logs = dict[int, list[str]]
@@ -76,6 +77,18 @@ def read(store: Store, with_history: bool) -> LedgerState:
     )
 
 
+def stop_older_coordinators(store: Store) -> None:
+    """Call this before a conversion. A frozen host of format 2 may wake, and would prune what the ledger has saved.
+
+    The ledger does not fence such a host, but it neither commits nor deletes while a finding stands. One about step 0
+    of timeline 0 stands on every timeline, and no real finding names that step.
+    """
+    data = msgspec.json.encode(_STOP)
+    for path in chain(["in-doubt.json"], (f"in-doubt.0.{version}.json" for version in count(1))):
+        if store.create(path, data) or store.get(path, _LARGEST) == data:
+            return
+
+
 # Timelines and findings.
 
 
@@ -118,6 +131,8 @@ def _doubts(store: Store, last_timeline: int) -> Iterator[c.Doubt]:
     for timeline in range(last_timeline + 1):
         for path in _versions(store, f"in-doubt{_suffix(timeline)}.json", f"in-doubt.{timeline}"):
             if store.get(path, _LARGEST) and (failure := _decode(store, path, Failed)).in_doubt:
+                if failure.in_doubt == _STOP.in_doubt:
+                    continue
                 found = failure.message.rsplit(" Then resume with --", 1)[0]
                 found = found.removeprefix(describe_doubt(*failure.in_doubt))
                 yield c.Doubt(timeline, failure.in_doubt[0], failure.in_doubt[1], found, failure.time)
