@@ -163,6 +163,12 @@ def test_another_member_looks_if_the_coordinator_lacks_the_store(
     assert watcher.await_answer() is Outcome.JOIN
 
 
+def test_one_port_is_enough_to_join(live: StandInCoordinator, run_dir: Path, empty_etcd: Etcd) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        ports = "{0}-{0}".format(free.getsockname()[1])
+    assert enter(host_of(run_dir, empty_etcd.endpoints, "--workers", 0, "--ports", ports)).coordinator == live.address
+
+
 def test_a_host_that_can_only_call_out_stays_out_until_its_firewall_is_mended(
     live: StandInCoordinator, watch: Watch, monkeypatch: pytest.MonkeyPatch
 ) -> None:

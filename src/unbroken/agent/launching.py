@@ -15,6 +15,7 @@ import socket
 import time
 from contextlib import closing, suppress
 from dataclasses import dataclass
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -77,6 +78,8 @@ class Entrance:
         self._flags = flags = shared_flags(host.settings, preflight.profile.steps)
         self._own = Launch(secrets.token_hex(16), 0, host.settings.etcd, socket.gethostname(), flags.job, flags.steps)
         self._started = host.retry(announcer.event)
+        self._address_problem = host.retry(partial(describe_unreachable, host.settings))
+        """Found before a proof takes a port, since --ports may have only one."""
         self._reserved = LastEntry(run)
         self._search: LaunchSearch | None = None
         self._went_back: events.Started | None = None
@@ -136,7 +139,7 @@ class Entrance:
 
     def _prepare_to_launch(self) -> None:
         host = self._host
-        if problem := describe_unreachable(host.settings):
+        if self._address_problem and (problem := describe_unreachable(host.settings)):
             raise Unreachable(problem)
         if self._memory.of_run(self._run) is None:
             finding_notes.deliver_those_of_another_token(host, self._run)
@@ -166,7 +169,7 @@ class Entrance:
     def _as_guest(self, state: LedgerState) -> Membership:
         """Others may reach a host that cannot reach itself, as through NAT. So it may join, but never coordinates."""
         assert self._search
-        if problem := describe_unreachable(self._host.settings):
+        if problem := self._address_problem:
             self._host.held_warnings.append(f"{problem} It will leave the elections to other hosts.")
         with suppress(EtcdAway):
             self._memory.record_second_host(LastEntry.of(self._run, state))

@@ -9,7 +9,7 @@ from functools import partial
 from unbroken import events
 from unbroken.agent import finding_notes, going_back, job_checks, resuming
 from unbroken.agent import startup_checks as checks
-from unbroken.agent.addresses import describe_unreachable, with_addresses
+from unbroken.agent.addresses import with_addresses
 from unbroken.agent.connections import AgentConnections
 from unbroken.agent.coordinator_client import CoordinatorClient
 from unbroken.agent.event_feed import FinishWatcher
@@ -116,7 +116,6 @@ def _check_the_network(host: Host) -> None:
     if not host.is_local:
         host.settings = host.retry(partial(with_addresses, host.settings))
     checks.check_ports(host.settings)
-    host.retry(partial(describe_unreachable, host.settings))  # Refuses a bad --bind, and waits for a new name.
 
 
 def _report_the_end(host: Host, ending: events.Finished | events.Failed) -> int:
