@@ -104,8 +104,8 @@ class Block(nn.Module):
 
     def forward(self, x: Tensor, uses: Tensor) -> tuple[Tensor, Tensor]:
         trap("forward")
-        if errs("flip"):
-            self.linear.bias.detach().numpy().view("int32")[0] ^= 1 << 18
+        if errs("flip"):  # It adds, since two flips of one bit would leave a sound state and be a wrong gradient.
+            self.linear.bias.detach().numpy().view("int32")[0] += 1 << 18
         if self.training and errs("gradient"):
             x = x * 1.01
         if PACE:

@@ -1,9 +1,13 @@
 """Checks that the run never goes back further than it must, whether or not it says so."""
 
 import math
+import re
 from collections import defaultdict
+from itertools import product
 
 from .record import LAYERS, Record
+
+_UNCONFIRMED = re.compile(r"Step (?P<step>\d+) is computed again .* left to confirm its update on (?P<workers>.*)")
 
 
 class Recovery(Record):
@@ -60,6 +64,8 @@ class Recovery(Record):
             layouts = [self.last("layout", episode["t"])] + [
                 other for other in self.of["layout"] if episode["t"] < other["t"] < t
             ]
+            if self.lost_a_witness(episode["t"], t, faults, [other for other in layouts if other]):
+                continue
             untouched = (
                 {n for w in other["event"]["workers"] if not any(self.hits(f, w) for f in faults) for n in w["layers"]}
                 for other in layouts
@@ -74,6 +80,25 @@ class Recovery(Record):
                     f"the run went back to step {line['event']['step']}, although every layer had a holder that was "
                     "not lost",
                 )
+
+    def lost_a_witness(self, start: float, restored: float, faults: list[dict], layouts: list[dict]) -> bool:
+        """Whether the run undid an update because the faults left a layer on only one of its hosts, and said so.
+
+        The warning must name that host's worker, and the job itself must have logged that update there.
+        """
+        warnings = [line["event"] for line in self.distinct("warning") if start < line["event"]["time"] <= restored]
+        for found in filter(None, (_UNCONFIRMED.match(warning["message"]) for warning in warnings)):
+            for layout, layer in product(layouts, range(LAYERS)):
+                holders = [w for w in layout["event"]["workers"] if layer in w["layers"]]
+                spared = [w for w in holders if not any(self.hits(f, w) for f in faults)]
+                if len({w["host"] for w in spared}) == 1 < len({w["host"] for w in holders}) and any(
+                    line[1:4] == ["update", str(layer), found["step"]] and start - self.d < float(line[0]) < restored
+                    for w in spared
+                    if w["id"] in found["workers"]
+                    for line in self.logs.get(w["pid"], [])
+                ):
+                    return True
+        return False
 
     def holdings(self) -> dict[tuple[int, int], list[tuple[float, float, bool]]]:
         """For each layer and step: from when until when a worker held that state, and whether it had computed it
