@@ -59,16 +59,23 @@ The fingerprint of such a job still has format 2's form, so that a resume can co
 bit and through six loads. None is wrong. Of 27 optimizers from PyPI (pytorch_optimizer, lion, schedulefree, Prodigy, torchao, bitsandbytes), 24 are exact unedited,
 Prodigy and AdamP are exact with `per_layer`, and SophiaH needs second derivatives.
 
-CPU time for a model of 50 layers and 291 tensors, on a busy machine, where repeats differ by up to a factor of two:
+For a model of 50 tiny layers and 291 tensors, in one process on a quiet AMD EPYC. These are medians and ranges of three alternating runs:
 
-| optimizer | planning, 11de66a | now | update and three hashes of one layer, 11de66a | now |
+| optimizer | planning in s, 11de66a | now | update and three hashes of one layer in ms, 11de66a | now |
 |---|---|---|---|---|
-| AdamW with groups | 3 s | 2 s | 1 ms | 1 ms |
-| layer-wise decay | 15 s | 5 s | 1 ms | 2 ms |
-| Adafactor | 33 s | 1 s | 1 ms | 1 ms |
-| the job's own: master weights, a wrapper of Muon and AdamW, an average | 27 to 47 s | 1 to 2 s | 1 to 3 ms | 40 to 130 ms |
+| AdamW with groups | 3.2 | 2.4 | 1.5 (1.5 to 2.6) | 1.5 (1.3 to 2.3) |
+| the same, fused | 3.6 | 2.5 | 1.5 (1.3 to 2.2) | 1.9 (1.2 to 2.0) |
+| with warm-up and cosine | 4.7 | 2.6 | 1.9 (1.8 to 3.1) | 1.9 (1.9 to 3.0) |
+| with LambdaLR | 5.1 | 2.7 | 1.6 (1.6 to 2.4) | 1.7 (1.6 to 2.6) |
+| layer-wise decay | 25 | 9.0 | 2.4 (2.4 to 2.6) | 3.0 (2.6 to 4.1) |
+| Adafactor | 48 | 2.5 | 2.8 (2.7 to 3.0) | 3.0 (2.8 to 4.6) |
+| a scheduler of the job's own | 4.1 | 3.0 | 1.4 (1.4 to 2.1) | 3.6 (3.5 to 5.4) |
+| Muon and AdamW in a list | refused | 5.8 | | 4.5 (4.4 to 6.8) |
+| the same in a wrapper of the job's own | 62 | 3.9 | 4.4 (4.3 to 5.9) | 196 (161 to 220) |
+| own master weights | 66 | 3.2 | 5.1 (5.0 to 7.8) | 115 (81 to 128) |
+| an own average of the weights | 64 | 3.2 | 3.7 (3.7 to 6.6) | 141 (119 to 199) |
 
-The last row is the price of rule 1. It grows with the number of tensors and not with their size. `per_layer` brings it back to 2 ms.
+The last three rows are the price of rule 1. It grows with the number of tensors and not with their size, and `per_layer` avoids it.
 
 ## What remains
 
