@@ -98,10 +98,8 @@ def race(stalls: tuple[int, ...]) -> bool:
 
 
 def test_a_checkpoint_is_committed_or_removed_and_never_both() -> None:
-    assert set(map(race, itertools.product(range(0, 18, 2), range(0, 28, 2), (0, 1, 3, 6), (0, 7, 1000)))) == {
-        True,
-        False,
-    }
+    """A commit takes 13 requests and a clean-up 17, so the first three stalls come at every point."""
+    assert set(map(race, itertools.product(range(14), range(18), range(14), (0, 7, 1000)))) == {True, False}
 
 
 @pytest.mark.parametrize("successor_checkpoints", [(), (2,), (3, 4, 5, 6)])

@@ -333,6 +333,13 @@ def test_nor_does_it_if_the_election_is_held_back_a_little(seed: int) -> None:
     expect_no_eviction_for_a_hiccup(seed, 0.35)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/hiccup-at-the-end-of-an-election.md")
+def test_that_holds_for_any_jitter() -> None:
+    """About half of all seeds fail, so a change of the random stream cannot hide the bug."""
+    for seed in range(24):
+        expect_no_eviction_for_a_hiccup(seed, 0.35)
+
+
 def test_a_long_silent_worker_is_evicted_in_time_although_a_successor_dies_at_its_first_layout() -> None:
     """Seed 46000001757."""
     for seed in range(6):

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.simulation.arithmetic import Shape
+from tests.simulation.coordinator import STOP_TIMEOUT
 from tests.simulation.instrumented import _Model
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.test_findings import CoordinatorHarness, _checkpoint, _state, _working
@@ -186,6 +187,26 @@ def test_a_stop_does_not_wait_for_a_long_load(
     for host in script.run.hosts[1:]:
         host.stop()
     script.until(lambda: not machine.membership.live and not machine.owes_checkpoint(), within=40.0)
+    assert _last_step_is_saved(script)
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+@pytest.mark.parametrize("closing", [False, True])
+@pytest.mark.parametrize(("newcomers", "seconds"), [(1, 40.0), (2, STOP_TIMEOUT)])
+def test_nor_does_it_wait_for_a_learner_s_load(
+    seed: int, closing: bool, newcomers: int, seconds: float, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A simulated worker has no thread that answers during a builder, so the stop waits for one of each newcomer's."""
+    script = _unsaved(seed, (0, 1), 1)
+    build_slowly(monkeypatch, 25.0)
+    script.run.add_host(newcomers)
+    script.until_command(m.Learn if newcomers == 1 else m.Assign)  # In some seeds, the first of two is a learner.
+    script.wait(1.0)
+    machine = script.leader.machine
+    machine.stop.closing = closing
+    for host in script.run.hosts[1:]:
+        host.stop()
+    script.until(lambda: not machine.membership.live and not machine.owes_checkpoint(), within=seconds)
     assert _last_step_is_saved(script)
 
 
