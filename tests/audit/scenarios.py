@@ -300,6 +300,7 @@ def crash_first(run: Run) -> None:
 def lost_witness(run: Run) -> None:
     """Two of layer 1's three holders are killed within an update, so nothing confirms the third's."""
     crash_first(run)
+    run.update("h1", run.step + 1, 1)
     run.stop(Kind.KILL, holders := ["h5", "h9"], 6)
     run.evict(20.1, holders)
     run.emit("warning", message="No replica is left to confirm its update.")

@@ -210,11 +210,17 @@ def loses_a_witness(h: History, restore: Row, faults: list[Fault]) -> bool:
     """Whether the faults left a layer on one of its machines, and the run said that it undid an unconfirmed update.
 
     Within one machine, that takes a fault of the coordinator too, and only one holder of the layer may be left.
+    The job must have seen an update that was not reported, unless the report may have been lost with its coordinator.
     """
     since = min((fault.t for fault in faults), default=inf) - SLACK
     if not any(SAYS_UNCONFIRMED in event["message"] for event in h.events("warning", since, restore["t"])):
         return False
-    parties = ("host", "id") if any(map(h.hits_coordinator, faults)) else ("host",)
+    has_failed_over = any(map(h.hits_coordinator, faults))
+    reported = next((event["step"] for event in reversed(h.events("step", until=restore["t"]))), 0)
+    has_update = any(row["step"] > reported for row in h.rows("update", since - h.deadline, restore["t"]))
+    if not (has_update or has_failed_over or h.splits(since, restore["t"])):
+        return False
+    parties = ("host", "id") if has_failed_over else ("host",)
     for fault, layer, party in product(faults, range(h.job["layers"]), parties):
         holders = [worker for worker in h.layout_at(fault.t)["workers"] if layer in worker["layers"]]
         spared = [worker for worker in holders if not any(one.hits(worker) for one in faults)]
