@@ -118,6 +118,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [audit-after-the-fixes.md](audit-after-the-fixes.md) | The promises, checked before and after the fixes for lost work and wrong answers. |
 | [last-long-runs.md](last-long-runs.md) | The storm and the simulation on nearly the final code. Both fail, on evictions only. |
 | [changed-tests.md](changed-tests.md) | Whether each fault test that was changed is as strict as before. |
+| [what-remains.md](what-remains.md) | Which wrong answers and losses the redesign leaves, and whether they could be closed. |
 
 ## Independent audits and reviews
 

@@ -9,7 +9,7 @@ An independent reader, who wrote none of the code, checked that each default is 
 | issue | is the default built? | does the argument hold? |
 |---|---|---|
 | [late-mount-and-an-emptied-etcd](bugs/late-mount-and-an-emptied-etcd.md) | Yes: a host waits for a mount that `/etc/fstab` or an enabled systemd unit names, and etcd and its note remember the ledger's last entry. Missing folders above DIR are not used as a sign. | Yes for an old copy. For a bare mount point that a script fills, it holds only because `join` makes missing folders. Refusing a `join` whose DIR has no parent would close most such cases, and break `--dir runs/a`. The remainder is so wider than the design's, which named only the old copy. |
-| [sampling-misses-rare-faults](bugs/sampling-misses-rare-faults.md) | Yes: the spot checks. The optional `--checks all` is not built. | Yes for passes and updates. **No for the sum of the gradients**: see below. |
+| [sampling-misses-rare-faults](bugs/sampling-misses-rare-faults.md) | Yes: the spot checks. The optional `--checks all` is not built. | Yes for passes and updates. It did not for the all-reduce, which is now checked: see below. |
 | [group-on-one-host-shares-a-mistake](bugs/group-on-one-host-shares-a-mistake.md) | In part. Another machine repeats one update of each worker in 32 steps. The permanent learner, which the design names first, is not built. | No. The learner would close it for updates wherever another machine has the memory, so the issue is open, and not unfixable. |
 | [finding-lost-in-a-stop-without-the-store](bugs/finding-lost-in-a-stop-without-the-store.md) | Yes: the finding goes to the host's disk, to etcd and to the ledger. | Yes. A checkpoint that waited for the checks of its steps would keep out the one step that was proved wrong, but not the 100 before it. A dead host's checks would then hold up every checkpoint. |
 | [finding-of-a-long-silent-host](bugs/finding-of-a-long-silent-host.md) | Yes: four checkpoints, also in a converted run. | It is closed, in that a safe checkpoint is left. That one may be as old as the run's first lost host, and the run now goes back to it by itself if the finding names a machine. |
@@ -19,16 +19,17 @@ An independent reader, who wrote none of the code, checked that each default is 
 
 ## Three refutations
 
-**A wrong sum has no witness on any number of machines (tried).** In the reduce-scatter, one worker adds up each slice, and the others copy its result. Three machines held one stage, and one of them got
+**A wrong sum had no witness on any number of machines (tried).** In the reduce-scatter, one worker adds up each slice, and the others copy its result. Three machines held one stage, and one of them got
 one element of its slice wrong in every step. The run ended with status 0 after 150 steps, without a warning, and `verify` passed. Every step differed from the reference.
-11de66a had the same gap, and its manual said so. Closing it does not take half the speed, since the sum is linear: the wrapping sum of all workers' own elements must equal that of all reduced slices.
-That would leave the rounding to float32, and a worker's accumulation of its own micro-batches.
+11de66a had the same gap. The sum is linear, so closing it does not take half the speed, and [each vote now carries a checksum](evidence.md#the-all-reduce).
+That leaves a worker's accumulation of its own micro-batches, and the rounding of a total to float32. The fault of this trial came after the rounding, so it would still go unnoticed.
 
 **A local file that is not found is not pinned, in silence (tried).** A data set read its rows through `sqlite3.connect(path)`, which opens the file for writing. One row was edited in the third epoch of a live run.
 The run ended with status 0, without a warning, and `verify` passed. `data_files` closes it, but only for a user who knows. The same goes for a library that opens a file in C for each example.
 
-**An optimizer can escape the seal by accident (tried).** A hook that clips by the norm of all gradients on one device, or of each device's gradients, sees only one layer's, since the stand-ins are on `meta`.
+**An optimizer could escape the seal by accident (tried).** A hook that clips by the norm of all gradients on one device, or of each device's gradients, sees only one layer's, since the stand-ins are on `meta`.
 It trained with status 0 and no warning. An optimizer that keeps a count or its momentum in the result of `functools.cache` trained until a spot check failed. 11de66a refused all four jobs before step 1.
+Stand-ins now name the real device, and such a cache is refused. The reader's four jobs are refused again (tried).
 
 ## Further limits that could give a wrong answer or lose a save
 
@@ -36,13 +37,13 @@ The design's list of what may remain has none of these.
 
 | limit | effect | new since 11de66a? |
 |---|---|---|
-| An optimizer's own code chooses or groups parameters by their device. | Wrong weights, in silence. | **Yes.** It was refused. |
-| An update keeps state in `functools.cache`, the environment or a setting of PyTorch. | Other bits after a resume, unless a spot check sees it. | **Yes** for state that acts within 100 updates, which was refused. |
+| An optimizer's own code tells a stand-in by its storage, or groups tensors by PyTorch's private function for that. | Wrong weights in silence, if it clips each group. | **Yes.** It was refused. |
+| An update keeps state in the environment or a setting of PyTorch. | Other bits after a resume, unless a spot check sees it. | **Yes** for state that acts within 100 updates, which was refused. |
 | A stand-in's gradient is always dense, and a few composite operators choose another algorithm under the guard. | An own optimizer may differ from the plain loop. No job is known to. | Yes. |
 | A run that 11de66a began with an own optimizer is checked for effects across layers only at its first update. | Wrong weights, if such an effect begins later. | **Yes.** Its spot checks looked for that too. |
 | A data file is opened in C or for writing, lies in an installed package or under `/usr/share`, or is a cache that the data set writes. Or `job()` reads a single number from a file. | An edit goes unnoticed. | No in a live run. **Yes** at a resume: a start loaded earlier epochs again for up to 5 minutes, and now does for 1 s. |
 | A block or file is edited before its first use. | The bits of a run that began with the edit. | No. |
-| A wrong sum of gradients, on any number of machines. | Wrong weights, in silence. | No. |
+| A machine errs in adding a gradient to its own sum, or in rounding a total, on any number of machines. | Wrong weights, in silence. | No. |
 | A host leaves within 32 steps of going wrong, dies with its last 16 checks, or skips its checks with a warning. | Wrong weights. | No. It is a case of sampling. |
 | A layer passes a value on outside its outputs, or acts on an alias, only after the preflight. | Wrong weights. | No. It is a case of a layer that is not a function. |
 | A worker that was cut off before a mismatch trains on while the store is away. Restarting a host lifts its bar for wrong updates. | A faulty machine trains without a witness. | No. |
@@ -50,7 +51,8 @@ The design's list of what may remain has none of these.
 | A superseded coordinator freezes between its check of the ledger and one write of its log. | `verify` may fail, or a resume be refused. No checkpoint is touched. | In part: putting a backup back used to retract such writes. |
 | A copy is kept in sync all the time, while the original's launch is paused or has no coordinator for 10 s. | The copy's host joins the original. | No. |
 | What etcd and the hosts' notes remembered of a run is dropped by the upgrade. | At the first start, a host with a late mount that no file names may begin a second run. | **Yes**, once. |
-| An older version resumes a converted run. | It does not read the ledger, so it knows of no later finding or going back. | Yes. The changelog forbids it. |
+| A host of 11de66a was frozen or cut off while the run was converted, and wakes (tried). | It deleted three of four confirmed checkpoints. | **Yes.** The changelog says to stop all hosts first. |
+| Without `--keep-saves`, a store that stays full for 10 s keeps three checkpoints for an hour. | The finding of a long-silent host may then have no checkpoint but step 0. | No. Three was the default. |
 | A whole cluster is frozen for 10 s while another host starts. | It loses its unsaved steps, but no save. | Yes. The design names this cost. |
 | A fork compares its parent's classes and weights, but not the layers' code. What an own optimizer has changed comes from the checkpoint, even if the job now gives it another first value. | A setting that the user changed may be ignored. | Yes, with forks. |
 | `export --huggingface` cannot see a builder that changes what a layer computes. The check of shifted labels skips a wrapped first layer and a loss of the job's own. | A wrong export, or wrong labels. | No. Nothing was checked before. |

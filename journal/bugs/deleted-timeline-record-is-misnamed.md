@@ -9,6 +9,6 @@ time, with the first one's checkpoints still counting, even those after the step
 
 **Fix.** A term of a timeline that has no record is reported as damage, with the file's name. Going back checks that first.
 
-**Test.** `tests/agent/test_going_back.py::test_a_deleted_timeline_record_is_named_and_no_other_takes_its_place`
+**Test.** `tests/agent/test_going_back.py::test_the_deleted_entry_of_a_timeline_is_named_and_no_other_takes_its_place`
 
 **Cost.** Going back lists the history once more.

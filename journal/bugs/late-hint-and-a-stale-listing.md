@@ -12,6 +12,6 @@ Severity: lost work. Status: fixed.
 The step at their end counts only if it has a receipt, so a damaged link cannot stop a run. An earlier directory has no links, and gets its first with its next checkpoint.
 The extra requests moved the simulation's draws, and five of its tests then failed. The faults were [in those tests](../changed-tests.md#after-the-links-between-checkpoints).
 
-**Test.** `tests/checkpoint/test_counting.py::test_the_newest_checkpoint_is_found_although_the_hint_was_set_back_and_listings_are_stale`, `tests/checkpoint/test_counting.py::test_the_late_end_of_an_overtaken_commit_does_not_hide_the_newer_checkpoint`
+**Test.** `tests/checkpoint/test_counting.py::test_the_newest_checkpoint_is_found_although_the_snapshot_was_set_back_and_listings_are_stale`, `tests/checkpoint/test_counting.py::test_an_overtaken_commit_does_not_hide_the_newer_checkpoint`
 
 **Cost.** Each commit makes one more write and two more reads, and each count of the checkpoints one more read. Each checkpoint leaves a file of a few bytes for good, since a write may be late by any time.

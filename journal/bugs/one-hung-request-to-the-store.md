@@ -14,11 +14,11 @@ Severity: crash or hang. Status: fixed.
 
 **Faults of this fix.** Independent audits found six, which are fixed:
 
-- A late write of `reinstated.N.json` could lower its step. A failed spot check then no longer counted against a checkpoint that had been brought back, and the run trained on from it. Each such file is now written once. `tests/checkpoint/test_timelines.py::test_a_write_that_arrives_late_does_not_hide_a_reinstated_checkpoint_from_a_finding`
+- A late write of `reinstated.N.json` could lower its step. A failed spot check then no longer counted against a checkpoint that had been brought back, and the run trained on from it. Each such file is now written once. `tests/checkpoint/test_timelines.py::test_any_write_of_a_run_may_arrive_again_at_any_later_time`
 - A late write of `open-checks.json` stayed, so a restart could forget a lost host and prune its checkpoint. Each clean-up now reads the file again while a check is open. `tests/checkpoint/test_counting.py::test_a_clean_up_mends_the_open_checks_after_a_late_write`
 - On S3, a write to a log that its own repeat had overtaken looked like a server that cannot compare, which ended that process's use of `If-Match`. `tests/checkpoint/test_store.py::test_a_write_that_its_own_repeat_overtook_leaves_logs_protected`
 - A slow write failed if its repeat was refused, as in a store with no room for both. An error now waits for the other copies, until they are overdue. `tests/checkpoint/test_hung_requests.py::test_a_slow_write_is_not_failed_by_the_refusal_of_its_repeat`
-- A write to `set-aside/` that arrived after the next `--from-save` replaced the copy of a later checkpoint, whose shards were then deleted. The name now has the writer's timeline. `tests/checkpoint/test_timelines.py::test_a_write_that_hangs_across_two_goings_back_costs_no_checkpoint_that_was_set_aside`
+- A write to `set-aside/` that arrived after the next `--from-save` replaced the copy of a later checkpoint, whose shards were then deleted. The name now has the writer's timeline. `tests/checkpoint/test_timelines.py::test_any_write_of_a_run_may_arrive_again_at_any_later_time`
 - Any answer reset the count of hung requests, so one file that hung for good cost some 350 threads an hour. Each file now has a count too, which allows about 600 in three weeks. A host's notes share one count. `tests/checkpoint/test_hung_requests.py::test_a_file_that_hangs_for_good_takes_few_threads_although_others_are_answered`
 
 **A fault in the fourth.** The callback that lets an error wait for the other copies formed a cycle with them, so every answer stayed in memory until the next garbage collection. A restore of a tensor

@@ -11,7 +11,7 @@ also delete the shards of a checkpoint whose manifest was not listed.
 this timeline. Manifests, receipts and shards that seem absent are read by name. If they are really gone, the run exits 1.
 
 **Test.** `tests/checkpoint/test_counting.py::test_a_reported_checkpoint_is_found_by_name_or_is_missed`,
-`tests/checkpoint/test_counting.py::test_a_clean_up_deletes_no_checkpoint_whose_manifest_and_receipt_are_not_listed`, and the simulation's seeds from
+`tests/checkpoint/test_counting.py::test_a_clean_up_deletes_no_checkpoint_whose_manifest_and_entry_are_not_listed`, and the simulation's seeds from
 41000000000
 
 **Cost.** One small write for each checkpoint. A search for the newest also lists the history.

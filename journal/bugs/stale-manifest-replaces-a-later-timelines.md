@@ -14,7 +14,6 @@ the rename replaces whatever is there when it wakes. The new timeline's receipt 
 A second audit let the manifest land after `settle`. The same clean-up then deleted the right shards, a restore chose the abandoned checkpoint, and going back
 to that step kept it. Workers, `export` and `replay` never settle at all. Now `read_manifest` asks the receipt whenever a manifest is of an abandoned timeline.
 
-**Test.** `tests/checkpoint/test_timelines.py::test_an_earlier_timeline_s_manifest_that_replaces_a_later_one_s_costs_no_checkpoint`,
-`tests/checkpoint/test_timelines.py::test_nor_does_it_if_it_lands_between_any_two_requests`
+**Test.** `tests/checkpoint/test_timelines.py::test_any_write_of_a_run_may_arrive_again_at_any_later_time`. Since [the ledger](../ledger.md), no path is used for two manifests.
 
 **Cost.** After going back, one more read for each kept checkpoint in a clean-up or a restore. A worker that loads a checkpoint also reads the timelines.

@@ -8,6 +8,6 @@ Severity: crash or hang. Status: fixed.
 
 **Fix.** The event that begins the timeline names the first step that it retracts, taken from the marker. The same write lifts the doubt.
 
-**Test.** `tests/agent/test_going_back.py::test_the_marker_alone_retracts_the_steps_in_doubt`
+**Test.** `tests/agent/test_going_back.py::test_the_ledger_alone_retracts_the_steps_in_doubt`
 
 **Cost.** None.

@@ -16,10 +16,10 @@ none made room. A clean-up that is told that there is no room now prunes first, 
 A second audit found that a live coordinator never began that clean-up. With no room for the receipt, or for `newest-save.json`, it retried its commit for ever.
 Now a commit that finds no room starts a clean-up.
 
-**Test.** `tests/checkpoint/test_counting.py::test_a_coordinator_makes_room_for_the_end_of_its_commit`,
-`tests/checkpoint/test_counting.py::test_a_disk_that_filled_up_before_a_receipt_is_pruned_but_keeps_the_last_reported_checkpoint`,
+**Test.** `tests/checkpoint/test_counting.py::test_a_coordinator_ends_its_commit_although_the_snapshot_has_no_room`,
+`tests/checkpoint/test_counting.py::test_a_disk_that_filled_up_after_an_entry_is_pruned_all_the_same`,
 `tests/agent/test_whose_store.py::test_a_run_confirms_its_last_checkpoint_and_reference_leaves_that_run_alone`,
-`tests/checkpoint/test_counting.py::test_a_manifest_that_was_never_synced_displaces_no_reported_checkpoint`,
+`tests/checkpoint/test_counting.py::test_a_write_that_was_never_synced_displaces_no_reported_checkpoint`,
 `tests/checkpoint/test_durability.py::test_the_retry_of_a_write_whose_folder_was_not_synced_makes_the_entry_anew`
 
 **Cost.** On such a full store, a failed spot check may have to go back one checkpoint further. While a commit waits for room, each retry starts a clean-up.
