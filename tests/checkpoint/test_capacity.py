@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from msgspec.structs import replace
 
 from tests.simulation.store import Files
 from tests.support.checkpoint_runs import assert_exact, last, start
@@ -95,6 +96,16 @@ def race(stalls: tuple[int, ...]) -> bool:
         client.go()
     assert folders(files) == {folder(1), folder(committer.result or 1)} == set(map(folder, catalog.saved_steps(files)))
     return committer.result == 2
+
+
+def test_an_attempt_is_committed_although_lost_coordinators_have_left_other_manifests_for_it() -> None:
+    """Each adopted it, and listed the same contents in its own order."""
+    ledger = Ledger(files := Files())
+    manifest, state = written(files, 10, OLD), ledger.update(lambda _: ())
+    *lost, last_one = (replace(manifest, aliases=dict.fromkeys(order, "")) for order in ("abc", "bca", "cab"))
+    for other in lost:
+        attempts._write_manifest(ledger, state, other, OLD)
+    assert commit(files, last_one, OLD) == 10 and list(catalog.read_manifest(files, 10).aliases) == list("cab")
 
 
 def test_a_checkpoint_is_committed_or_removed_and_never_both() -> None:

@@ -125,8 +125,8 @@ def _write_manifest(
 ) -> tuple[Manifest, c.Save]:
     """No path is used for two manifests. So the usual one serves only the first that is written for a step."""
     store, step = FencedStore(ledger), manifest.step
-    shards = digest("".join(shard.path for shard in manifest.shards).encode())[:8]
-    unique = f"{folder(step)}/{seq.generation}-{seq.number}-{shards}-manifest.json"
+    # Coordinators that adopt one attempt may each encode it otherwise, so the name depends on every byte.
+    unique = f"{folder(step)}/{seq.generation}-{seq.number}-{digest(manifest.encode())[:16]}-manifest.json"
     for path in (manifest_path(step), unique) if step > state.highest_save else (unique,):
         data = (placed := replace(manifest, file=path)).encode()
         if store.create(path, data) or _holds(store, path, data):
