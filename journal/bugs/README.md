@@ -141,6 +141,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A layer that kept a value in an attribute for its backward pass got wrong steps in a pipeline](value-kept-for-the-backward-pass.md) | fixed |
 | [A layer that refills the buffer it returns got wrong held-out losses, or ended the run on Gloo](reused-output-buffer.md) | fixed |
 | [A layer was never trained if `optimizer` told its parameters by a dictionary attribute or by their class](marked-layer-never-trained.md) | fixed |
+| [A loss that returns a mean beside a count trains in silence](mean-beside-a-count.md) | fixed |
 | [A loss's count that had a gradient was detached in silence](count-with-a-gradient.md) | fixed |
 | [A model with `is_causal: false` was trained with causal attention](huggingface-is-causal-ignored.md) | fixed |
 | [A random mask in `optimizer` can hide a factor that is meant for one layer](random-mask-hides-a-factor.md) | fixed |
