@@ -284,6 +284,11 @@ def test_an_arrow_cache_counts_without_the_fingerprint_of_its_source(tmp_path: P
     assert hashed(b"a", b"rows") == hashed(b"b", b"rows") != hashed(b"a", b"other")
 
 
+def test_without_a_page_table_every_mapped_block_counts(folder: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(mappings, "_PAGEMAP", "/proc/self/hidden")
+    assert names_in(Worker(files.job(str(folder))).step(1), folder) == {f"{number}.bin" for number in range(4)}
+
+
 def test_memory_where_a_mapping_used_to_be_is_left_alone() -> None:
     memory = numpy.frombuffer(mmap.mmap(-1, 1 << 20, mmap.MAP_PRIVATE), numpy.uint8)
     memory[:], start = 1, memory.ctypes.data

@@ -18,6 +18,7 @@ from typing import NamedTuple
 import numpy
 
 _LIBC = ctypes.CDLL(None)
+_PAGEMAP = "/proc/self/pagemap"
 _PAGEMAP_SCAN, _SCAN_ARGUMENTS = 0xC0606610, struct.Struct("12Q")
 """The ioctl of Linux 6.7 that lists pages, and its `pm_scan_arg`."""
 _PRESENT_FILE_PAGE = 0b1100
@@ -88,9 +89,9 @@ class MappingTable:
 
     def take_touched(self) -> list[tuple[Mapping, int, int]]:
         """What has been touched since the last call: each mapping, with a first and a last byte of its file."""
-        if not self.mappings:
-            return []
-        with open("/proc/self/pagemap", "rb", buffering=0) as pagemap:
+        if not (self.mappings and os.access(_PAGEMAP, os.R_OK)):  # A sandbox may hide it, and then all pages count.
+            return [(one, one.offset, one.offset + one.end - one.start - 1) for one in self.mappings]
+        with open(_PAGEMAP, "rb", buffering=0) as pagemap:
             try:
                 ranges = [found for span in self._spans for found in _scan(pagemap.fileno(), *span)]
             except OSError:  # Before Linux 6.7.
