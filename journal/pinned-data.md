@@ -44,7 +44,7 @@ An edit that is undone between the load and the vote leaves the right hash. The 
   A start now watches the data set's folders with inotify while a fork loads some batches. inotify does not say who read, so a file must be read in two loads and not in a pause.
 - A mapped file was named by its real path, so a link that was repointed looked like a new file. A cache that only the preflight had written looked like data.
   And the cache of Hugging Face's `map` has a hash of its source's path and time in its header, which made a sound copy look edited.
-- Any text with a slash and no space was taken for a path, and so fractions and dates in memory were not pinned. Now its folder must exist.
+- Any text with a slash and no space was taken for a path, and so fractions and dates in memory were not pinned. Now an absolute one must have a folder that exists, and a relative one a suffix. Asking for its folder too made the hash depend on the working directory.
 - Spot checks were forgotten. When all shards were overwritten during a run, the checker read the edit before any worker voted in 2 of 3 runs, and put up to 100 sound steps in doubt.
   A sample now carries its step's pins, and a difference counts only if the checker's files match them.
 - Dropping a whole page table's range was unsafe: a mapping may end unnoticed, and the heap may take its place. Each mapping is now confirmed first.

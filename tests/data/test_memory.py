@@ -20,6 +20,7 @@ from tokenizers import Tokenizer, models
 from transformers import PreTrainedTokenizerFast
 
 from tests.data.test_start import JOB, Hooked
+from unbroken.data import memory
 from unbroken.data.memory import DataInMemory
 
 TABLE = numpy.zeros(100)
@@ -101,6 +102,15 @@ def test_what_belongs_to_the_host_or_the_process_does_not_count(tmp_path: Path) 
         )
 
     assert digests(held(1)) == digests(held(2)) != digests(None)
+
+
+def test_the_working_directory_does_not_count(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    names = [[f"shards/{number}{suffix}" for number in range(50)] for suffix in (".npy", "")]
+    elsewhere = digests(names)
+    (tmp_path / "shards").mkdir()
+    monkeypatch.chdir(tmp_path)
+    memory._is_folder.cache_clear()
+    assert digests(names) == elsewhere
 
 
 def test_a_mapped_file_is_not_read_unless_job_has_changed_it_in_memory(tmp_path: Path) -> None:

@@ -6,6 +6,7 @@ or the job's `steps`. If it changes the examples, the samples of those show it.
 
 import ctypes
 import os
+import re
 import sys
 import sysconfig
 from collections.abc import Iterable, Iterator
@@ -46,6 +47,7 @@ _WITHOUT_DATA = (sys.stdlib_module_names | _CLIENTS) - {
     "types",
 }
 """The packages whose objects hold no data, but state that may differ each time: loggers, pools and sessions."""
+_RELATIVE_PATH = re.compile(r"[\w./-]+\.[A-Za-z][A-Za-z0-9]*", re.ASCII)
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + "/"
 
 
@@ -192,9 +194,11 @@ def _bounds(value: Any) -> tuple[int, int]:
 
 
 def _is_path(value: object) -> bool:
-    """A text with a slash may also be a fraction, a date or a comment. So its folder must exist."""
+    """A text with a slash may also be a fraction, a date or a comment. The working directory must not matter."""
     if isinstance(value, str) and (slash := value.find("/", 1)) > 0 and len(value) <= _FEW_CHARACTERS:
-        return _is_folder(value[:slash]) and _is_folder(value.rpartition("/")[0])
+        if value.startswith("/"):
+            return _is_folder(value[:slash]) and _is_folder(value.rpartition("/")[0])
+        return bool(_RELATIVE_PATH.fullmatch(value))
     return isinstance(value, PurePath)
 
 
@@ -266,7 +270,7 @@ def _named_by(function: FunctionType) -> Iterator[tuple[str, object]]:
     if not _is_own_module(function.__module__):
         return
     yield " > defaults", (function.__defaults__, function.__kwdefaults__)
-    yield from ((" > constant", text) for text in function.__code__.co_consts if _is_path(text))
+    yield from ((" > constant", text) for text in function.__code__.co_consts if isinstance(text, str) and "/" in text)
     names = sorted(_names_in(function.__code__))
     for name in (name for name in names if name in function.__globals__):
         if not isinstance(found := function.__globals__[name], ModuleType):
