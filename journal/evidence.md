@@ -54,6 +54,7 @@ so a failure is handled as a garbled tensor. Rounding is not linear, so the roun
 
 ## A stage on one machine
 
-Each of its workers sends one layer's update to another machine in every 32 steps. The sample is held back until the run has kept that update, so an update that replicas outvote raises no finding.
+Each of its workers sends each layer's update to another machine once in 32 steps. At first the layers took turns, one in 32 steps.
+An audit then spoilt one layer of twelve: that was found after 194 steps, and the run went back to a checkpoint that was wrong already. The sample is held back until the run has kept that update, so an update that replicas outvote raises no finding.
 
 A permanent learner would check every update, and was not built. A worker holds one stage, so the learner needs a second model in a worker that is training, a place in the planner's memory budget, and the summed gradient over the network in each step.

@@ -15,7 +15,7 @@ With only two machines, one faulty worker then ties with the other machine. Its 
 
 On real processes, the run above now goes back to step 20 and ends with the reference's bits. If the optimizer errs every time, the run ends with status 1 before step 25, and names the workers.
 
-A stage that stays on one machine now [has its updates sampled on another](../evidence.md#a-stage-on-one-machine): one layer of each worker in every 32 steps.
+A stage that stays on one machine now [has its updates sampled on another](../evidence.md#a-stage-on-one-machine): each layer of each worker once in 32 steps.
 
 **What remains.** In such a stage, a wrong update that no sample hits. It [has no witness](sampling-misses-rare-faults.md). On a run of one machine, nothing checks that machine.
 

@@ -219,3 +219,10 @@ def test_a_large_update_by_the_user_s_optimizer_is_checked_or_else_reported(
     monkeypatch.setattr(trainer.spot_checks, "_tell_agent", told.append)
     assert trainer.spot_checks._states_for_this_host(trainer.replica, memory) == copied
     assert ("the update of layer 1" in str(told)) == (not copied)
+
+
+def test_each_layer_s_update_is_due_on_another_machine_once_in_any_period(trainer: Trainer) -> None:
+    states = {str(layer): Mock() for layer in range(40)}
+    replica = Mock(model=Mock(layer_states=states))
+    due = [name for step in range(100, 132) for name in trainer.spot_checks._states_due_elsewhere(replica, step)]
+    assert sorted(due) == sorted(states)

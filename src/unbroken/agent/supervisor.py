@@ -115,6 +115,8 @@ class Supervisor:
             self._await_mark()
             raise
         self._await_mark()
+        if self.marker.went_back and (finding := self.marker.finding):
+            self.feed.warn(f"The run has gone back, and given up its latest checkpoints: {finding.message}")
         if marked := self.marker.marked:
             self._handle_event(marked)
             self._ended = min(self._ended, marked, key=_first_in_doubt)  # This host may have widened the mark.

@@ -179,12 +179,10 @@ class SpotChecks:
         self.settle_updates(kept=True)  # This step would not have committed if the last one's hashes had differed.
         # The run's last sample must be settled before its last vote, which waits for the answer.
         is_due = step.number % _PERIOD == _PERIOD // 2 or step.number == max(self._profile.steps - 2, 1)
-        local, remote, peers = list[str](), list[str](), list[str]()
-        if is_due and not self._given_up:
-            local = self._states_for_this_host(replica, spare_memory // 2)
-        if is_due and (peers := self._witnesses(layout, step.number)):
-            memory = spare_memory // 2 - 2 * self._profile.state_bytes(local)
-            remote = self._state_for_another_machine(replica, step.number, memory)
+        local = self._states_for_this_host(replica, spare_memory // 2) if is_due and not self._given_up else []
+        remote = self._states_due_elsewhere(replica, step.number)
+        peers = self._witnesses(layout, step.number) if remote else []
+        remote = self._fitting(remote, spare_memory // 2 - 2 * self._profile.state_bytes(local)) if peers else []
         states, before = replica.model.layer_states, replica.state_hashes.digests
         copies: dict[str, Named] = {}
         for name in {*local, *remote}:
@@ -229,16 +227,23 @@ class SpotChecks:
             return []
         return [peer for peer in self._other_hosts((), layout, step) if machine_of(peer) != machine_of(me)]
 
-    def _state_for_another_machine(self, replica: Replica, step: int, memory: int) -> list[str]:
-        """At most one. Those that fit in `memory` bytes take turns, and replicas begin with different ones."""
+    def _states_due_elsewhere(self, replica: Replica, step: int) -> list[str]:
+        """Each layer state is due once in a period, so a lasting fault shows before it is older than the doubt."""
         trained = [name for name, state in replica.model.layer_states.items() if state.optimizer is not None]
-        sizes = {name: 2 * self._profile.state_bytes([name]) for name in trained}
-        fitting = [name for name in trained if sizes[name] <= memory]
-        fitting = [name for name in fitting if sizes[name] <= _PENDING_BYTES or _host_can_check(sizes[name])]
-        if trained and not fitting:
-            self._tell_agent(Unchecked("there is too little free memory to have another machine repeat an update"))
-        fitting.sort(key=lambda name: keyed(self._transport.me, name))
-        return [fitting[step // _PERIOD % len(fitting)]] if fitting else []
+        trained.sort(key=lambda name: keyed(self._transport.me, name))  # Replicas take different turns.
+        due = [name for place, name in enumerate(trained) if (step + place) % _PERIOD == _PERIOD // 4]
+        return due or (trained[:1] if step == self._profile.steps - 2 else [])
+
+    def _fitting(self, names: Sequence[str], memory: int) -> list[str]:
+        """As many of these layer states as can be copied into `memory` bytes, along with their gradients."""
+        fitting: list[str] = []
+        for name in names:
+            size = 2 * self._profile.state_bytes([*fitting, name])
+            if size <= memory and (size <= _PENDING_BYTES or _host_can_check(size)):
+                fitting.append(name)
+            else:
+                self._tell_agent(Unchecked("there is too little free memory to have another machine repeat an update"))
+        return fitting
 
     def _other_hosts(self, peers: Collection[str], layout: Layout, step: int) -> list[str]:
         """One peer on each other host, with those on other machines first. The order changes with each period.

@@ -218,7 +218,7 @@ def _go_back(state: LedgerState, change: c.GoBack) -> LedgerState:
         accepted=tuple(doubt for doubt in state.accepted if not 0 < retracted <= doubt.first),
         trusted=timeline.trusted_after(state.trusted),
         mismatches=(),
-        bars=(),
+        bars=state.bars if change.barred else (),
         ending=None,
         failure=None,
     )
