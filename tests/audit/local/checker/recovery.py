@@ -84,10 +84,18 @@ class Recovery(Record):
     def lost_a_witness(self, start: float, restored: float, faults: list[dict], layouts: list[dict]) -> bool:
         """Whether the run undid an update because the faults left a layer on only one of its hosts, and said so.
 
-        The warning must name that host's worker, and the job itself must have logged that update there.
+        The warning must name that host's worker, and the job itself must have logged that update there. Its step must
+        not have been reported, unless that report may have been lost with its coordinator.
         """
-        warnings = [line["event"] for line in self.distinct("warning") if start < line["event"]["time"] <= restored]
+        restores = (line["event"]["time"] for line in self.distinct("restored"))
+        since = max([start, *(time for time in restores if time < restored)])
+        warnings = [line["event"] for line in self.distinct("warning") if since < line["event"]["time"] <= restored]
+        has_failed_over = any(self.hits(f, layout["event"]["coordinator"]) for f, layout in product(faults, layouts))
+        steps = [line["event"] for line in self.of["step"] if line["event"]["time"] < restored]
+        reported = max(steps, key=lambda step: step["time"])["step"] if steps else 0
         for found in filter(None, (_UNCONFIRMED.match(warning["message"]) for warning in warnings)):
+            if int(found["step"]) <= reported and not has_failed_over:
+                continue
             for layout, layer in product(layouts, range(LAYERS)):
                 holders = [w for w in layout["event"]["workers"] if layer in w["layers"]]
                 spared = [w for w in holders if not any(self.hits(f, w) for f in faults)]
