@@ -1366,3 +1366,60 @@ The faults that we planted are in `tests/simulation/test_eviction_checks.py` and
 | The hiccup at the end of an election | No, the bug is partly fixed. | Yes, since the case of 0.35 deadlines is back. |
 | The expected failures for a closure and for a barred host | No, their cases are fixed. | Yes. Each old case is an ordinary test, and a harder one has the mark. |
 | `_evictions_in_the_history`, `watched`, and the simulated coordinator's look after a pause (no note) | Outdated. | Yes. Each follows the real code, with the same assertions. |
+
+## The redesign, from 11de66a
+
+By a reader who wrote none of it. About 230 test functions were deleted, moved or renamed, and 145 changed. The reader compared the lists of tests, and read the changes to the simulation, the audit's checkers and most fault tests.
+Of the deleted tests of the optimizer's trials and of marks in batches, it read a sample. Look for a deleted test at 11de66a.
+
+### Strictness that was lost
+
+| test | finding | change |
+|---|---|---|
+| `test_a_newcomer_that_is_larger_than_the_run_gives_way_too`, an expected failure, deleted | Its replacements covered only a host that cannot call out. On real processes, a newcomer with four workers behind a firewall for incoming connections still took the run, and 119 unsaved steps were lost. | The system was fixed: the coordinator connects back before a host joins. The same real run then lost nothing. The test for that is in-process. |
+| Three tests of a woken host of an older version in `test_backups.py`, deleted | They had no replacement, and [their bug](bugs/older-coordinator-prunes-a-timeline.md) was back. A frozen host of 11de66a woke after the conversion, and deleted three of four confirmed checkpoints. | The system was fixed, with a test, and that real host now exits 2. A coordinator of format 1 that is still running is not stopped, which it was at 11de66a if the run had gone back. |
+| `test_a_seed_with_many_quick_faults_has_only_the_evictions_that_are_owed` | Its four seeds drew other faults once the store had fewer requests. One was dropped and three lost their mark, so [an open bug](bugs/seeds-with-wrong-evictions.md) had no failing test. | All four are ordinary cases, and three new seeds are expected to fail. No new seed shows the late eviction of 10000001634. The search also found a new hang, now fixed: an adopted checkpoint whose manifest had another order was never committed (seed 8000002782). |
+| `test_nor_does_it_if_the_election_is_held_back_a_little` | Its mark was moved to another seed, and then removed. The bug is the same: 5 of 10 seeds fail, and 4 did at 11de66a. | `test_that_holds_for_any_jitter` is expected to fail on one of 24 seeds, which no shift of the random stream will undo. |
+| `test_a_stop_does_not_wait_for_a_long_load` | It now forbids learners, which left a stop beside a learner untested. The old test was wrong: it failed for 2 of 10 seeds at 11de66a, since a simulated worker cannot answer during a builder, as a real one does. | `test_nor_does_it_wait_for_a_learner_s_load` has a lone learner with the old 40 s, and the old script with `--stop-timeout`. That script saves within 49 s on 16 seeds. |
+| `test_a_checkpoint_is_committed_or_removed_and_never_both` | It stalled at every other request, and no longer at each. | It stalls at each again, and passes. |
+| The audit's `only_a_lost_layer_restores` | Its excuse for a lost witness took the run's own warning as proof that an update was under way. So a run that restored after any loss of one of two replicas would have passed. | The job must have logged an update that was not reported, except in a failover or a split. A tampering shows it. This was tried only on made-up records. |
+| P23 of the audit on one machine | It got the same excuse, if the job had logged the named update. But the job logs every update, and one warning excused all later restores of its episode. | The step must not have been reported, except in a failover, and a warning serves one restore. The two records that have such a warning still pass P23. |
+
+### Weaker by design
+
+| test | what is no longer promised |
+|---|---|
+| Four tests in `test_ties.py`, `test_parties.py` and `test_crashes.py` that demanded no restore | An update without its witness is dropped. Each now demands exactly one restore, and new cases demand none if the witness is late or a third replica lives. |
+| `test_a_new_host_that_starts_just_after_etcd_was_emptied_…`, if the newcomer wins | A cluster that is wholly frozen for 10 s loses its unsaved steps. The design names this cost. |
+| `test_checkpoints_go_on_if_the_only_writer_s_host_loses_the_store_…` | No host joins while every member lacks the store. The design names this too. The newcomer must still save alone. |
+| `test_the_kept_checkpoints_move_on_although_hosts_are_lost_all_the_time` | Its bound now takes five checkpoints, where it took three. At the default of four, a late finding in such a run may go back to the run's first lost host. A second test holds the default to that. |
+| `test_an_edit_of_an_example_that_a_later_epoch_reads_again_is_refused`, deleted | Pinned data is held to more. But a resume no longer spends five minutes on data that is [not pinned](what-remains.md). |
+| The trap "optimizer" of `test_a_job_that_becomes_inexact_is_stopped_within_100_steps` | It now counts in the environment, since a count in a file is refused. The limit is the same. |
+
+### As strict, or rightly removed
+
+| change | judgement |
+|---|---|
+| `test_a_garbling_host_does_not_end_the_run_while_a_sound_one_is_paused` freezes between two updates | As strict. The old script failed in its set-up for 7 of 10 seeds at 11de66a, before any garbling: the only witness of an update is never suspected. |
+| Seeds 83 and 129 added to `test_runs_with_wrong_hosts_…`, and new seeds in `_TRIED_FIRST` | As strict. No seed was dropped, and the hints only order a search. |
+| The row `refuse_deletes` of `test_a_targeted_scenario_often_reaches_its_path`, deleted | As strict. Its 60 seeds still run for `hold_commit`, and a script reaches the path in every seed. |
+| Coordinators that die in a commit mostly leave no writers, and `upload_outlasts_its_aborted_checkpoint` makes no copies | As strict. Both keep an abort in reach that the new design mostly avoids, with the same thresholds and planted bug. |
+| Two planted bugs of `test_forgetting_a_finding_is_caught`, and the simulation's misfits | Rightly removed with their code. A host with other flags is now refused before any election, which real processes show. The random runs no longer have such hosts. |
+| Five checkpoints in the audit, in place of four | As strict for a default that keeps one more. |
+| A folder with only a manifest does not count as a checkpoint's room | As strict for the promise, which is about room. `the_store_ends_tidy` still fails such a folder at the end. |
+| The audit reads the ledger, and injects into `SealedUpdate.step` | As strict. It folds the ledger with its own code. |
+| The audit's fault "flip" adds to a weight, where it flipped a bit (seed 5105) | As strict for a corrupt state, which the episode is meant to test. Two flips in one step had cancelled, and left one wrong gradient. That is [a known issue](bugs/sampling-misses-rare-faults.md) with its own expected failure. |
+| Tests of receipts, claims, hints, markers and timelines | Rightly removed. Every write of a run is now repeated at each later stage, and every entry is damaged. Going back to a checkpoint that is being pruned is held to more. |
+| About 30 tests of pulses, registrations and salts | Rightly removed. Nearly all were in-process, as their replacements in `test_launch_search.py` and `test_last_entry.py` are. Copies, backups and second clusters keep their runs on real processes. |
+| `test_the_refusal_of_a_spent_flag_…` is in-process, and a copy in `test_host_failures.py` replaces the mount after the proof | As strict in their assertions. |
+| About 90 tests of the optimizer's trials, and of swapped functions | Rightly removed. Their jobs are rows of `test_exact_or_refused_but_never_wrong`, which is in-process. Real runs cover an own optimizer in stages, a resume and a late refusal. The table lacked two kinds of job that the trials had refused: see [what remains](what-remains.md#three-refutations). |
+| About 25 tests of marks and caches in batches | Rightly removed. Such jobs are now refused, which is tested with real processes. |
+| Tests of revision 1 | Rightly removed. Runs that 31758e7 wrote take their place, for fewer kinds of job. |
+| `test_a_host_does_not_win_a_dispute_by_surviving_the_other`, and `…cannot_reach_itself_may_join…` | As strict. The first also demands the save of the last good step, and the second lets the coordinator's call through. |
+| `test_a_dead_worker_s_wrong_update_counts_only_if_the_run_kept_it` | Rightly removed. A sample now leaves its worker only once the update is kept, which two tests check. |
+
+### The bugs that were to be closed
+
+Each of the 20 wrong answers and losses that the design could close has a passing test with the job or the script of its expected failure, or with a stricter one. So has `fresh-copy-of-a-live-run`.
+Three needed another script. `gap-after-deleted-marks` now accepts the doubt with a flag, since no mark is left to delete. `earlier-checkpoint-lacks-state` uses a store that 11de66a wrote, and `trials-delete-a-hook-s-files` a hook that is refused.
+`optimizer-counts-out-of-reach` is closed for a file, but a count in the environment is now left to the spot checks. For `larger-newcomer-takes-the-run`, see the first table.

@@ -13,7 +13,7 @@ An independent reader, who wrote none of the code, checked that each default is 
 | [group-on-one-host-shares-a-mistake](bugs/group-on-one-host-shares-a-mistake.md) | In part. Another machine repeats one update of each worker in 32 steps. The permanent learner, which the design names first, is not built. | No. The learner would close it for updates wherever another machine has the memory, so the issue is open, and not unfixable. |
 | [finding-lost-in-a-stop-without-the-store](bugs/finding-lost-in-a-stop-without-the-store.md) | Yes: the finding goes to the host's disk, to etcd and to the ledger. | Yes. A checkpoint that waited for the checks of its steps would keep out the one step that was proved wrong, but not the 100 before it. A dead host's checks would then hold up every checkpoint. |
 | [finding-of-a-long-silent-host](bugs/finding-of-a-long-silent-host.md) | Yes: four checkpoints, also in a converted run. | It is closed, in that a safe checkpoint is left. That one may be as old as the run's first lost host, and the run now goes back to it by itself if the finding names a machine. |
-| [large-data-set-on-a-host-alone](bugs/large-data-set-on-a-host-alone.md) | Yes for files that Python opens, that are mapped or held open for reading, or that `data_files` names, and for bulk in memory. | Yes for a server, and for a mount's cache time. **No for local files that are not found**: see below. |
+| [large-data-set-on-a-host-alone](bugs/large-data-set-on-a-host-alone.md) | Yes for files that are opened, mapped or named in `data_files`, and for bulk in memory. | Yes for a server, and for a mount's cache time. Not for the local files that are still not found: see below. |
 | [layer-reads-the-clock](bugs/layer-reads-the-clock.md) | Yes: the spot checks stay, and a warning names the numbers that a pass changes. A layer that reads the clock and keeps nothing gets no warning. | Yes. The walk that seals an update could find the clock in a layer's code too, but it cannot tell acting from logging. |
 | [count-that-no-trial-reaches](bugs/count-that-no-trial-reaches.md) | Yes: the same warning. | Yes. A count in a file or in a C library is not among the numbers that it names. |
 
@@ -24,8 +24,9 @@ one element of its slice wrong in every step. The run ended with status 0 after 
 11de66a had the same gap. The sum is linear, so closing it does not take half the speed, and [each vote now carries a checksum](evidence.md#the-all-reduce).
 That leaves a worker's accumulation of its own micro-batches, and the rounding of a total to float32. The fault of this trial came after the rounding, so it would still go unnoticed.
 
-**A local file that is not found is not pinned, in silence (tried).** A data set read its rows through `sqlite3.connect(path)`, which opens the file for writing. One row was edited in the third epoch of a live run.
-The run ended with status 0, without a warning, and `verify` passed. `data_files` closes it, but only for a user who knows. The same goes for a library that opens a file in C for each example.
+**A local file that is not found was not pinned, in silence (tried).** A data set read its rows through `sqlite3.connect(path)`, which opens the file for writing. One row was edited in the third epoch of a live run.
+The run ended with status 0, without a warning, and `verify` passed. A starting host now watches for reads in C, and that run stops at the next step (tried).
+It still misses the files in the table below, which `data_files` can name.
 
 **An optimizer could escape the seal by accident (tried).** A hook that clips by the norm of all gradients on one device, or of each device's gradients, sees only one layer's, since the stand-ins are on `meta`.
 It trained with status 0 and no warning. An optimizer that keeps a count or its momentum in the result of `functools.cache` trained until a spot check failed. 11de66a refused all four jobs before step 1.
@@ -41,7 +42,7 @@ The design's list of what may remain has none of these.
 | An update keeps state in the environment or a setting of PyTorch. | Other bits after a resume, unless a spot check sees it. | **Yes** for state that acts within 100 updates, which was refused. |
 | A stand-in's gradient is always dense, and a few composite operators choose another algorithm under the guard. | An own optimizer may differ from the plain loop. No job is known to. | Yes. |
 | A run that 11de66a began with an own optimizer is checked for effects across layers only at its first update. | Wrong weights, if such an effect begins later. | **Yes.** Its spot checks looked for that too. |
-| A data file is opened in C or for writing, lies in an installed package or under `/usr/share`, or is a cache that the data set writes. Or `job()` reads a single number from a file. | An edit goes unnoticed. | No in a live run. **Yes** at a resume: a start loaded earlier epochs again for up to 5 minutes, and now does for 1 s. |
+| A data file is read in C by a path that the data set does not hold, or only for rare examples. Or it lies in an installed package or under `/usr/share`, or is a cache that the data set writes. Or `job()` reads a single number from a file. | An edit goes unnoticed. | No in a live run. **Yes** at a resume: a start loaded earlier epochs again for up to 5 minutes, and now does for 1 s. |
 | A block or file is edited before its first use. | The bits of a run that began with the edit. | No. |
 | A machine errs in adding a gradient to its own sum, or in rounding a total, on any number of machines. | Wrong weights, in silence. | No. |
 | A host leaves within 32 steps of going wrong, dies with its last 16 checks, or skips its checks with a warning. | Wrong weights. | No. It is a case of sampling. |
@@ -51,9 +52,10 @@ The design's list of what may remain has none of these.
 | A superseded coordinator freezes between its check of the ledger and one write of its log. | `verify` may fail, or a resume be refused. No checkpoint is touched. | In part: putting a backup back used to retract such writes. |
 | A copy is kept in sync all the time, while the original's launch is paused or has no coordinator for 10 s. | The copy's host joins the original. | No. |
 | What etcd and the hosts' notes remembered of a run is dropped by the upgrade. | At the first start, a host with a late mount that no file names may begin a second run. | **Yes**, once. |
-| A host of 11de66a was frozen or cut off while the run was converted, and wakes (tried). | It deleted three of four confirmed checkpoints. | **Yes.** The changelog says to stop all hosts first. |
+| A coordinator of format 1 was frozen or cut off while the run was converted, and wakes. | It can delete confirmed checkpoints. One of 11de66a did too, until the conversion left it a marker (tried). | In part: 11de66a kept it from those of a later timeline. |
 | Without `--keep-saves`, a store that stays full for 10 s keeps three checkpoints for an hour. | The finding of a long-silent host may then have no checkpoint but step 0. | No. Three was the default. |
 | A whole cluster is frozen for 10 s while another host starts. | It loses its unsaved steps, but no save. | Yes. The design names this cost. |
+| A launch is paused or has no coordinator for 10 s, and a larger host that it cannot reach starts. | The same. | No. |
 | A fork compares its parent's classes and weights, but not the layers' code. What an own optimizer has changed comes from the checkpoint, even if the job now gives it another first value. | A setting that the user changed may be ignored. | Yes, with forks. |
 | `export --huggingface` cannot see a builder that changes what a layer computes. The check of shifted labels skips a wrapped first layer and a loss of the job's own. | A wrong export, or wrong labels. | No. Nothing was checked before. |
 | A replica dies just before its call of `after_update`. | That step's log or snapshot is missing. | Yes, with that callback. A hook ran on every replica. |

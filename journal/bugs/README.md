@@ -356,7 +356,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [An eviction is late if the coordinator fails just before it, and no election fits in the rest of the deadline](election-outlasts-the-rest-of-a-deadline.md) | **open** |
 | [An isolated host that wins a second time reports the healthy workers](isolated-host-wins-again.md) | **open** |
 | [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **open** |
-| [In four simulated runs, an eviction is needless or late](seeds-with-wrong-evictions.md) | **open** |
+| [In a few simulated runs, an eviction is needless or late](seeds-with-wrong-evictions.md) | **open** |
 | [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | cannot be fixed |
 | [A killer that strikes only within one call is taken for a memory limit](killer-that-acts-as-a-memory-limit.md) | cannot be fixed |
 | [If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk](late-mount-and-an-emptied-etcd.md) | cannot be fixed |

@@ -12,7 +12,7 @@ Severity: broken promise. Status: open.
 It remains if the election and the stall together last longer, and with over 128 workers. A later eviction has no room: a one-way cut can be 0.2 deadlines old before the roster lists it.
 Left to try: having the peers say when they last heard the worker, even if that was a moment ago.
 
-**Test.** `tests/simulation/test_failovers.py::test_a_hiccup_that_begins_at_the_end_of_an_election_evicts_nobody` passes. `tests/simulation/test_known_issues.py::test_a_hiccup_that_begins_at_the_end_of_a_slow_election_evicts_nobody` is expected to fail.
+**Test.** `tests/simulation/test_failovers.py::test_a_hiccup_that_begins_at_the_end_of_an_election_evicts_nobody` passes. `tests/simulation/test_known_issues.py::test_a_hiccup_that_begins_at_the_end_of_a_slow_election_evicts_nobody` is expected to fail, and so is `tests/simulation/test_failovers.py::test_that_holds_for_any_jitter`.
 
 **Cost.** A needless `evicted` event. If the worker had no replica, the run goes back to the last checkpoint, and computes the same bits again.
 The fix delays some evictions by 0.06 deadlines. For a worker that no peer watches, and whose one-way cut began just before the coordinator failed, that can use up all the room.

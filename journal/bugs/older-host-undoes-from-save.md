@@ -11,6 +11,6 @@ Severity: lost work. Status: fixed.
 **Fix.** Before a run of revision 1 goes back, it gets an `in-doubt.json` that doubts no step. An old coordinator looks there once it is elected, and exits 2 with the words in that file. This version passes over it.
 [One that needs no election](older-coordinator-prunes-a-timeline.md) has a fix of its own.
 
-**Test.** `tests/agent/test_backups.py::test_going_back_leaves_a_marker_that_stops_only_a_coordinator_of_an_older_version`. It was also tried with a real host of fae5830.
+**Test.** The code and its test went with the timelines' markers. A conversion now [leaves such a marker](older-coordinator-prunes-a-timeline.md), which has a test.
 
 **Cost.** One more small file in such a run.

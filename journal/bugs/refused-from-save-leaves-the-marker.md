@@ -10,6 +10,6 @@ Severity: broken promise. Status: fixed.
 
 **Fix.** It is written just before the timeline begins.
 
-**Test.** `tests/agent/test_backups.py::test_a_from_save_that_is_refused_leaves_the_run_open_to_older_versions`.
+**Test.** `tests/agent/test_launch_search.py::test_a_start_that_is_refused_changes_nothing`.
 
 **Cost.** None.

@@ -277,6 +277,18 @@ def test_a_dead_worker_is_reported_although_only_a_frozen_one_knew_of_it(checkpo
     assert {"h0-0-0", "h0-1-0"} <= script.evicted()
 
 
-@pytest.mark.parametrize("seed", [8000000583, 8000002322, 10000001634])
+_STILL_FAILS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/seeds-with-wrong-evictions.md"
+)
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        *(6000000764, 8000000583, 8000002322, 10000001634),
+        *(pytest.param(seed, marks=_STILL_FAILS) for seed in (6000000340, 8000004552, 8000008065)),
+    ],
+)
 def test_a_seed_with_many_quick_faults_has_only_the_evictions_that_are_owed(seed: int) -> None:
+    """A marked seed that passes has probably drawn other faults. Find another that fails before you drop its mark."""
     assert not (result := simulate(seed)).check, str(result)
