@@ -53,6 +53,11 @@ Code may read those, so it would be unsafe to start them from nothing. The run t
 
 The fingerprint of such a job still has format 2's form, so that a resume can compare it. Where that cannot be reproduced, the resume is refused, and a fork takes the state.
 
+## After a late refusal
+
+The remedy, `per_layer` or dropping a hook, changes the update, so the run goes on as a fork. `agent/init_from/own_share.py` takes the layer's entries out of `state`, and keeps the numbers in groups and attributes.
+A list with an item for each parameter of the whole model has other positions in a layer's optimizer, so such a fork is refused.
+
 ## Results
 
 `tests/numerics/test_sealed_update.py` runs every optimizer and scheduler of the deleted tests, and 20 usual recipes, against the plain loop, bit for

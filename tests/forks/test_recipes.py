@@ -9,6 +9,7 @@ from tests.forks.forking import FORKED_AT, Forks, after_the_fork
 
 Arguments = dict[str, object]
 LOWER = {"rate": 0.0025}
+PER_LAYER = {"fields": {"per_layer": True}}
 
 
 @pytest.mark.parametrize(
@@ -54,6 +55,24 @@ def test_a_fork_has_the_bits_of_a_run_that_made_the_change_itself(
     assert forked == after_the_fork(forks.control(optimizer=optimizer, schedule="switch", **control))
 
 
+@pytest.mark.parametrize(
+    ("parent", "change"),
+    [
+        ({"optimizer": "own"}, PER_LAYER),
+        ({"optimizer": "own", "schedule": "halving"}, PER_LAYER),
+        ({"hook": True}, {"hook": False}),
+        ({"hook": True, "schedule": "cycle", "groups": 2}, {"hook": False}),
+    ],
+    ids=str,
+)
+def test_a_fork_that_does_what_a_late_refusal_advises_keeps_the_optimizer_s_state(
+    forks: Forks, tmp_path: Path, parent: Arguments, change: Arguments
+) -> None:
+    directory = forks.parent(tmp_path / "parent", **parent)
+    fork = forks.reference(tmp_path / "fork", "--init-from", directory, **parent | change)
+    assert fork.bits() == after_the_fork(forks.control(**parent))
+
+
 def test_a_new_scheduler_goes_on_from_the_fork_s_step(forks: Forks, tmp_path: Path) -> None:
     """After four steps, StepLR has halved the rate twice."""
     parent = forks.parent(tmp_path / "parent")
@@ -94,6 +113,7 @@ def test_a_new_clipping_norm_changes_the_first_update(forks: Forks, tmp_path: Pa
         ({}, {"optimizer": "SGD"}, "it is AdamW there and SGD here"),
         ({}, {"options": {"amsgrad": True}}, "amsgrad is False there and True here"),
         ({"order": 1}, {"order": -1}, "to another place in the list of optimizers"),
+        ({"hook": True}, {"hook": True} | PER_LAYER, "cannot tell which part of `memory of optimizer.copies["),
         ({}, {"steps": 3}, "beyond the job's 3 steps"),
         ({"optimizer": "own"}, {"optimizer": "own", "ramp": 2.0}, "which value to give `ramp`"),
     ],
@@ -111,4 +131,3 @@ def test_a_refused_resume_names_the_fork_only_if_that_would_be_accepted(forks: F
     run = forks.parent(tmp_path / "run")
     assert f"`--init-from {run}`" in forks.reference(run, status=2, **LOWER).errors
     assert "--init-from" not in forks.reference(run, status=2, width=5).errors
-    assert "--init-from" not in forks.reference(run, status=2, fields={"per_layer": True}).errors

@@ -43,6 +43,11 @@ class Switch(lr_scheduler.LRScheduler):
         return [group["lr"] for group in self.optimizer.param_groups]
 
 
+def copy_weights(weights: list[Tensor], optimizer: Any, *_: object) -> None:
+    for copy, weight in zip(optimizer.copies, weights, strict=True):
+        copy.copy_(weight.detach())
+
+
 def block(width: int, frozen: tuple[str, ...]) -> nn.Module:
     module = nn.Sequential(nn.Linear(4, width), nn.Dropout(), nn.Linear(width, 4))
     for name, parameter in module.named_parameters():
@@ -65,6 +70,7 @@ def job(
     ramp: float = 1.0,
     groups: int = 1,
     order: int = 0,
+    hook: bool = False,
     width: int = 4,
     frozen: tuple[str, ...] = (),
     first_changed: int = 64,
@@ -80,7 +86,11 @@ def job(
             weights, biases = ([p for _, p in named if p.ndim == ndim] for ndim in (2, 1))
             return [torch.optim.SGD([{"params": biases}], rate, 0.9), kind([{"params": weights}], lr=rate)][::order]
         given: Any = [{"params": [p]} for _, p in named] if groups > 1 else [p for _, p in named]
-        return kind(given, lr=first_rate, weight_decay=first_decay, **options or {})
+        made = kind(given, lr=first_rate, weight_decay=first_decay, **options or {})
+        if hook:
+            made.copies = [p.detach().clone() for _, p in named]
+            made.register_step_post_hook(partial(copy_weights, [p for _, p in named]))
+        return made
 
     schedulers: dict[str, Callable[[torch.optim.Optimizer], lr_scheduler.LRScheduler]] = {
         "switch": lambda made: Switch(made, until, rate, decay),

@@ -9,4 +9,5 @@ copying        writes the fork's checkpoint, in a process that has loaded the jo
 parts          lets any number of hosts share that work, and take it up after a crash
 adopting       puts the fork's settings and schedule into one layer state
 saved_record   fits the parent's record of an optimizer to the fork's groups and trainable weights
+own_share      takes one layer's share out of a record of the whole model's optimizer
 """

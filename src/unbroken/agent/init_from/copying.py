@@ -131,7 +131,7 @@ class _Copy:
             begins_alike=parent_s_layers.get(known_as) == self.preflight.bits.layers[known_as],
         )
         layer_state = self.model.layer_states[name]
-        adopt(layer_state, saved_record.flattened(self.model, layer_state, saved), parent.step, change)
+        adopt(layer_state, saved_record.converted(self.model, layer_state, saved), parent.step, change)
         if (hashes := layer_state.digests()).weights != parent.manifest.layer_states[name].weights:
             raise damaged(parent.manifest.path, f"lists a hash that {describe_state(name)} does not have")
         return layer_state.state(), hashes

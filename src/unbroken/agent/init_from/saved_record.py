@@ -9,6 +9,7 @@ from typing import Any
 
 from torch.optim.lr_scheduler import LRScheduler
 
+from unbroken.agent.init_from import own_share
 from unbroken.agent.init_from.recipe import RecipeChange
 from unbroken.errors import Refused
 from unbroken.numerics.digests import NOTES
@@ -33,18 +34,23 @@ class _ConstantRates(LRScheduler):
         return [group["lr"] for group in self.optimizer.param_groups]
 
 
-def flattened(model: Model, layer_state: LayerState, saved: State) -> State:
-    """`saved` with a flat record, if it has a graph only because of a scheduler that the fork no longer has."""
-    name, update = EXTRA + layer_state.name, layer_state.update
-    if not is_graph(record := read_json(saved[name])) or update is None or update.graph:
+def converted(model: Model, layer_state: LayerState, saved: State) -> State:
+    """`saved` in the form that the fork's update has, if that lacks the parent's own code or its stand-ins."""
+    name, update, job = EXTRA + layer_state.name, layer_state.update, model.job
+    if not is_graph(record := read_json(saved[name])) or update is None:
         return saved
-    job = copy.copy(model.job)  # `dataclasses.replace` would check the job again, which calls its data sets.
-    object.__setattr__(job, "lr_scheduler", _ConstantRates)
-    weights = layer_state.parameters | layer_state.buffers()
-    reader, tensors = SealedUpdate(job, model.calls, layer_state.name, update.own, weights), State()
-    reader.restore(record | {"whole": reader.is_whole}, saved, with_schedulers=False)
-    flat = {_SCALES: record[_SCALES], "optimizers": reader.stock_state.record(tensors)["optimizers"]}
-    return saved | tensors | {name: write_json(flat)}
+    weights, tensors = layer_state.parameters | layer_state.buffers(), State()
+    if not update.graph:
+        job = copy.copy(job)  # `dataclasses.replace` would check the job again, which calls its data sets.
+        object.__setattr__(job, "lr_scheduler", _ConstantRates)
+        reader = SealedUpdate(job, model.calls, layer_state.name, update.own, weights)
+        own_share.restore_for_stock_optimizers(reader, record["update"], saved)
+        record = {_SCALES: record[_SCALES], "optimizers": reader.stock_state.record(tensors)["optimizers"]}
+    elif record["whole"] and job.per_layer:
+        reader = SealedUpdate(job, model.calls, layer_state.name, update.own, weights)
+        own_share.restore_per_layer(reader, record["update"], saved)
+        record |= reader.record(tensors)
+    return saved | tensors | {name: write_json(record)}
 
 
 def match_trainables(layer_state: LayerState, record: Record, change: RecipeChange) -> None:

@@ -108,8 +108,6 @@ def _advice_to_fork(store: Store, directory: str, preflight: PreflightResult) ->
     run = read_run(store)
     if run is None or not catalog.saved_steps(store) or any(recipe.obstacles(run.job, preflight.job)):
         return ""
-    if run.job.settings.get("per_layer") != preflight.job.settings.get("per_layer"):
-        return ""  # The job's own optimizer would then hold other objects than its checkpoint.
     older = "The run began with an older arithmetic, which may be the cause. " * (run.job.revision < REVISION)
     return (
         f"\n{older}To carry on from its newest checkpoint with this job, fork it: run this command with a new --dir "

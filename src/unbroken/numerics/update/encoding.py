@@ -4,7 +4,7 @@ A number, a text or None stands for itself. Anything else is a list whose first 
 """
 
 from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from types import SimpleNamespace
 from typing import Any, NamedTuple
 
@@ -196,10 +196,12 @@ class Encoder:
 class Decoder:
     """Give it the parts of a record in the order in which the encoder made them."""
 
-    def __init__(self, known: Known, tensors: State, orders: list[list[int]], skipped: str | None) -> None:
-        """A label that begins with `skipped` need not be known."""
+    def __init__(
+        self, known: Known, tensors: State, orders: list[list[int]], is_skipped: Callable[[str], bool]
+    ) -> None:
+        """A label that `is_skipped` need not be known, and then stands for None."""
         self.fields = Fields(known)
-        self._known, self._tensors, self._orders, self._skipped = known, tensors, iter(orders), skipped
+        self._known, self._tensors, self._orders, self._is_skipped = known, tensors, iter(orders), is_skipped
         self._device = next(iter(known.weights.values())).device
         self._made: list[Any] = []
 
@@ -272,7 +274,7 @@ class Decoder:
         return made[number]
 
     def _thing(self, label: str) -> Any:
-        if label not in self._known.things and not (self._skipped and label.startswith(self._skipped)):
+        if label not in self._known.things and not self._is_skipped(label):
             raise Unsealed(
                 f"its checkpoint refers to `{label}`, which the job does not define. Undo the change to the optimizer "
                 "or its hooks, or export the weights and load them in the builders."

@@ -5,7 +5,7 @@ object, a function or a class by its label in `Reach`, and can name no other.
 Views and shared objects come back as such.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import Any
 
 import numpy
@@ -104,19 +104,17 @@ class Graph:
         }
         return {"objects": rows, "memory": memories}, encoder.orders
 
-    def restore(self, record: Mapping[str, Any], orders: list[list[int]], tensors: State, skipped: str | None) -> None:
-        """Call it once the weights are loaded. Objects whose labels begin with `skipped` stay as they are."""
-
-        def is_wanted(label: str) -> bool:
-            return skipped is None or not label.removeprefix("memory of ").startswith(skipped)
-
-        rows, decoder = record["objects"], Decoder(self._known, tensors, orders, skipped)
+    def restore(
+        self, record: Mapping[str, Any], orders: list[list[int]], tensors: State, is_skipped: Callable[[str], bool]
+    ) -> None:
+        """Call it once the weights are loaded. An object whose label `is_skipped` stays as it is, or may be missing."""
+        rows, decoder = record["objects"], Decoder(self._known, tensors, orders, is_skipped)
         if unknown := [
-            label for label in {*rows, *record["memory"]} - {*self._built, *self._memories} if is_wanted(label)
+            label for label in {*rows, *record["memory"]} - {*self._built, *self._memories} if not is_skipped(label)
         ]:
             raise Unsealed(f"its checkpoint has changes to `{min(unknown)}`, which the job no longer makes.")
         for label, memory in self._memories.items():
-            if is_wanted(label) and id(memory.storage) not in decoder.fields.weight_memory:
+            if not is_skipped(label) and id(memory.storage) not in decoder.fields.weight_memory:
                 memory.restore(decoder.bytes_of(record["memory"][label]) if label in record["memory"] else None)
         for label in sorted({*self._built, *rows}):
             thing, items, built = self._built.get(label, (None, (), {}))
@@ -124,7 +122,7 @@ class Graph:
             if "items" in row:
                 items = decoder.items(row["items"], built=items)
             values = built | decoder.named(row.get("fields", {}))
-            if thing is not None and is_wanted(label):
+            if thing is not None and not is_skipped(label):
                 if not _holds(thing, items):
                     set_items(thing, items)
                 decoder.fields.set(thing, {name: values[name] for name in values if name not in row.get("deleted", ())})

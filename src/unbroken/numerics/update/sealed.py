@@ -33,7 +33,7 @@ from unbroken.torch_private import (
     without_function_modes,
 )
 
-_SCHEDULER = "lr_scheduler"
+SCHEDULER = "lr_scheduler"
 """How the labels of the objects begin that only a scheduler leads to."""
 
 
@@ -148,7 +148,8 @@ class SealedUpdate:
             return self.stock_state.restore(record, tensors, with_schedulers)
         with self.naming():
             orders = read_json(tensors[NOTES + self.name])
-            return self.graph.restore(record["update"], orders, tensors, None if with_schedulers else _SCHEDULER)
+            skipped = () if with_schedulers else (SCHEDULER, f"memory of {SCHEDULER}")
+            return self.graph.restore(record["update"], orders, tensors, lambda label: label.startswith(skipped))
 
     def drop_guard(self) -> None:
         """For a run that format 2 began, whose checkpoints lack what the job's code keeps for other layers.
@@ -214,7 +215,7 @@ class SealedUpdate:
         job, built, hooks = self._job, self.built, {"the hooks of all optimizers": global_step_hooks()}
         roots = {**self._weights, **self._stand_ins, **hooks}
         roots |= {"optimizer" + "#" * place: one for place, one in enumerate(built.optimizers)}
-        roots |= {_SCHEDULER + "#" * place: one for place, one in enumerate(built.schedulers)}
+        roots |= {SCHEDULER + "#" * place: one for place, one in enumerate(built.schedulers)}
         self.reach = reach = Reach(roots)
         reach.refuse_what_is_outside()
         if self._stand_ins and ("compile" in reach.names or any(map(is_compiled, reach.things.values()))):
