@@ -1,5 +1,7 @@
 """A start avoids needless work: extra processes, imports, checkpoint reads, and measuring the hosts' speeds again."""
 
+import subprocess
+import sys
 from collections import Counter
 from pathlib import Path
 
@@ -97,3 +99,9 @@ def test_the_first_layout_deals_by_the_speeds_that_the_hosts_had() -> None:
 def test_a_start_waits_no_longer_once_most_of_the_last_workers_are_back(back: int, waits: bool) -> None:
     rendezvous = Rendezvous(_config({str(host): (1.0,) for host in range(64)}), Membership(5))
     assert rendezvous.should_wait(set(map(str, range(back))), None, state_is_held=False) == waits
+
+
+def test_the_agent_does_without_pytorch() -> None:
+    """Its import would come before the fork server's, and cost each host a second and its memory."""
+    script = "import sys, unbroken.cli.main, unbroken.agent.main; print('torch' in sys.modules)"
+    assert subprocess.check_output([sys.executable, "-c", script], text=True) == "False\n"

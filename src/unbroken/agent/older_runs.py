@@ -14,8 +14,7 @@ from msgspec.structs import replace
 
 from unbroken.checkpoint.records.run import read_run
 from unbroken.checkpoint.store import Store
-from unbroken.device.arithmetic import REVISION
-from unbroken.device.older_bits import describe_older_run
+from unbroken.device.arithmetic import REVISION, describe_older_run
 from unbroken.errors import Refused
 from unbroken.preflight.fingerprint import PreflightResult
 

@@ -62,3 +62,11 @@ def _portable_environment() -> dict[str, str]:
         "NPY_DISABLE_CPU_FEATURES": "X86_V4 AVX512_ICL AVX512_SPR AVX512F AVX512CD AVX512_KNL AVX512_KNM "
         "AVX512_SKX AVX512_CLX AVX512_CNL",
     }
+
+
+def describe_older_run(directory: str, reason: str) -> str:
+    return (
+        f"The run in {directory} began with an older arithmetic, and its bits might change if it were resumed: "
+        f"{reason}. To carry it on with all its saved state, run this command with a new --dir and "
+        f"`--init-from {directory}`."
+    )

@@ -11,6 +11,7 @@ from typing import Any
 
 import numpy
 
+from unbroken.device.arithmetic import describe_older_run
 from unbroken.errors import Refused
 from unbroken.torch_private import most_compiled_variants
 
@@ -27,14 +28,6 @@ class Change(Enum):
     TINY_GRADIENT = "a float64 gradient is so small that it used to lose its bits"
     LEAST_SQUARES = "it calls torch.linalg.lstsq, which now has a repeatable driver"
     COMPILED_VARIANTS = f"torch.compile has made more than {_OLD_VARIANT_LIMIT} variants, and used to go on eagerly"
-
-
-def describe_older_run(directory: str, reason: str) -> str:
-    return (
-        f"The run in {directory} began with an older arithmetic, and its bits might change if it were resumed: "
-        f"{reason}. To carry it on with all its saved state, run this command with a new --dir and "
-        f"`--init-from {directory}`."
-    )
 
 
 class OlderBits:
