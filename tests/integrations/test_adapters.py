@@ -30,7 +30,7 @@ from tests.integrations.tiny_models import job_of
 from unbroken.huggingface import CausalLM
 
 def job(folder: str):
-    return job_of(CausalLM(folder, LoraConfig(), rms_norm_eps=0.5, num_hidden_layers=1))
+    return job_of(CausalLM(folder, LoraConfig(use_dora=True), rms_norm_eps=0.5, num_hidden_layers=1))
 """
 
 

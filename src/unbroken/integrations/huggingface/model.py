@@ -35,6 +35,8 @@ from unbroken.integrations.huggingface.transformers_private import asks_for_eage
 from unbroken.integrations.huggingface.weights import Weights
 from unbroken.preflight.model_library import Batches, LibraryModel
 
+_MAGNITUDE = ".lora_magnitude_vector"
+
 
 class CausalLM(LibraryModel):
     """A causal language model as layers, from token ids to logits. Pass its `layers`, `tied` and `loss` to a `Job`."""
@@ -109,6 +111,8 @@ class CausalLM(LibraryModel):
         # New weights exist nowhere else, and peft would load the source without the overrides. So all is exported.
         if not self._weights or self._is_overridden:
             config = self._adapters.config_file({"base_model_name_or_path": None})
+            # transformers loads this export, and skips DoRA's magnitudes under their short names. peft takes both.
+            adapter_names = {name: key + ".weight" * key.endswith(_MAGNITUDE) for name, key in adapter_names.items()}
             return ModelRecord(files, shapes, self._names_without_adapters(), adapter_names, config).encode()
         left_out = frozenset(name for name in own if isinstance(own[name], nn.Parameter) and name not in adapter_names)
         config = self._adapters.config_file(self._origin)
