@@ -84,7 +84,7 @@ The last three rows are the price of rule 1. It grows with the number of tensors
 
 ## What remains
 
-- Code that sets out to can still tell a stand-in by its storage.
+- Code can still tell a stand-in by its storage, or by PyTorch's private grouping of tensors by device. If it then clips each group by itself, it acts on one layer unnoticed.
 - A stand-in's gradient is always dense. SparseAdam is not shown those gradients, and the job's own code takes its dense branch for them.
 - Under a dispatch mode, a few of PyTorch's composite operators choose another algorithm. That is the same on every worker, but might differ from 11de66a's bits. None of the recipes tried does.
 - The environment and PyTorch's settings are trusted. A count that is kept there is left to the spot checks.

@@ -16,8 +16,7 @@ READS = r"(reads|mixes|needs|with) values of (other|different) layers.*per_layer
 DRAWS = r"draws random numbers.*per_layer=True"
 BY_FIRST_NAME = r"chooses its settings by the first name.*per_layer=True"
 NO_WHOLE_MODEL = r"called for the whole model, with stand-ins.*per_layer=True"
-GROUPING = r"calls _group_tensors_by_device_and_dtype.*per_layer=True"
-LIFTED = GROUPING, READS, DRAWS, BY_FIRST_NAME, NO_WHOLE_MODEL
+LIFTED = READS, DRAWS, BY_FIRST_NAME, NO_WHOLE_MODEL
 # Those that it does not.
 SHARED = r"(layer \d|tied weight).* has changed\. No checkpoint holds it.*after_update"
 OUTSIDE = r"uses .*, whose state no checkpoint can hold.*after_update"
@@ -75,7 +74,6 @@ CASES = [
                 "never swaps",
             ],
             CACHE: ["counts in a cache", "counts in a small cache"],
-            GROUPING: ["clips each group"],
             DRAWS: ["orthogonal"],
             HOOKS: ["prunes", "watches"],
             FUNCTION: ["swaps its rule", "swaps its logger"],

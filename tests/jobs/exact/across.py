@@ -13,7 +13,6 @@ from torch import Tensor, nn
 from torch.optim import SGD, AdamW, Optimizer
 from torch.optim.lr_scheduler import LambdaLR, LRScheduler
 from torch.optim.optimizer import register_optimizer_step_post_hook
-from torch.utils._foreach_utils import _group_tensors_by_device_and_dtype
 
 from unbroken import Job
 
@@ -61,11 +60,6 @@ def clip_by_device(optimizer: Any, named: Named) -> None:
         groups[parameter.device].append((name, parameter))
     for own in groups.values():
         clip(optimizer, own)
-
-
-def clip_each_group(_: Any, named: Named) -> None:
-    for (own,), _ in _group_tensors_by_device_and_dtype([[p for _, p in named]]).values():
-        nn.utils.clip_grad_norm_(own, 0.01)
 
 
 def clipping_those_chosen_at_the_start(named: Named, at: int) -> Any:
@@ -368,7 +362,6 @@ OPTIMIZERS: dict[str, Callable[..., Optimizer]] = {
     "clips on the CPU": partial(hooked, partial(clip_where, lambda p: p.device.type == "cpu")),
     "clips if is_cpu": partial(hooked, partial(clip_where, lambda p: p.is_cpu)),
     "clips by device": partial(hooked, clip_by_device),
-    "clips each group": partial(hooked, clip_each_group),
     "clips real ones": clipping_those_chosen_at_the_start,
     "averages on the device": partial(hooked, average_on_the_device),
     "counts in a cache": partial(hooked, partial(count_in_a_cache, cache(cached_tally))),

@@ -15,8 +15,6 @@ from unbroken.device.interface import default_device
 
 QUESTIONS = ("device", "is_meta", "is_cpu", "is_cuda", "get_device")
 """The attributes of a tensor that tell where it is."""
-GROUPING = "_group_tensors_by_device_and_dtype"
-"""A helper of PyTorch's for `foreach` code. It asks in C++, where the disguise does not work."""
 _META = torch.device("meta")
 
 

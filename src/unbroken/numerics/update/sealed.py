@@ -18,7 +18,7 @@ from unbroken.numerics.planned_optimizer import optimizer_function, plain_names,
 from unbroken.numerics.state import EXTRA, State, read_json, write_json
 from unbroken.numerics.update import audited, libraries
 from unbroken.numerics.update.building import build
-from unbroken.numerics.update.disguise import GROUPING, QUESTIONS
+from unbroken.numerics.update.disguise import QUESTIONS
 from unbroken.numerics.update.frozen import Frozen
 from unbroken.numerics.update.graph import Graph
 from unbroken.numerics.update.guard import PER_LAYER, READS, guarded
@@ -220,9 +220,6 @@ class SealedUpdate:
         reach.refuse_what_is_outside()
         if self._stand_ins and ("compile" in reach.names or any(map(is_compiled, reach.things.values()))):
             raise Unsealed(f"it uses compiled code, which cannot be watched for reads of other layers. {PER_LAYER}")
-        functions = (thing.__name__ for thing in reach.things.values() if inspect.isfunction(thing))
-        if self._stand_ins and GROUPING in {*reach.names, *functions}:
-            raise Unsealed(f"it calls {GROUPING}, which would set each layer apart from the others. {PER_LAYER}")
         outside = Reach(
             {"job": (optimizer_function(job), job.lr_scheduler, self._marks), **hooks}, with_constructors=True
         )
