@@ -18,6 +18,9 @@ A new host creates a file with a random name, and a member has to find it.
 | The newcomer watches the status change | It needs no write, but a copy that `rsync` keeps fresh passes, and a cached mount fails. It is kept for one case: see below. |
 | **The coordinator reads it** | It has a port and is named in etcd. If the host has to ask again, a worker of another host reads too, since a coordinator that lacks the store resigns only when a checkpoint is due. |
 
+The proof first went one way only. An independent reader put a larger newcomer behind a firewall that lets it call out, and it took the run. Barring it from elections was tried next, and its workers still got the others evicted as cut off.
+So the coordinator connects back, and a host that it cannot reach starts no worker.
+
 The file is empty, so a full disk usually takes it. It lies in `ledger/`, because a folder that comes and goes could be cached as absent.
 
 The cost is that no host joins while every member lacks the store. [That trade was refused once](bugs/copies-of-a-run-share-their-keys.md). The two hosts, the copy's and the honest one, see exactly the same.
@@ -59,3 +62,15 @@ Hosts as threads of 7 processes enter one new run at the same instant, with a re
 | 1,000 | 1 | 8.6 s | 10.0 s | 10, 56, 1 |
 
 The last row is bound by the 7 interpreters, at 39 ms of CPU for each host. It says that the hosts converge, and not how fast 1,000 machines would.
+
+In a `run`, the store's probe and the launch take about 0.08 s together. From the command to the first step, a tiny job took these seconds on two cores of that machine, in turns with 11de66a.
+The later version also has the sealed update and pinned data, and this does not separate their share.
+
+| start | 11de66a | with launches |
+|---|---|---|
+| `run` | 3.9, 5.4, 3.7 | 4.9, 5.1, 3.9 |
+| the first `join` | 4.4, 4.6, 4.2 | 5.3, 5.1, 5.7 |
+| a second `join`, to `started` | 4.0, 3.5, 3.7 | 4.3, 3.9, 4.1 |
+| a `join` just after all hosts were killed | 5.3, 4.4, 4.3 | 5.4, 5.1, 5.2 |
+
+The first such timing showed that the agent had come to import PyTorch, which cost 1.3 s. A test now forbids that.
