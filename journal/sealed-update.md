@@ -55,8 +55,8 @@ The fingerprint of such a job still has format 2's form, so that a resume can co
 
 ## After a late refusal
 
-The remedy, `per_layer` or dropping a hook, changes the update, so the run goes on as a fork. `agent/init_from/own_share.py` takes the layer's entries out of `state`, and keeps the numbers in groups and attributes.
-A list with an item for each parameter of the whole model has other positions in a layer's optimizer, so such a fork is refused.
+The remedy, `per_layer` or dropping a hook, changes the update, so the run goes on as a fork. `agent/init_from/own_share.py` takes the layer's entries out of `state`, and keeps the numbers in attributes and in a single group.
+A list with an item for each parameter of the whole model has other positions in a layer's optimizer, and so may several groups. If those have changed, the fork is refused.
 
 ## Results
 

@@ -9,6 +9,7 @@ from tests.forks.forking import FORKED_AT, Forks, after_the_fork
 
 Arguments = dict[str, object]
 LOWER = {"rate": 0.0025}
+FIRST_SEEN = {"optimizer": "subclass", "groups": -1, "schedule": "halving"}
 PER_LAYER = {"fields": {"per_layer": True}}
 
 
@@ -114,6 +115,7 @@ def test_a_new_clipping_norm_changes_the_first_update(forks: Forks, tmp_path: Pa
         ({}, {"options": {"amsgrad": True}}, "amsgrad is False there and True here"),
         ({"order": 1}, {"order": -1}, "to another place in the list of optimizers"),
         ({"hook": True}, {"hook": True} | PER_LAYER, "cannot tell which part of `memory of optimizer.copies["),
+        (FIRST_SEEN, FIRST_SEEN | PER_LAYER, "cannot tell which part of `optimizer.param_groups["),
         ({}, {"steps": 3}, "beyond the job's 3 steps"),
         ({"optimizer": "own"}, {"optimizer": "own", "ramp": 2.0}, "which value to give `ramp`"),
     ],

@@ -30,6 +30,10 @@ class Ramp(torch.optim.SGD):
         super().step()
 
 
+class Subclass(torch.optim.AdamW):
+    """It counts as the job's own code."""
+
+
 class Switch(lr_scheduler.LRScheduler):
     """What a fork after step `until` does, within one run."""
 
@@ -79,13 +83,16 @@ def job(
     fields: dict[str, Any] | None = None,
 ) -> Job:
     first_rate, first_decay = (RATE, DECAY) if schedule in ("switch", "lambda") else (rate, decay)
-    kind = partial(Ramp, ramp=ramp) if optimizer == "own" else getattr(torch.optim, optimizer)
+    kind = {"own": partial(Ramp, ramp=ramp), "subclass": Subclass}.get(optimizer) or getattr(torch.optim, optimizer)
 
     def make(named: list[tuple[str, Tensor]]) -> Any:
         if order:  # 1 or -1: a list of two optimizers, or the same list reversed.
             weights, biases = ([p for _, p in named if p.ndim == ndim] for ndim in (2, 1))
             return [torch.optim.SGD([{"params": biases}], rate, 0.9), kind([{"params": weights}], lr=rate)][::order]
         given: Any = [{"params": [p]} for _, p in named] if groups > 1 else [p for _, p in named]
+        if groups < 0:  # In the order in which their kinds of parameter are first seen, which differs by layer.
+            ranks = dict.fromkeys(p.ndim for _, p in named)
+            given = [{"params": [p for _, p in named if p.ndim == n], "weight_decay": n / 4} for n in ranks]
         made = kind(given, lr=first_rate, weight_decay=first_decay, **options or {})
         if hook:
             made.copies = [p.detach().clone() for _, p in named]

@@ -131,7 +131,8 @@ class _Copy:
             begins_alike=parent_s_layers.get(known_as) == self.preflight.bits.layers[known_as],
         )
         layer_state = self.model.layer_states[name]
-        adopt(layer_state, saved_record.converted(self.model, layer_state, saved), parent.step, change)
+        saved = saved_record.converted(self.model, layer_state, saved, recipe.has_one_group(parent.run.job))
+        adopt(layer_state, saved, parent.step, change)
         if (hashes := layer_state.digests()).weights != parent.manifest.layer_states[name].weights:
             raise damaged(parent.manifest.path, f"lists a hash that {describe_state(name)} does not have")
         return layer_state.state(), hashes

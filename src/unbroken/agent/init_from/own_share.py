@@ -30,8 +30,11 @@ def restore_for_stock_optimizers(reader: SealedUpdate, record: dict[str, Any], s
     _restore(reader, record, saved, skipped=(SCHEDULER, f"memory of {SCHEDULER}", *gone))
 
 
-def restore_per_layer(reader: SealedUpdate, record: dict[str, Any], saved: State) -> None:
-    """Refuses state that cannot be divided."""
+def restore_per_layer(reader: SealedUpdate, record: dict[str, Any], saved: State, had_one_group: bool) -> None:
+    """Refuses state that cannot be divided. A layer's groups may have other positions than the whole model's."""
+    if not had_one_group or len(reader.groups()) > 1:
+        for label in filter(_GROUP.fullmatch, record["objects"]):
+            raise _refusal(reader, f"`{label}`")
     for label in _indivisible(record):
         raise _refusal(reader, f"`{label}`")
     _restore(reader, record, saved, skipped=())
@@ -80,5 +83,6 @@ def _references(flat: Any) -> Iterator[str]:
 def _refusal(reader: SealedUpdate, what: str) -> Refused:
     return Refused(
         f"A fork with `per_layer` cannot tell which part of {what} belongs to {describe_state(reader.name)}. It can "
-        "take over only what the optimizer keeps in `state`, and numbers. Export the weights, and begin a new run."
+        "take over only what the optimizer keeps in `state`, numbers in its attributes, and the settings of "
+        "a single group. Export the weights, and begin a new run."
     )

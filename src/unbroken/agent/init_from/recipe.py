@@ -71,6 +71,12 @@ class RecipeChange:
         return not self.begins_alike
 
 
+def has_one_group(job: JobIdentity) -> bool:
+    """Whether all its trained parameters begin with the same settings."""
+    texts = [text for name, text in job.settings.items() if name.startswith("the optimizer of layer ")]
+    return len({group for text in texts for group in _GROUP.findall(text)}) == 1
+
+
 def obstacles(parent: JobIdentity, fork: JobIdentity) -> Iterator[str]:
     """The reasons why a fork with this job cannot take over the parent's state, the most basic one first."""
     if parent.format > fork.format:

@@ -34,7 +34,7 @@ class _ConstantRates(LRScheduler):
         return [group["lr"] for group in self.optimizer.param_groups]
 
 
-def converted(model: Model, layer_state: LayerState, saved: State) -> State:
+def converted(model: Model, layer_state: LayerState, saved: State, had_one_group: bool) -> State:
     """`saved` in the form that the fork's update has, if that lacks the parent's own code or its stand-ins."""
     name, update, job = EXTRA + layer_state.name, layer_state.update, model.job
     if not is_graph(record := read_json(saved[name])) or update is None:
@@ -48,7 +48,7 @@ def converted(model: Model, layer_state: LayerState, saved: State) -> State:
         record = {_SCALES: record[_SCALES], "optimizers": reader.stock_state.record(tensors)["optimizers"]}
     elif record["whole"] and job.per_layer:
         reader = SealedUpdate(job, model.calls, layer_state.name, update.own, weights)
-        own_share.restore_per_layer(reader, record["update"], saved)
+        own_share.restore_per_layer(reader, record["update"], saved, had_one_group)
         record |= reader.record(tensors)
     return saved | tensors | {name: write_json(record)}
 
