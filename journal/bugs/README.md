@@ -100,6 +100,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 
 | bug | status |
 |---|---|
+| [A norm within each of PyTorch's groups by device spans only one layer](clipping-in-pytorch-s-device-groups.md) | **open** |
 | [A wrong update that all workers of a stage share is not noticed](group-on-one-host-shares-a-mistake.md) | **open** |
 | [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | **open** |
 | [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | cannot be fixed |

@@ -18,6 +18,7 @@ import torch
 from torch import Tensor
 from torch.optim import SGD
 from torch.optim.lr_scheduler import LambdaLR
+from torch.utils._foreach_utils import _group_tensors_by_device_and_dtype
 
 from tests.checkpoint.test_optimizer_state import hashes
 from tests.numerics.test_meaning import assert_plain
@@ -200,6 +201,18 @@ def test_what_a_hook_changes_is_saved_although_a_schedule_only_reads_it() -> Non
         return made
 
     assert is_exact(lambda: replace(load("recipes"), optimizer=optimizer), 6)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/clipping-in-pytorch-s-device-groups.md"
+)
+def test_clipping_within_pytorch_s_groups_by_device_is_refused() -> None:
+    def clip(weights: list[Tensor]) -> None:
+        for (own,), _ in _group_tensors_by_device_and_dtype([weights]).values():
+            torch.nn.utils.clip_grad_norm_(own, 0.01)
+
+    with pytest.raises(Refused):
+        train(planned(hooked(clip)))
 
 
 def test_compiled_code_needs_per_layer() -> None:
