@@ -9,7 +9,7 @@ Severity: wrong answer. Status: open.
 **Cause.** The helper asks for the device in C++, where the stand-ins' disguise does not work. So they get a group of their own, and no value crosses between the groups.
 Code that combines the groups' norms, as `clip_grad_norm_` does, is refused.
 
-**Tried.** Refusing all code that names the helper. That also refused 18 sound optimizers of pytorch_optimizer, out of 23 tried.
+**Tried.** Refusing all code that names the helper. That also refused 18 sound optimizers of pytorch_optimizer, out of 22 tried.
 
 **Left to try.** Replace the helper during a guarded update by one that merges the stand-ins' groups into the real ones. The guard already splits the lists of a `foreach` operator.
 
