@@ -1378,7 +1378,7 @@ Of the deleted tests of the optimizer's trials and of marks in batches, it read 
 |---|---|---|
 | `test_a_newcomer_that_is_larger_than_the_run_gives_way_too`, an expected failure, deleted | Its replacements covered only a host that cannot call out. On real processes, a newcomer with four workers behind a firewall for incoming connections still took the run, and 119 unsaved steps were lost. | The system was fixed: the coordinator connects back before a host joins. The same real run then lost nothing. The test for that is in-process. |
 | Three tests of a woken host of an older version in `test_backups.py`, deleted | They had no replacement, and [their bug](bugs/older-coordinator-prunes-a-timeline.md) was back. A frozen host of 11de66a woke after the conversion, and deleted three of four confirmed checkpoints. | The system was fixed, with a test, and that real host now exits 2. A coordinator of format 1 that is still running is not stopped, which it was at 11de66a if the run had gone back. |
-| `test_a_seed_with_many_quick_faults_has_only_the_evictions_that_are_owed` | Its four seeds drew other faults once the store had fewer requests. One was dropped and three lost their mark, so [an open bug](bugs/seeds-with-wrong-evictions.md) had no failing test. | All four are ordinary cases, and three new seeds are expected to fail. No new seed shows the late eviction of 10000001634. The search also found a new hang, now fixed: an adopted checkpoint whose manifest had another order was never committed (seed 8000002782). |
+| `test_a_seed_with_many_quick_faults_has_only_the_evictions_that_are_owed` | Its four seeds drew other faults once the store had fewer requests. One was dropped and three lost their mark, so [an open bug](bugs/seeds-with-wrong-evictions.md) had no failing test. | All four are ordinary cases, and five new seeds are expected to fail. The search also found a new hang, now fixed: an adopted checkpoint whose manifest had another order was never committed (seed 8000002782). Four seeds with wrong hosts fail too, two of them with wrong bits, and are now expected failures of [sampling](bugs/sampling-misses-rare-faults.md) and of [ties](bugs/bad-host-that-cannot-be-singled-out.md). |
 | `test_nor_does_it_if_the_election_is_held_back_a_little` | Its mark was moved to another seed, and then removed. The bug is the same: 5 of 10 seeds fail, and 4 did at 11de66a. | `test_that_holds_for_any_jitter` is expected to fail on one of 24 seeds, which no shift of the random stream will undo. |
 | `test_a_stop_does_not_wait_for_a_long_load` | It now forbids learners, which left a stop beside a learner untested. The old test was wrong: it failed for 2 of 10 seeds at 11de66a, since a simulated worker cannot answer during a builder, as a real one does. | `test_nor_does_it_wait_for_a_learner_s_load` has a lone learner with the old 40 s, and the old script with `--stop-timeout`. That script saves within 49 s on 16 seeds. |
 | `test_a_checkpoint_is_committed_or_removed_and_never_both` | It stalled at every other request, and no longer at each. | It stalls at each again, and passes. |
@@ -1394,6 +1394,7 @@ Of the deleted tests of the optimizer's trials and of marks in batches, it read 
 | `test_checkpoints_go_on_if_the_only_writer_s_host_loses_the_store_…` | No host joins while every member lacks the store. The design names this too. The newcomer must still save alone. |
 | `test_the_kept_checkpoints_move_on_although_hosts_are_lost_all_the_time` | Its bound now takes five checkpoints, where it took three. At the default of four, a late finding in such a run may go back to the run's first lost host. A second test holds the default to that. |
 | `test_an_edit_of_an_example_that_a_later_epoch_reads_again_is_refused`, deleted | Pinned data is held to more. But a resume no longer spends five minutes on data that is [not pinned](what-remains.md). |
+| `test_without_a_list_of_batches_only_a_change_to_the_failed_step_is_a_mend`, deleted | After a job has failed, an edit that alters no trained step is taken, even if it leaves the failed step alone. No step that counts can differ. |
 | The trap "optimizer" of `test_a_job_that_becomes_inexact_is_stopped_within_100_steps` | It now counts in the environment, since a count in a file is refused. The limit is the same. |
 
 ### As strict, or rightly removed
@@ -1413,7 +1414,7 @@ Of the deleted tests of the optimizer's trials and of marks in batches, it read 
 | About 30 tests of pulses, registrations and salts | Rightly removed. Nearly all were in-process, as their replacements in `test_launch_search.py` and `test_last_entry.py` are. Copies, backups and second clusters keep their runs on real processes. |
 | `test_the_refusal_of_a_spent_flag_…` is in-process, and a copy in `test_host_failures.py` replaces the mount after the proof | As strict in their assertions. |
 | About 90 tests of the optimizer's trials, and of swapped functions | Rightly removed. Their jobs are rows of `test_exact_or_refused_but_never_wrong`, which is in-process. Real runs cover an own optimizer in stages, a resume and a late refusal. The table lacked two kinds of job that the trials had refused: see [what remains](what-remains.md#three-refutations). |
-| About 25 tests of marks and caches in batches | Rightly removed. Such jobs are now refused, which is tested with real processes. |
+| About 25 tests of marks and caches in batches | Rightly removed. Such jobs are now refused, which is tested with real processes. No test covers the refusal of a layer's cache in an object of the data set. |
 | Tests of revision 1 | Rightly removed. Runs that 31758e7 wrote take their place, for fewer kinds of job. |
 | `test_a_host_does_not_win_a_dispute_by_surviving_the_other`, and `…cannot_reach_itself_may_join…` | As strict. The first also demands the save of the last good step, and the second lets the coordinator's call through. |
 | `test_a_dead_worker_s_wrong_update_counts_only_if_the_run_kept_it` | Rightly removed. A sample now leaves its worker only once the update is kept, which two tests check. |

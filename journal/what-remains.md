@@ -45,6 +45,7 @@ The design's list of what may remain has none of these.
 | A data file is read in C by a path that the data set does not hold, or only for rare examples. Or it lies in an installed package or under `/usr/share`, or is a cache that the data set writes. Or `job()` reads a single number from a file. | An edit goes unnoticed. | No in a live run. **Yes** at a resume: a start loaded earlier epochs again for up to 5 minutes, and now does for 1 s. |
 | A block or file is edited before its first use. | The bits of a run that began with the edit. | No. |
 | A machine errs in adding a gradient to its own sum, or in rounding a total, on any number of machines. | Wrong weights, in silence. | No. |
+| A side of a dispute is right about the disputed result, and in that step wrong about another that it computes alone (tried in the simulation). | Wrong weights. | No, by the rule. It is a case of sampling. |
 | A host leaves within 32 steps of going wrong, dies with its last 16 checks, or skips its checks with a warning. | Wrong weights. | No. It is a case of sampling. |
 | A layer passes a value on outside its outputs, or acts on an alias, only after the preflight. | Wrong weights. | No. It is a case of a layer that is not a function. |
 | A worker that was cut off before a mismatch trains on while the store is away. Restarting a host lifts its bar for wrong updates. | A faulty machine trains without a witness. | No. |

@@ -25,7 +25,7 @@ class Files:
         return self.data.get(path)
 
     def put(self, path: str, data: bytes) -> None:
-        self.data[path] = data
+        self.data[path] = bytes(data)  # A shard may come as a view of its writer's memory.
         self.changed(path)
 
     def create(self, path: str, data: bytes) -> bool:

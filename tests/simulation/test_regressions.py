@@ -277,18 +277,29 @@ def test_a_dead_worker_is_reported_although_only_a_frozen_one_knew_of_it(checkpo
     assert {"h0-0-0", "h0-1-0"} <= script.evicted()
 
 
-_STILL_FAILS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/seeds-with-wrong-evictions.md"
-)
+def still_failing(bug: str, *seeds: int) -> list[object]:
+    """A marked seed that passes has probably drawn other faults. Find another that fails before you drop its mark."""
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{bug}.md")
+    return [pytest.param(seed, marks=mark) for seed in seeds]
 
 
 @pytest.mark.parametrize(
     "seed",
     [
         *(6000000764, 8000000583, 8000002322, 10000001634),
-        *(pytest.param(seed, marks=_STILL_FAILS) for seed in (6000000340, 8000004552, 8000008065)),
+        *still_failing("seeds-with-wrong-evictions", 6000000340, 8000004552, 8000008065, 22000000177, 48000000535),
     ],
 )
 def test_a_seed_with_many_quick_faults_has_only_the_evictions_that_are_owed(seed: int) -> None:
-    """A marked seed that passes has probably drawn other faults. Find another that fails before you drop its mark."""
+    assert not (result := simulate(seed)).check, str(result)
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        *still_failing("sampling-misses-rare-faults", 47000000743, 47000000823),
+        *still_failing("bad-host-that-cannot-be-singled-out", 47000000540, 47000000553),
+    ],
+)
+def test_a_seed_with_wrong_hosts_finishes_with_the_right_bits(seed: int) -> None:
     assert not (result := simulate(seed)).check, str(result)
