@@ -52,6 +52,7 @@ MEANS: dict[str, Callable[[Tensor, Tensor], Any]] = {
 RIGHT: dict[str, Callable[[Tensor, Tensor], Any]] = {
     "sum": lambda o, t: (tokens(o, t, reduction="sum"), t.numel()),
     "mean times count": lambda o, t: (tokens(o, t) * t.numel(), t.numel()),
+    "mean times a constant count": lambda o, t: (4 * tokens(o, t), 4),
     "mean with the count 1": lambda o, t: (tokens(o, t), 1),
     "weights and a mask": lambda o, t: (tokens(o, t, weight=WEIGHTS, ignore_index=0, reduction="sum"), (t != 0).sum()),
     "each example's mean": lambda o, t: (tokens(o, t, reduction="none").view_as(t).mean(1).sum(), len(t)),

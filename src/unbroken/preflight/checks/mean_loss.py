@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor
+from torch.overrides import TorchFunctionMode
 
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.batches import load_batch
@@ -34,6 +35,19 @@ class _Result(NamedTuple):
     """Of the tensors that have rows. The first dimension numbers the copies of the rows."""
 
 
+class _Factors(TorchFunctionMode):
+    """Notes the numbers by which tensors are multiplied."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.found: set[float] = set()
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if "mul" in getattr(func, "__name__", ""):
+            self.found.update(argument for argument in args if isinstance(argument, int | float))
+        return func(*args, **(kwargs or {}))
+
+
 def check_loss_is_a_sum(model: Model, index: int, inputs: Tensors) -> None:
     """`index` is the last layer's. A loss that cannot take repeated rows raises, and so gets no verdict."""
     layer, loss = model.layers[index], model.job.loss
@@ -51,7 +65,7 @@ def check_loss_is_a_sum(model: Model, index: int, inputs: Tensors) -> None:
             raise Refused(
                 f"The loss returns a mean beside the count {count:g}: given every example twice, it had the same "
                 "value. A step divides by the count, so the loss and the gradient would be divided twice. Return the "
-                'sum, as with reduction="sum" or `mean * count`.'
+                'sum, as with reduction="sum" or `mean * count`, and take the count from the batch.'
             )
 
 
@@ -68,6 +82,10 @@ def _count_beside_a_mean(model: Model, loss: _Loss, output: Any, target: Any, ex
     # The count may be the constant `micro_batch`. Rows that are time steps may be averaged, so they must be examples.
     shapes = [leaf.shape for leaf in tree_leaves(output) if _has_rows(leaf)]
     is_constant = once.items == examples and all(shape[0] == examples not in shape[1:] for shape in shapes)
+    if not counts_rows and is_constant:
+        with _Factors() as factors:
+            run(copies=1, with_gradients=False)
+        is_constant = once.items not in factors.found  # `mean * 4, 4` is a sum.
     if not (counts_rows or is_constant):
         return 0
     whole, halves = (run(copies=copies, with_gradients=True).gradients for copies in (1, 2))
