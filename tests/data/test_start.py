@@ -163,7 +163,7 @@ def test_a_database_is_pinned_unless_the_data_set_writes_it(store: Store, tmp_pa
     run("create table t (v)")
     job = replace(with_side_effect(path.parent, lambda _: run(statement)), steps=2)
     worker = Worker(job, plan_of(store, job))
-    assert not worker.step(1).changed
+    assert not worker.step(1).changed and not any(".db" in suffixes for suffixes in worker.watch.plan.unseen.values())
     run("insert into t values (1)")
     assert worker.step(2).changed == (str(path) if "select" in statement else "")
 

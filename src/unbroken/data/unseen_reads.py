@@ -18,7 +18,7 @@ _MOST_FOLDERS, _LISTING_SECONDS = 4000, 1.0
 _LEAST_QUIET_SECONDS = 0.1
 
 Suffixes = dict[str, list[str]]
-"""By folder, the suffixes of its files that count."""
+"""By folder, the suffixes or the whole names of its files that count."""
 
 
 class UnseenReads:
@@ -43,7 +43,8 @@ class UnseenReads:
             found |= dict.fromkeys(path for path in sorted(read) if self._counts(path))
 
     def _counts(self, path: str) -> bool:
-        return _suffix(path) in self._suffixes[os.path.dirname(path)]
+        folder, name = os.path.split(path.removesuffix("-wal"))
+        return name in self._suffixes[folder] or _suffix(name) in self._suffixes[folder]
 
 
 def find_unseen_reads(named: Iterable[str], paths: DataPaths, load: Callable[[], Collection[str]]) -> Suffixes:
@@ -51,8 +52,8 @@ def find_unseen_reads(named: Iterable[str], paths: DataPaths, load: Callable[[],
 
     Other programs may use the folders too. So a file must be read in each of two loads, and not in a pause after them.
     """
-    roots = {path if os.path.isdir(path) else os.path.dirname(path) for path in filter(os.path.exists, named)}
-    roots = {os.path.abspath(root) for root in (*roots, *map(os.path.dirname, _open_databases()))} - {"/"}
+    known = {os.path.abspath(path) for path in (*filter(os.path.exists, named), *_open_databases())}
+    roots = {path if os.path.isdir(path) else os.path.dirname(path) for path in known} - {"/"}
     if not (folders := _folders_under(sorted(roots), paths)):
         return {}
     accesses, began = FolderAccesses(folders, with_writes=True), time.monotonic()
@@ -66,9 +67,15 @@ def find_unseen_reads(named: Iterable[str], paths: DataPaths, load: Callable[[],
         unseen -= (accesses.take() or set()) | accesses.written
     # Images may lie in a folder for each class, of which these few batches have read only some.
     by_parent: Suffixes = {}
-    for parent, suffix in {(os.path.dirname(os.path.dirname(path)), _suffix(path)) for path in unseen}:
-        by_parent.setdefault(parent, []).append(suffix)
-    return {folder: suffixes for folder in folders if (suffixes := by_parent.get(os.path.dirname(folder)))}
+    for path in (path for path in unseen if path.removesuffix("-wal") not in known):
+        by_parent.setdefault(os.path.dirname(os.path.dirname(path)), []).append(_suffix(path))
+    found = {folder: sorted({*suffixes}) for folder in folders if (suffixes := by_parent.get(os.path.dirname(folder)))}
+    # If the data set names its files one by one, others beside them are another program's.
+    suffixes_read = set(map(_suffix, unseen))
+    for folder, name in (os.path.split(path) for path in sorted(known) if _suffix(path) in suffixes_read):
+        if folder in folders and os.path.isfile(os.path.join(folder, name)):
+            found.setdefault(folder, []).append(name)
+    return found
 
 
 def _suffix(path: str) -> str:
