@@ -2,6 +2,7 @@
 
 import copy
 import os
+import shutil
 import sys
 from pathlib import Path
 from typing import Any
@@ -81,6 +82,17 @@ def test_an_adapter_s_export_keeps_the_overrides_of_the_configuration(tmp_path: 
     export(str(tmp_path / "run"), str(out := tmp_path / "out"))
     trained = nn.Sequential(*train(load_job(job, [f"folder={folder}"]))[1].layers.values())
     torch.testing.assert_close(AutoModelForCausalLM.from_pretrained(out)(TOKENS).logits, trained(TOKENS))
+
+
+def test_a_fork_that_names_another_base_exports_the_weights_that_it_has(tmp_path: Path) -> None:
+    save_model("llama", base := tmp_path / "base", depth=2)
+    lora, run = {"target_modules": ["q_proj"]}, tmp_path / "run"
+    unbroken("reference", JOB, *sets(source=str(base), lora=lora), "--dir", run)
+    for source in (base, shutil.copytree(base, tmp_path / "other")):
+        fork, out = (tmp_path / f"{name} of {source.name}" for name in ("fork", "export"))
+        unbroken("reference", JOB, *sets(source=str(source), lora=lora), "--dir", fork, "--init-from", run)
+        export(str(fork), str(out))
+        assert (out / "model.safetensors").exists() == (source != base)
 
 
 def test_the_older_name_of_dtype_counts() -> None:

@@ -2,16 +2,19 @@
 
 import json
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import torch
+from msgspec.structs import replace
 from transformers import GenerationConfig
 from transformers.core_model_loading import revert_weight_conversion
 
+from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records.model_record import read_model_record
 from unbroken.checkpoint.records.run import RunRecord
-from unbroken.errors import Damaged, Refused
+from unbroken.errors import Damaged, Refused, UnbrokenError
 from unbroken.integrations.huggingface.model import new_skeleton
 from unbroken.integrations.huggingface.record import ModelRecord, parse_config
 from unbroken.integrations.huggingface.source import CONFIG, Source, companion_files, find_folder, read_config
@@ -40,10 +43,27 @@ def export(
             "earlier version began it: repeat its `run` or `reference` command, which checks the job against the "
             "run and records it, even if the run has finished. Otherwise export without --huggingface."
         )
-    form = _Form(ModelRecord.decode(stored), run, dtype)
+    record = ModelRecord.decode(stored)
+    if record.whole and run.origin and not _has_same_base(record, [*run.origin.lineage()][-1]):
+        record = replace(record.whole, files=record.files)
+    form = _Form(record, run, dtype)
     if source is not None:
         form.add_files_of(source)
     return safetensors_export.export(directory, out, form, step=step, dtype=dtype)
+
+
+def _has_same_base(record: ModelRecord, first: Origin) -> bool:
+    """Whether a fork's job names the model that its frozen weights came from, by way of the `first` run."""
+
+    def base(one: ModelRecord) -> list[object]:
+        settings = json.loads(one.adapter_config or b"{}")
+        return [settings.get("base_model_name_or_path"), settings.get("revision")]
+
+    with suppress(UnbrokenError):  # That run may be gone.
+        store, run = open_run(first.directory)
+        if run.id == first.run and (stored := read_model_record(store)):
+            return base(ModelRecord.decode(stored)) == base(record)
+    return False
 
 
 class _Form(safetensors_export.Form):

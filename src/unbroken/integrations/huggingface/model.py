@@ -108,15 +108,18 @@ class CausalLM(LibraryModel):
             return ModelRecord(files, shapes, self.names).encode()
         saved = self._adapters.saved_names()
         adapter_names = {name: saved[full] for name, full in self._full_names.items() if full in saved}
-        # New weights exist nowhere else, and peft would load the source without the overrides. So all is exported.
+        # transformers loads a whole export, and skips DoRA's magnitudes under their short names. peft takes both.
+        long_names = {name: key + ".weight" * key.endswith(_MAGNITUDE) for name, key in adapter_names.items()}
+        config = self._adapters.config_file({"base_model_name_or_path": None})
+        whole = partial(
+            ModelRecord, names=self._names_without_adapters(), adapter_names=long_names, adapter_config=config
+        )
+        # New weights exist nowhere else, and peft would load the source without the overrides.
         if not self._weights or self._is_overridden:
-            config = self._adapters.config_file({"base_model_name_or_path": None})
-            # transformers loads this export, and skips DoRA's magnitudes under their short names. peft takes both.
-            adapter_names = {name: key + ".weight" * key.endswith(_MAGNITUDE) for name, key in adapter_names.items()}
-            return ModelRecord(files, shapes, self._names_without_adapters(), adapter_names, config).encode()
+            return whole(files, shapes).encode()
         left_out = frozenset(name for name in own if isinstance(own[name], nn.Parameter) and name not in adapter_names)
         config = self._adapters.config_file(self._origin)
-        return ModelRecord(files, shapes, {}, adapter_names, config, left_out).encode()
+        return ModelRecord(files, shapes, {}, adapter_names, config, left_out, whole({}, shapes)).encode()
 
     def _names_without_adapters(self) -> dict[str, str]:
         own, ties = self.skeleton.state_dict(), self.skeleton.all_tied_weights_keys

@@ -23,6 +23,8 @@ class ModelRecord(msgspec.Struct, frozen=True):
     adapter_config: bytes | None = None
     left_out: frozenset[str] = frozenset()
     """The parameters that peft takes from the pretrained model, and that a run must not train."""
+    whole: "ModelRecord | None" = None
+    """If only adapters are exported: the record for exporting the model with them, without the `files`."""
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
