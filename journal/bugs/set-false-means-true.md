@@ -8,6 +8,6 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** `--set` took no notice of the type that `job()` declares.
 
-**Fix.** `job_arguments.py` goes by the annotation, or else the default. A word for a `bool` becomes one, a `str` stays as typed, and a value that cannot be of an annotated type is refused. So is `false` for an argument of no known type. We did not convert it there, since a job may compare it as text.
+**Fix.** `job_arguments.py` goes by the annotation, or else the default. A word for a `bool` becomes one, a `str` stays as typed, and a value that cannot be of an annotated type is refused. So are `false`, `no` and `off` for an argument of no known type. We did not convert them there, since a job may compare them as text.
 
 **Test.** `tests/cli/test_typed_values.py`.

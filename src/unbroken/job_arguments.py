@@ -58,7 +58,8 @@ def _value(name: str, text: str, parameter: inspect.Parameter | None) -> Any:
     if annotated and annotated <= _TYPE_NAMES.keys() and not isinstance(value, int | float | None):
         expected = " or ".join(about for kind, about in _TYPE_NAMES.items() if kind in annotated)
         raise Refused(f"--set {name}={text}: job() takes {expected} for {name}, and {text!r} is not that.")
-    if value == text and text.strip().lower() == "false" and not declared & {str, typing.Literal}:
+    seems_false = value == text and _TRUTH_VALUES.get(text.strip().lower()) is False
+    if seems_false and not declared & {str, typing.Literal}:
         raise Refused(
             f"--set {name}={text} would pass a string, which counts as true. "
             f"Write {name}=False, or annotate {name} as str in job() if you mean the string."

@@ -73,6 +73,7 @@ def test_a_value_gets_the_declared_type(function: Any, setting: str, expected: o
     [
         *[(annotated, setting) for setting in ("flag=flase", "flag=", "count=1,000", "count=10k", "rate=0,01")],
         *[(bare, f"{name}=false") for name in ("count", "anything", "other")],
+        *[(bare, f"anything={word}") for word in ("no", "Off")],
     ],
 )
 def test_a_value_that_would_mean_something_else_is_refused(function: Any, setting: str) -> None:
