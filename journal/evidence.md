@@ -41,7 +41,8 @@ Whoever writes a finding to the ledger decides, from the ledger alone, between a
 
 - A NaN singles out a machine if the second attempt did without it.
 - A spot check does if two machines agree against a third. Two that both dispute a worker's result are not enough: a layer with a cache differs from every fresh process. So the worker's own checker must repeat its bits.
-- Going back drops the later checkpoints. So a run whose safe checkpoint is missing or lacks a shard stops instead, and leaves the choice to the user. We first went back blindly, and an audit lost every checkpoint that way.
+- Going back drops the later checkpoints. So a run whose safe checkpoint is missing or damaged stops instead, and leaves the choice to the user.
+  Each host that records the finding reads that whole checkpoint, which will be slow with many hosts and a large model. We first went back blindly, and an audit lost every checkpoint that way.
 - A job whose results depend on the machine or on chance would get one machine barred after another. So the run never goes back to the same checkpoint twice. The price is that two machines which go wrong together stop the run.
 
 In a pipeline's first and last stage, a worker has one neighbour, and could never ask a third machine. It now asks any worker of the layout.

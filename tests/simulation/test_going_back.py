@@ -116,12 +116,15 @@ def test_an_earlier_ending_keeps_a_run_from_going_back_only_if_it_has_no_steps_l
     assert record_finding(files, 200, steps) == (steps > 200)
 
 
-@pytest.mark.parametrize("harm", ["deleted", "never there"])
+@pytest.mark.parametrize("harm", ["deleted", "truncated", "flipped", "never there"])
 def test_a_run_gives_up_no_checkpoint_unless_it_has_a_whole_one_to_go_back_to(harm: str) -> None:
     files, in_doubt_steps = Files(), [480, 490, 500]
     for step in [300] * (harm != "never there") + in_doubt_steps:
         save(files, 0, step)
     for path in (path for path in files.list("saves/step-000000300") if path.endswith("safetensors")):
+        data = files.get(path)
         files.delete(path)
+        if harm != "deleted":
+            files.put(path, data[:-1] + bytes([data[-1] ^ 1]) * (harm == "flipped"))
     assert not record_finding(files, 500)
     assert ledger.read(files).saved_steps[-3:] == in_doubt_steps

@@ -127,7 +127,8 @@ def _is_fit_to_resume(store: Store, state: LedgerState, step: int, doubt: c.Doub
             return False
     try:
         if save := state.checkpoint(step):
-            catalog.read_checkpoint(store, save)  # Not its contents, which every host would read at once.
+            for shard in catalog.read_checkpoint(store, save).shards:
+                catalog.check_shard(store, shard)
     except Damaged:
         return False
     return True
