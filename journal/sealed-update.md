@@ -61,8 +61,8 @@ A list with an item for each parameter of the whole model has other positions in
 ## Results
 
 `tests/numerics/test_sealed_update.py` runs every optimizer and scheduler of the deleted tests, and 20 usual recipes, against the plain loop, bit for
-bit and through six loads. None is wrong. Of 27 optimizers from PyPI (pytorch_optimizer, lion, schedulefree, Prodigy, torchao, bitsandbytes), 24 are exact unedited,
-Prodigy and AdamP are exact with `per_layer`, and SophiaH needs second derivatives.
+bit and through six loads. None is wrong. Of 27 optimizers from PyPI (pytorch_optimizer, lion, schedulefree, Prodigy, torchao, bitsandbytes), 22 are exact unedited,
+Prodigy, AdamP, Lamb and LARS are exact with `per_layer`, and SophiaH needs second derivatives.
 
 For a model of 50 tiny layers and 291 tensors, in one process on a quiet AMD EPYC. These are medians and ranges of three alternating runs:
 
@@ -84,7 +84,7 @@ The last three rows are the price of rule 1. It grows with the number of tensors
 
 ## What remains
 
-- Code can still tell a stand-in by its storage, or by PyTorch's private grouping of tensors by device. If it then clips each group by itself, it acts on one layer unnoticed.
+- Code that sets out to can still tell a stand-in by its storage.
 - A stand-in's gradient is always dense. SparseAdam is not shown those gradients, and the job's own code takes its dense branch for them.
 - Under a dispatch mode, a few of PyTorch's composite operators choose another algorithm. That is the same on every worker, but might differ from 11de66a's bits. None of the recipes tried does.
 - The environment and PyTorch's settings are trusted. A count that is kept there is left to the spot checks.

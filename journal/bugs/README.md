@@ -100,7 +100,6 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 
 | bug | status |
 |---|---|
-| [A norm within each of PyTorch's groups by device spans only one layer](clipping-in-pytorch-s-device-groups.md) | **open** |
 | [A wrong update that all workers of a stage share is not noticed](group-on-one-host-shares-a-mistake.md) | **open** |
 | [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | **open** |
 | [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | cannot be fixed |
@@ -145,6 +144,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A loss that returns a mean beside a count trains in silence](mean-beside-a-count.md) | fixed |
 | [A loss's count that had a gradient was detached in silence](count-with-a-gradient.md) | fixed |
 | [A model with `is_causal: false` was trained with causal attention](huggingface-is-causal-ignored.md) | fixed |
+| [A norm within each of PyTorch's groups by device spanned only one layer](clipping-in-pytorch-s-device-groups.md) | fixed |
 | [A random mask in `optimizer` can hide a factor that is meant for one layer](random-mask-hides-a-factor.md) | fixed |
 | [A rebuilt read-only mapping lost its attributes or its class](read-only-mapping-loses-its-class.md) | fixed |
 | [A repaired group stays on one machine while a learner builds](learner-keeps-a-group-on-one-machine.md) | fixed |

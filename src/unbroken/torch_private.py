@@ -158,6 +158,32 @@ def fusing_on_meta() -> Iterator[None]:
         names["_get_fused_kernels_supported_devices"] = usual
 
 
+GROUPING = "_group_tensors_by_device_and_dtype"
+"""The name of PyTorch's helper for `foreach` code."""
+
+
+@contextmanager
+def grouping_meta_with(device: torch.device) -> Iterator[None]:
+    """Makes that helper, which asks for a tensor's device in C++, count the meta device as this one."""
+    usual = getattr(torch._C, GROUPING)
+
+    def merged(lists: list[list[Any]], with_indices: bool = False) -> dict[Any, Any]:
+        places: dict[Any, list[int]] = {}
+        for (where, dtype), (_, own) in usual(lists, True).items():
+            key = device if where.type == "meta" else where, dtype
+            places[key] = sorted([*places.get(key, ()), *own])
+        return {
+            key: ([[one[place] for place in own] if one else [] for one in lists], own if with_indices else [])
+            for key, own in places.items()
+        }
+
+    setattr(torch._C, GROUPING, merged)
+    try:
+        yield
+    finally:
+        setattr(torch._C, GROUPING, usual)
+
+
 def is_compiled(function: object) -> bool:
     """Whether it is from `torch.compile` or TorchScript. Under a dispatch mode it would run with other bits."""
     notes = getattr(function, "__dict__", {})

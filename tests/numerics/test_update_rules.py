@@ -203,16 +203,18 @@ def test_what_a_hook_changes_is_saved_although_a_schedule_only_reads_it() -> Non
     assert is_exact(lambda: replace(load("recipes"), optimizer=optimizer), 6)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/clipping-in-pytorch-s-device-groups.md"
-)
 def test_clipping_within_pytorch_s_groups_by_device_is_refused() -> None:
     def clip(weights: list[Tensor]) -> None:
         for (own,), _ in _group_tensors_by_device_and_dtype([weights]).values():
             torch.nn.utils.clip_grad_norm_(own, 0.01)
 
-    with pytest.raises(Refused):
+    def shrink(weights: list[Tensor]) -> None:
+        for (own,), _ in _group_tensors_by_device_and_dtype([[weight.detach() for weight in weights]]).values():
+            torch._foreach_mul_(own, 0.5)
+
+    with pytest.raises(Refused, match="values of"):
         train(planned(hooked(clip)))
+    assert is_exact(lambda: hooked(shrink), 4)
 
 
 def test_compiled_code_needs_per_layer() -> None:

@@ -3,7 +3,7 @@
 import inspect
 import math
 from collections.abc import Collection, Iterator, Mapping
-from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager, nullcontext
 from typing import Any
 
 import torch
@@ -25,8 +25,10 @@ from unbroken.numerics.update.guard import PER_LAYER, READS, guarded
 from unbroken.numerics.update.reach import Reach, Unsealed
 from unbroken.numerics.update.stock_state import StockState, other_optimizer
 from unbroken.torch_private import (
+    GROUPING,
     global_step_hooks,
     gradient_hooks,
+    grouping_meta_with,
     hook_numbers,
     is_compiled,
     remove_hooks,
@@ -220,6 +222,8 @@ class SealedUpdate:
         reach.refuse_what_is_outside()
         if self._stand_ins and ("compile" in reach.names or any(map(is_compiled, reach.things.values()))):
             raise Unsealed(f"it uses compiled code, which cannot be watched for reads of other layers. {PER_LAYER}")
+        functions = (thing.__name__ for thing in reach.things.values() if inspect.isfunction(thing))
+        self._groups_by_device = GROUPING in {*reach.names, *functions}
         outside = Reach(
             {"job": (optimizer_function(job), job.lr_scheduler, self._marks), **hooks}, with_constructors=True
         )
@@ -242,10 +246,15 @@ class SealedUpdate:
 
     # An update.
 
-    def _guard(self, allows_draws: bool = False) -> AbstractContextManager[object]:
-        if not self._stand_ins:
-            return nullcontext()
-        return guarded(allows_draws, disguises=self.reach.computes_names or not self.reach.names.isdisjoint(QUESTIONS))
+    @contextmanager
+    def _guard(self, allows_draws: bool = False) -> Iterator[None]:
+        with ExitStack() as stack:
+            if self._stand_ins:
+                asks = self.reach.computes_names or not self.reach.names.isdisjoint(QUESTIONS)
+                stack.enter_context(guarded(allows_draws, disguises=asks))
+                if self._groups_by_device:
+                    stack.enter_context(grouping_meta_with(next(iter(self.own.values())).device))
+            yield
 
     def _step_optimizers(self) -> None:
         with self._guard(), self._hiding_sparse_stand_ins() if self._stand_ins else nullcontext():
