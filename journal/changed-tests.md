@@ -1370,7 +1370,7 @@ The faults that we planted are in `tests/simulation/test_eviction_checks.py` and
 ## The redesign, from 11de66a
 
 By a reader who wrote none of it. About 230 test functions were deleted, moved or renamed, and 145 changed. The reader compared the lists of tests, and read the changes to the simulation, the audit's checkers and most fault tests.
-Of the deleted tests of the optimizer's trials and of marks in batches, it read a sample. Look for a deleted test at 11de66a.
+It ends at 922e303. Of the deleted tests of the optimizer's trials and of marks in batches, it read a sample. Look for a deleted test at 11de66a.
 
 ### Strictness that was lost
 
@@ -1378,7 +1378,7 @@ Of the deleted tests of the optimizer's trials and of marks in batches, it read 
 |---|---|---|
 | `test_a_newcomer_that_is_larger_than_the_run_gives_way_too`, an expected failure, deleted | Its replacements covered only a host that cannot call out. On real processes, a newcomer with four workers behind a firewall for incoming connections still took the run, and 119 unsaved steps were lost. | The system was fixed: the coordinator connects back before a host joins. The same real run then lost nothing. The test for that is in-process. |
 | Three tests of a woken host of an older version in `test_backups.py`, deleted | They had no replacement, and [their bug](bugs/older-coordinator-prunes-a-timeline.md) was back. A frozen host of 11de66a woke after the conversion, and deleted three of four confirmed checkpoints. | The system was fixed, with a test, and that real host now exits 2. A coordinator of format 1 that is still running is not stopped, which it was at 11de66a if the run had gone back. |
-| `test_a_seed_with_many_quick_faults_has_only_the_evictions_that_are_owed` | Its four seeds drew other faults once the store had fewer requests. One was dropped and three lost their mark, so [an open bug](bugs/seeds-with-wrong-evictions.md) had no failing test. | All four are ordinary cases, and five new seeds are expected to fail. The search also found a new hang, now fixed: an adopted checkpoint whose manifest had another order was never committed (seed 8000002782). Four seeds with wrong hosts fail too, two of them with wrong bits, and are now expected failures of [sampling](bugs/sampling-misses-rare-faults.md) and of [ties](bugs/bad-host-that-cannot-be-singled-out.md). |
+| `test_a_seed_with_many_quick_faults_has_only_the_evictions_that_are_owed` | Its four seeds drew other faults once the store had fewer requests. One was dropped and three lost their mark, so [an open bug](bugs/seeds-with-wrong-evictions.md) had no failing test. | All four are ordinary cases, and five new seeds are expected to fail. The search also found a new hang, now fixed: an adopted checkpoint whose manifest had another order was never committed (seed 8000002782). Four seeds with wrong hosts fail too, two of them with wrong bits, and are now expected failures of [sampling](bugs/sampling-misses-rare-faults.md) and of [ties](bugs/bad-host-that-cannot-be-singled-out.md). They suggest no regression: of some 1,500 fresh seeds from 47000500000, 11de66a fails four (one with wrong bits), and the redesign two (none with wrong bits). |
 | `test_nor_does_it_if_the_election_is_held_back_a_little` | Its mark was moved to another seed, and then removed. The bug is the same: 5 of 10 seeds fail, and 4 did at 11de66a. | `test_that_holds_for_any_jitter` is expected to fail on one of 24 seeds, which no shift of the random stream will undo. |
 | `test_a_stop_does_not_wait_for_a_long_load` | It now forbids learners, which left a stop beside a learner untested. The old test was wrong: it failed for 2 of 10 seeds at 11de66a, since a simulated worker cannot answer during a builder, as a real one does. | `test_nor_does_it_wait_for_a_learner_s_load` has a lone learner with the old 40 s, and the old script with `--stop-timeout`. That script saves within 49 s on 16 seeds. |
 | `test_a_checkpoint_is_committed_or_removed_and_never_both` | It stalled at every other request, and no longer at each. | It stalls at each again, and passes. |
