@@ -38,7 +38,7 @@ The design's list of what may remain has none of these.
 
 | limit | effect | new since 11de66a? |
 |---|---|---|
-| An optimizer's own code tells a stand-in by its storage, or groups tensors by PyTorch's private function for that. | Wrong weights in silence, if it clips each group. | **Yes.** It was refused. |
+| An optimizer's own code tells a stand-in by its storage. | Wrong weights in silence, if it then clips only the others. | **Yes.** It was refused. |
 | An update keeps state in the environment or a setting of PyTorch. | Other bits after a resume, unless a spot check sees it. | **Yes** for state that acts within 100 updates, which was refused. |
 | A stand-in's gradient is always dense, and a few composite operators choose another algorithm under the guard. | An own optimizer may differ from the plain loop. No job is known to. | Yes. |
 | A run that 11de66a began with an own optimizer is checked for effects across layers only at its first update. | Wrong weights, if such an effect begins later. | **Yes.** Its spot checks looked for that too. |
