@@ -85,6 +85,20 @@ def test_the_flag_lets_in_one_backup_once_and_nothing_beside_a_live_run(
         told.check(backup, may_join=True)
 
 
+def test_a_lone_host_that_slept_through_a_backup_is_superseded_and_not_displaced(
+    run_dir: Path, store: Store, empty_etcd: Etcd, memory: Memory
+) -> None:
+    """It may have frozen just after its look at the ledger. It must then start again, and not exit."""
+    backup = copy_of(run_dir)
+    memory.record_launch(replace(slept := launch(store, "slept"), provisional=True))
+    told = Memory(empty_etcd, TOKEN, "/run", slept.name_for(RUN))
+    displaced = told.reserve(backup, RUN).displaced
+    told.record_launch(resumed := replace(launch(backup, "resumed"), displaced=displaced))
+    memory.keep(slept, is_current=True)
+    told.keep(resumed, is_current=True)
+    assert memory.of_run(RUN) == resumed
+
+
 def test_a_host_s_note_counts_if_etcd_missed_a_checkpoint_but_not_once_it_was_forgotten(
     run_dir: Path, store: Store, memory: Memory
 ) -> None:

@@ -137,7 +137,8 @@ class Memory:
             at_path, revision = self._at_path.read()
             overruled, known = self.check(store), self.of_run(run)
             if overruled:
-                return LastEntry(run, displaced=overruled.launch if overruled.provisional else "")
+                is_forgotten = self._forget == overruled.name_for(run)
+                return LastEntry(run, displaced="" if is_forgotten else overruled.launch)
             own = known or LastEntry(run, provisional=True)
             if at_path or self._at_path.swap(revision, own):
                 return own
