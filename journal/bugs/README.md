@@ -349,6 +349,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 |---|---|
 | [A death is in the history twice if an outdated coordinator reports it first](dead-worker-twice-in-the-history.md) | **open** |
 | [A failed worker is never reported if all hosts that knew it are away during a failover](only-sleeping-hosts-know-the-worker.md) | **open** |
+| [A file that another program writes beside shards that are read in C stops the run](bystander-beside-shards-read-in-c.md) | **open** |
 | [A one-way cut just before a failover is ended late, if no peer watches the worker](one-way-cut-before-a-failover.md) | **open** |
 | [A one-way cut just before a pause of the coordinator is ended late](one-way-cut-just-before-a-pause.md) | **open** |
 | [A short stall that begins at the end of a slow election gets its worker evicted](hiccup-at-the-end-of-an-election.md) | **open** |

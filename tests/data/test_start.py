@@ -153,6 +153,14 @@ def test_files_that_a_library_opens_in_c_are_found(store: Store, tmp_path: Path)
     assert [worker.step(step).changed for step in (1, 10, 11)] == ["", "", f"{data}/2.bin"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bystander-beside-shards-read-in-c.md")
+def test_another_program_may_write_beside_shards_that_are_read_in_c(store: Store, tmp_path: Path) -> None:
+    data = files.write_shards(tmp_path / "data")
+    job = with_side_effect(data, lambda index: os.system(f"echo {index} >> {data}/metrics.bin"))
+    worker = Worker(job, DataPlan(unseen={str(data): [".bin"]}))
+    assert not any(worker.step(step).changed for step in (1, 2))
+
+
 @pytest.mark.parametrize("statement", ["select * from t", "insert into t values (random())"], ids=["data", "cache"])
 def test_a_database_is_pinned_unless_the_data_set_writes_it(store: Store, tmp_path: Path, statement: str) -> None:
     def run(statement: str) -> None:
