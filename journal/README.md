@@ -116,6 +116,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [job-fuzzer.md](job-fuzzer.md) | Generated jobs, compared across layouts, across a resume and with a plain loop. |
 | [planted-bugs.md](planted-bugs.md) | The bugs that we plant to show that each check can fail. |
 | [audit-after-the-fixes.md](audit-after-the-fixes.md) | The promises, checked before and after the fixes for lost work and wrong answers. |
+| [audit-after-the-redesign.md](audit-after-the-redesign.md) | What independent testers found in the new mechanisms, the recorded audit, and why the source grew. |
 | [last-long-runs.md](last-long-runs.md) | The storm and the simulation on nearly the final code. Both fail, on evictions only. |
 | [changed-tests.md](changed-tests.md) | Whether each fault test that was changed is as strict as before. |
 | [what-remains.md](what-remains.md) | Which wrong answers and losses the redesign leaves, and whether they could be closed. |
