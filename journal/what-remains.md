@@ -53,7 +53,7 @@ The design's list of what may remain has none of these.
 | A superseded coordinator freezes between its check of the ledger and one write of its log. | `verify` may fail, or a resume be refused. No checkpoint is touched. | In part: putting a backup back used to retract such writes. |
 | A copy is kept in sync all the time, while the original's launch is paused or has no coordinator for 10 s. | The copy's host joins the original. | No. |
 | What etcd and the hosts' notes remembered of a run is dropped by the upgrade. | At the first start, a host with a late mount that no file names may begin a second run. | **Yes**, once. |
-| A coordinator of format 1 was frozen or cut off while the run was converted, and wakes. | It can delete confirmed checkpoints. One of 11de66a did too, until the conversion left it a marker (tried). | In part: 11de66a kept it from those of a later timeline. |
+| A coordinator of format 1 was frozen or cut off while the run was converted, and wakes. | Closed: [its clean-up no longer reaches a confirmed checkpoint](bugs/older-coordinator-prunes-a-timeline.md) (tried). Its own later checkpoints do not count, and `verify` says so. | |
 | Without `--keep-saves`, a store that stays full for 10 s keeps three checkpoints for an hour. | The finding of a long-silent host may then have no checkpoint but step 0. | No. Three was the default. |
 | A whole cluster is frozen for 10 s while another host starts. | It loses its unsaved steps, but no save. | Yes. The design names this cost. |
 | A launch is paused or has no coordinator for 10 s, and a larger host that it cannot reach starts. | The same. | No. |

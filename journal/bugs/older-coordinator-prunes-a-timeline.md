@@ -15,7 +15,14 @@ The older coordinator can still delete manifests, but a later timeline's receipt
 Another folder for the later timelines' shards would not have protected the checkpoint that the run went back to. A claim that never expires would be lost with etcd's data.
 
 **Since then.** The ledger replaced that code, and an independent reader found the bug again with a frozen host of 11de66a: it deleted three of four checkpoints. That version looks for a finding before each commit and clean-up,
-so a conversion now leaves one that says "Upgrade this host" (`stop_older_coordinators`). A real host of 11de66a then exited 2 and deleted nothing.
-A coordinator of format 1 that is still running looks only when it is elected, so upgrade from that format with all hosts stopped.
+so a conversion now leaves one that says "Upgrade this host" (`checkpoint/ledger/older_hosts.py`). A real host of 11de66a then exited 2 and deleted nothing.
 
-**Test.** `tests/checkpoint/test_older_formats.py::test_a_coordinator_of_format_2_that_wakes_finds_a_reason_to_stop_and_this_version_does_not`.
+A coordinator of format 1 looks for no finding, so a conversion from that format also leaves the two unprintable names. Its ledger names only manifests that are not called `manifest.json`, and the first entry copies the older ones.
+A first start with `--from-save`, which used to convert a run without any of this, now does the same.
+
+A real host of 31758e7 was frozen at step 12, and woke after the converted run had stopped. Before the fix, it deleted a checkpoint's manifest within ten steps. With the fix it trained to step 90, warned that it could not remove old saves, and
+every checkpoint of the ledger stayed whole. That was tried in a directory, on an S3 server, and with a converted run that had saved nothing yet.
+The woken host's own checkpoints do not count, so `verify` fails on its `saved` events. One that froze in the middle of a clean-up still finishes deleting the old checkpoint that it had begun to prune.
+
+**Test.** `tests/checkpoint/test_older_formats.py::test_a_coordinator_of_format_2_that_wakes_finds_a_reason_to_stop_and_this_version_does_not` and
+`tests/checkpoint/test_older_formats.py::test_a_coordinator_of_format_1_that_wakes_deletes_no_checkpoint`.

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from tests.agent.test_going_back import obeys
 from tests.checkpoint.older_stores.record import ARCHIVE, JOB
 from tests.checkpoint.test_capacity import Client
-from tests.checkpoint.test_timelines import clean
+from tests.checkpoint.test_timelines import clean, save
 from tests.device.test_arithmetic import needs_avx2
 from tests.golden.test_golden import extracted
 from tests.simulation.store import Files
@@ -22,7 +22,7 @@ from tests.support.harness import sets, unbroken
 from unbroken.checkpoint import catalog, ledger
 from unbroken.checkpoint.ledger import Head, Ledger
 from unbroken.checkpoint.ledger.changes import Launch
-from unbroken.checkpoint.ledger.older_formats import stop_older_coordinators
+from unbroken.checkpoint.ledger.older_hosts import stop_coordinators
 from unbroken.checkpoint.manifest import folder, manifest_path
 from unbroken.checkpoint.records.run import standing_failure
 from unbroken.checkpoint.store import Store, open_store
@@ -102,11 +102,36 @@ def test_a_coordinator_of_format_2_that_wakes_finds_a_reason_to_stop_and_this_ve
     """That version reads timeline 0's findings by these names, up to the first that is absent."""
     before = ledger.read(store := opened(name, tmp_path), with_history=True)
     for _ in range(2):
-        stop_older_coordinators(store)
+        stop_coordinators(store, 2)
     paths = chain(["in-doubt.json"], (f"in-doubt.0.{version}.json" for version in count(1)))
     findings = [json.loads(data) for data in takewhile(lambda data: data is not None, map(store.get, paths)) if data]
     assert [finding["status"] for finding in findings if finding.get("in_doubt") == [0, 0]] == [2]
     assert ledger.read(store, with_history=True) == before
+
+
+def clean_up_like_format_1(store: Store) -> None:
+    """The most that its clean-up can delete, as when it has saved far ahead of the converted run."""
+    paths = store.list("saves")
+    for path in (*store.list("receipts"), *(path for path in paths if path.endswith("/manifest.json"))):
+        store.delete(path)
+    for path in takewhile(str.isprintable, paths):
+        store.delete(path)
+
+
+@pytest.mark.parametrize("goes_back", [False, True])
+def test_a_coordinator_of_format_1_that_wakes_deletes_no_checkpoint(goes_back: bool, tmp_path: Path) -> None:
+    store = opened("1-finished", tmp_path)
+    if goes_back:
+        assert obeys(store, 4)
+    else:
+        stop_coordinators(store, 1)
+    store.delete("run.json")  # The checkpoint that `save` makes up is of another model.
+    save(store, int(goes_back), 5 if goes_back else 8)
+    clean(store)
+    clean_up_like_format_1(store)
+    state = ledger.read(store)
+    kept = [catalog.read_checkpoint(store, save).step for save in (*state.checkpoints, *state.set_aside)]
+    assert kept == ([2, 4, 5, 6] if goes_back else [2, 4, 6, 8])
 
 
 @pytest.mark.parametrize("name", ["1-gone-back", "2-killed-returning", "2-late-finding-stands"])
@@ -185,5 +210,7 @@ def test_the_first_start_converts_a_run_and_keeps_its_bits(
     store, job = opened(name, tmp_path), (JOB, "--arithmetic", "portable", *sets(steps=8))
     unbroken("run", *job, "--dir", tmp_path / name, "--save-every", 2, *flags)
     assert ledger.read(store).head.number and catalog.newest_step(store) == 8
+    if name.startswith("1-"):
+        clean_up_like_format_1(store)
     result = verify(str(tmp_path / name), against=str(tmp_path / "2-finished"))
     assert result.ok and result.steps == 8, str(result)

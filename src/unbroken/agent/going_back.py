@@ -10,14 +10,16 @@ from msgspec.structs import replace
 
 from unbroken.agent.worker_processes import machine_name
 from unbroken.checkpoint import catalog, ledger
-from unbroken.checkpoint.ledger import Ledger, LedgerState
+from unbroken.checkpoint.ledger import Ledger, LedgerState, older_hosts
 from unbroken.checkpoint.ledger import changes as c
 from unbroken.checkpoint.records import in_doubt
+from unbroken.checkpoint.records.run import read_run
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import LAST_TIMELINE
 from unbroken.comm.settings import DOUBT_STEPS
 from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.events import Started
+from unbroken.preflight.fingerprint import FORMAT
 
 _TRIES = 10
 """Each try begins a timeline, so a scheduler that repeated a refused resume for ever would use them all up."""
@@ -60,6 +62,9 @@ def go_back(store: Store, start: Started, flags: FromSave) -> Started | None:
     while True:
         before = ledger.read(store).head
         try:
+            run = None if before.number else read_run(store)
+            if run and run.job.format < FORMAT and decide(ledger.read(store, with_history=True)):
+                older_hosts.stop_coordinators(store, run.job.format)  # The entry below converts the run.
             state = Ledger(store).update(decide)
         except Damaged:
             if ledger.read(store).head == before:  # Otherwise a live run may have pruned the checkpoint just now.

@@ -127,7 +127,8 @@ def _write_manifest(
     store, step = FencedStore(ledger), manifest.step
     # Coordinators that adopt one attempt may each encode it otherwise, so the name depends on every byte.
     unique = f"{folder(step)}/{seq.generation}-{seq.number}-{digest(manifest.encode())[:16]}-manifest.json"
-    for path in (manifest_path(step), unique) if step > state.highest_save else (unique,):
+    may_use_the_usual_path = step > state.highest_save and not state.hides_manifests
+    for path in (manifest_path(step), unique) if may_use_the_usual_path else (unique,):
         data = (placed := replace(manifest, file=path)).encode()
         if store.create(path, data) or _holds(store, path, data):
             return placed, c.Save(step, timeline_of(seq.generation), path, digest(data))

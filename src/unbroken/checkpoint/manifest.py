@@ -57,7 +57,7 @@ def shard_prefix(step: int, seq: SequenceNumber) -> str:
 
 def attempt_of(path: str) -> tuple[int, SequenceNumber] | None:
     """The step and sequence number of the attempt that wrote a shard. None for any other path."""
-    match = re.match(r"saves/step-(\d{9,18})/(\d+)-(\d+)-", path)
+    match = re.match(r"saves/step-(\d{9}|[1-9]\d{9,17})/(\d+)-(\d+)-", path)
     return (int(match[1]), SequenceNumber(int(match[2]), int(match[3]))) if match else None
 
 

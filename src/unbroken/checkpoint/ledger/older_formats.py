@@ -22,6 +22,7 @@ import msgspec
 from msgspec.structs import replace
 
 from unbroken.checkpoint.ledger import changes as c
+from unbroken.checkpoint.ledger import older_hosts
 from unbroken.checkpoint.ledger.state import LedgerState, Retraction, Timeline, apply
 from unbroken.checkpoint.manifest import LARGEST_MANIFEST, Manifest, decode_manifest, manifest_path, step_of
 from unbroken.checkpoint.store import Store
@@ -32,7 +33,6 @@ from unbroken.events import Event, Failed, LaidOut, Saved, Started, describe_dou
 from unbroken.numerics.digests import digest
 
 _LARGEST = 1 << 30
-_STOP = Failed(0.0, "A later version of Unbroken has converted this run. Upgrade this host.", Refused.status, (0, 0))
 _UNREADABLE = msgspec.DecodeError, ValueError, RecursionError
 
 _Logs = dict[int, list[str]]
@@ -72,21 +72,10 @@ def read(store: Store, with_history: bool) -> LedgerState:
         state,
         highest_save=max(map(step_of, files), default=0) if kept or state.timelines else 0,
         keep=c.Keep(kept) if kept > KEPT else None,
+        hides_manifests=older_hosts.BARRIERS[0] in files,
         ending=_ending(store, "ending.json", state.timeline),
         failure=_ending(store, "failure.json", state.timeline),
     )
-
-
-def stop_older_coordinators(store: Store) -> None:
-    """Call this before a conversion. A frozen host of format 2 may wake, and would prune what the ledger has saved.
-
-    The ledger does not fence such a host, but it neither commits nor deletes while a finding stands. One about step 0
-    of timeline 0 stands on every timeline, and no real finding names that step.
-    """
-    data = msgspec.json.encode(_STOP)
-    for path in chain(["in-doubt.json"], (f"in-doubt.0.{version}.json" for version in count(1))):
-        if store.create(path, data) or store.get(path, _LARGEST) == data:
-            return
 
 
 # Timelines and findings.
@@ -131,7 +120,7 @@ def _doubts(store: Store, last_timeline: int) -> Iterator[c.Doubt]:
     for timeline in range(last_timeline + 1):
         for path in _versions(store, f"in-doubt{_suffix(timeline)}.json", f"in-doubt.{timeline}"):
             if store.get(path, _LARGEST) and (failure := _decode(store, path, Failed)).in_doubt:
-                if failure.in_doubt == _STOP.in_doubt:
+                if failure.in_doubt == older_hosts.FINDING.in_doubt:
                     continue
                 found = failure.message.rsplit(" Then resume with --", 1)[0]
                 found = found.removeprefix(describe_doubt(*failure.in_doubt))

@@ -66,6 +66,8 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
     """The later checkpoints that the run has gone back from, and may still return to. Oldest first."""
     highest_save: int = 0
     """The highest step that any timeline has saved."""
+    hides_manifests: bool = False
+    """Whether each `manifest.json` is only a copy, since a host of format 1 may delete it (older_hosts.py)."""
     aborted: tuple[c.Abort, ...] = ()
     """Only those beyond the newest checkpoint, since no other attempt can be committed anyway."""
     keep: c.Keep | None = None

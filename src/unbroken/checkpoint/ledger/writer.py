@@ -6,11 +6,10 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import Self
 
-from unbroken.checkpoint.ledger import entries
+from unbroken.checkpoint.ledger import entries, older_hosts
 from unbroken.checkpoint.ledger.changes import Change, Launch
 from unbroken.checkpoint.ledger.entries import BASE_EVERY, LARGEST, Entry, entry_path
 from unbroken.checkpoint.ledger.state import Head, LedgerState
-from unbroken.checkpoint.manifest import LARGEST_MANIFEST
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.checkpoint.store.base import Data
 from unbroken.errors import Superseded, WentBack
@@ -89,7 +88,7 @@ class Ledger:
                 return state
             number = state.head.number + 1
             if number == 1:
-                self._sync_older_checkpoint(state)
+                state = older_hosts.secure_manifests(self.store, state)
             has_base = number % BASE_EVERY == 0 or (number == 1 and state != LedgerState())
             entry = Entry(number, state.head.hash, changes, state if has_base else None)
             entry_hash, data = entries.seal(entry)
@@ -98,12 +97,6 @@ class Ledger:
                 self._remember(appended)
                 self._confirm(appended)
                 return appended
-
-    def _sync_older_checkpoint(self, state: LedgerState) -> None:
-        """In an older format, the newest manifest counted even before it was durable."""
-        for save in state.checkpoints[-1:]:
-            if save.checksum and (data := self.store.get(save.manifest, LARGEST_MANIFEST)):
-                self.store.create(save.manifest, data)
 
     def _create(self, entry: Entry, data: bytes) -> bool:
         """False if another writer's entry has taken that number."""

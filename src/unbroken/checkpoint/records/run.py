@@ -8,7 +8,7 @@ import msgspec
 
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.catalog import LARGEST_RECORD, RUN_RECORD, saved_steps
-from unbroken.checkpoint.ledger import older_formats
+from unbroken.checkpoint.ledger import older_hosts
 from unbroken.checkpoint.ledger.changes import End
 from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records import checked_json
@@ -120,7 +120,7 @@ def update_run_record(store: Store, preflight: PreflightResult) -> None:
         _refuse(list(job_differences(run.job, here)))
         job = msgspec.structs.replace(run.job, rates=run.job.rates | here.rates)
         if job.format < here.format:
-            older_formats.stop_older_coordinators(store)
+            older_hosts.stop_coordinators(store, job.format)
             job = msgspec.structs.replace(job, format=here.format, first_format=job.first_format or job.format)
         # `replay` trusts a record that this user wrote, so do not copy a path that someone else may have planted.
         store.put(_RUN, _encode(msgspec.structs.replace(run, job=job, file=preflight.file)))

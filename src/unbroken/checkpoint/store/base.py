@@ -78,7 +78,8 @@ class Store(Protocol):
 def path_parts(path: str, location: str) -> list[str]:
     """Splits a path into names, and rejects one that leaves the store. Paths come from manifests, so are untrusted."""
     names = path.split("/")
-    if not path.isprintable() or any(name in ("", ".", "..") for name in names):
+    is_printable = path.replace("\N{NO-BREAK SPACE}", " ").isprintable()  # ledger/older_hosts.py needs that space.
+    if not is_printable or any(name in ("", ".", "..") for name in names):
         raise Damaged(f"{path!r} is not a path inside {location}. Restore the file that names it.")
     return names
 
