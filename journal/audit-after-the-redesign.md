@@ -24,6 +24,7 @@ Each run had a new seed and four cores. The first row ran beside other work.
 |---|---|---|---|
 | 8053d20 | seeds 5101 to 5108, four on each store | 7 | Seed 5105 had an eviction after 2.24 s of 2, with two hosts lost in turn. It also had wrong bits, which a spot check found and put in doubt: two of the recorder's flips had cancelled, which makes a wrong gradient and not a wrong state. |
 | c3a41bd | seeds 5201 to 5204, on both stores | 5 | No wrong bit and no lost save. In 5203 on S3, three coordinators were lost in turn, and two evictions took 7.06 s and 6.07 s of 5. In 5201 on a directory, a failover evicted a healthy worker, while the recorder was starved for up to 0.44 s. 5204 on S3 was starved for longer, and has no verdict on times. |
+| c3a41bd | seeds 5205 to 5212, on both stores | 11 | No wrong bit and no lost save. 5211 and 5212 had late evictions around failovers on both stores, the worst after 3.76 s of 2. In 5208 on S3, a worker's process ended unkilled during a `--from-save`, and its host did not print two steps. |
 
 At first the checker did not know that an update which loses its witness is computed again, and called that a needless restore in three runs of the first row. The row has the verdicts of [the corrected checker](changed-tests.md).
 
