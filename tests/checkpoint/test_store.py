@@ -139,6 +139,23 @@ def test_a_variable_with_a_line_break_is_refused_by_name(s3: str, monkeypatch: p
         open_store(s3)
 
 
+def test_a_host_without_keys_is_told_that_profiles_are_not_read(s3: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+    monkeypatch.setenv("AWS_SKIP_SIGNATURE", "true")  # Or the client would look for the host's role.
+    with pytest.raises(StoreError, match=r"AccessDenied.*AWS_PROFILE.*export-credentials"):
+        open_store(s3).get("a")
+
+
+def test_a_large_object_goes_in_no_more_parts_than_s3_allows(s3: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("unbroken.checkpoint.store.s3._MULTIPART_ABOVE", 1 << 20)
+    monkeypatch.setattr("unbroken.checkpoint.store.s3._MAX_PARTS", 2)
+    store, data = S3Store(s3), secrets.token_bytes((16 << 20) + 1)
+    store.put("a", data)
+    assert store.get("a") == data
+    assert str(store._client().head("a")["e_tag"]).endswith('-2"')  # An ETag ends with the number of parts.
+
+
 def test_a_panic_of_the_s3_client_is_an_error_of_the_store(s3: str, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("AWS_ENDPOINT_URL", os.environ["AWS_ENDPOINT_URL"] + " ")
     with pytest.raises(StoreError, match="AWS_"):

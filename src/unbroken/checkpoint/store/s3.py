@@ -1,5 +1,6 @@
 """A store under a prefix of an S3 bucket, set up by the usual AWS_* variables."""
 
+import math
 import os
 import re
 import time
@@ -34,6 +35,7 @@ _PROBE_SECONDS = 0.5  # The timeout of the read that tells a full server from an
 _BYTES_PER_SILENCE = 8 << 20
 # S3 takes 5 GiB in one request. Smaller objects go in one, since a killed multipart upload leaves orphaned parts.
 _MULTIPART_ABOVE = 4 << 30
+_MIN_PART_BYTES, _MAX_PARTS = 5 << 20, 10_000  # The limits that S3 sets for a multipart upload.
 _SEGMENT = re.compile(r"(.+)-\d+\.jsonl")  # A part of a log (records/logs.py), after that log's name.
 
 
@@ -93,7 +95,8 @@ class S3Store:
                 except (BaseError, OSError):
                     if time.monotonic() - began > self._silence_seconds / 2:
                         raise
-            self._client(len(data)).put(path, data, use_multipart=multipart)
+            part_bytes = max(_MIN_PART_BYTES, math.ceil(len(data) / _MAX_PARTS))
+            self._client(len(data)).put(path, data, use_multipart=multipart, chunk_size=part_bytes)
             return True
 
     def _put_once(self, path: str, data: Data) -> None:
@@ -175,7 +178,7 @@ class S3Store:
             yield
         except (BaseError, OSError, ValueError) as error:
             # Not chained: a server's refusal can quote the request, with its key and token.
-            reason, advice = _reason(error), "check the server, the bucket, the AWS_* variables and this host's clock"
+            reason, advice = _reason(error), _general_advice()
             kind = NoRoom if re.search("Full|Quota", _code(error) or "") else StoreError
             # A full server may hold a write until it times out, or answer it with an error that names no cause.
             if verb == "write" and _is_vague(error) and self._answers_reads():
@@ -218,6 +221,15 @@ def _check_variables() -> None:
     for name, value in os.environ.items():
         if re.match(r"AWS_.*(KEY|TOKEN|REGION|ENDPOINT)", name) and not value.isprintable():
             raise Refused(f"{name} has a line break or another control character, as `echo` adds one. Remove it.")
+
+
+def _general_advice() -> str:
+    if "AWS_ACCESS_KEY_ID" in os.environ:
+        return "check the server, the bucket, the AWS_* variables and this host's clock"
+    return (
+        "check the server, the bucket and this host's role. AWS_ACCESS_KEY_ID is not set, and neither AWS_PROFILE nor "
+        "~/.aws is read: `aws configure export-credentials --format env` prints a profile's variables"
+    )
 
 
 def _is_vague(error: Exception) -> bool:
