@@ -51,6 +51,8 @@ class Answers(Record):
                 line for line in stream if line["event"]["event"] == "step" and line["event"]["time"] > stream[0]["t"]
             ):
                 step = line["event"]["step"]
+                if any(before < start < line["t"] for _, start in self.second_starts(line["pid"])):
+                    top = None  # Its earlier steps were those of the timeline that was given up.
                 if top is not None and not printed >= set(range(top + 1, step)):
                     struck = any(
                         line["host"] in f["nodes"] or f["how"] == "split" for f in self.during(before - 1, line["t"])

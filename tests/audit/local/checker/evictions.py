@@ -194,9 +194,16 @@ class Evictions(Record):
                 for line in self.of["layout"]
                 if worker in line["event"]["workers"] or name in str(line["event"]["workers"])
             )
+            is_of_an_earlier_launch = any(
+                born < rewound < t < start
+                for pid, stream in self.streams.items()
+                if stream and stream[0]["host"] == worker["host"]
+                for rewound, start in self.second_starts(pid)
+            )
             if (
                 t < self.ended(born)
                 and not ending
+                and not is_of_an_earlier_launch
                 and not any(
                     f["how"] in ("kill", "term", "hang") and self.hits(f, worker) for f in self.during(born - 60, t)
                 )

@@ -4,7 +4,7 @@ import json
 import math
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from pathlib import Path
 
 EXAMPLES, BATCH, MICRO_BATCH, LAYERS, EVAL_EVERY = 203, 24, 4, 7, 25  # As in jobs/counter.py.
@@ -141,6 +141,15 @@ class Record:
 
     def is_failing(self, t: float) -> bool:
         return any(start <= t <= end + 1 for start, end in self.failing)
+
+    def second_starts(self, pid: int) -> list[tuple[float, float]]:
+        """For each --from-save that a host outlived: its time, and that of the `started` event that it caused."""
+        starts = [line["t"] for line in self.streams[pid] if line["event"]["event"] == "started"]
+        return [
+            (rewind["t"], start)
+            for previous, start in pairwise(starts)
+            if (rewind := self.last("rewind", start)) and rewind["t"] > previous
+        ]
 
     def is_turned_away(self, pid: int) -> bool:
         """A host of an earlier leg or from before a --from-save, or one without its mount, may exit 2 with a message
