@@ -49,7 +49,7 @@ A scheduler of the job's own skips rule 1 too, if its code names no way from the
 
 PyTorch's optimizers keep their record, byte for byte. For the job's own code `format2.py` reads the old record, and the layer state shows that
 record, with its hash, until its next update. Such a checkpoint has no state for other layers' parameters, such as their counts of steps.
-Code may read those, so it would be unsafe to start them from nothing. The run therefore goes on with one optimizer for each layer, as it began. Rule 2 holds for it, but rule 1 is only checked on its first update, in the preflight.
+Code may read those, so it would be unsafe to start them from nothing. The run therefore goes on with one optimizer for each layer, as it began. Rule 2 holds for it, and rehearsals stand in for rule 1 (below).
 
 The fingerprint of such a job still has format 2's form, so that a resume can compare it. Where that cannot be reproduced, the resume is refused, and a fork takes the state.
 
@@ -82,9 +82,34 @@ For a model of 50 tiny layers and 291 tensors, in one process on a quiet AMD EPY
 
 The last three rows are the price of rule 1. It grows with the number of tensors and not with their size, and `per_layer` avoids it.
 
+## Gaps that were closed later
+
+An independent reader found four ways to escape the rules by accident.
+
+**Storage.** Every stand-in had the address 0, so code that drops duplicates by `data_ptr` kept one of them. To refuse that question would refuse common recipes.
+A stand-in now has an address of its own, and a storage that gives its device and size and refuses all else. A test compares every public attribute of a stand-in with a real tensor's.
+`isinstance(x, torch.FloatTensor)` cannot be intercepted, so code that names both is refused.
+
+**Sparse gradients.** No layer knows how many rows another's gradient has, so a stand-in cannot imitate one. The layer that has the sparse gradient refuses if the job's own code asks for its layout.
+PyTorch's optimizers may ask, so a wrapper around SparseAdam still trains.
+
+**The environment and settings.** They are compared before and after each update: those that change how PyTorch computes, and every other one that the code names a way to read. A list of all settings would never be complete.
+
+**Runs of format 2,** which have one optimizer for each layer.
+
+| option | why not |
+|---|---|
+| Demand `per_layer=True` at each such resume | It refuses Muon with AdamW, master weights and averages, which do no harm. |
+| Replay the whole model's updates on stand-ins up to the checkpoint | It takes 0.1 s for each step of the run, at every start. |
+| Track which parameter each value comes from | A norm over all matrices looks like Muon's own if no layer has two. |
+| Twins in the spot checks, as 11de66a had | They are samples, and missed an effect that goes by position. |
+
+Instead, each operator that a real update calls must also be called, from the same place in the job's code, within the first 256 updates of the whole model under the guard.
+That rehearsal runs only when a new call turns up, and only as far as needed, which is usually one update. If it never makes the call, the run is refused before that step counts, and resumes with `per_layer=True`.
+One of our nine stored runs of 11de66a turned out to differ from the plain loop: from update 110 it shrinks "the first parameter", which 11de66a did to each layer's. It is now refused so.
+
 ## What remains
 
-- Code that sets out to can still tell a stand-in by its storage.
-- A stand-in's gradient is always dense. SparseAdam is not shown those gradients, and the job's own code takes its dense branch for them.
-- Under a dispatch mode, a few of PyTorch's composite operators choose another algorithm. That is the same on every worker, but might differ from 11de66a's bits. None of the recipes tried does.
-- The environment and PyTorch's settings are trusted. A count that is kept there is left to the spot checks.
+- Code that sets out to hide can: in a logger's attributes, for example.
+- Under a dispatch mode, a few of PyTorch's composite operators choose another algorithm. That changes only the rounding, alike on every worker. No recipe that was tried gets other bits than from 11de66a.
+- A run of format 2 keeps the meaning that it began with where a layer's own optimizer calls nothing that the whole model's would not. So a factor of `1 / len(parameters)` that 11de66a's trials missed stays each layer's own.

@@ -31,6 +31,7 @@ It still misses the files in the table below, which `data_files` can name.
 **An optimizer could escape the seal by accident (tried).** A hook that clips by the norm of all gradients on one device, or of each device's gradients, sees only one layer's, since the stand-ins are on `meta`.
 It trained with status 0 and no warning. An optimizer that keeps a count or its momentum in the result of `functools.cache` trained until a spot check failed. 11de66a refused all four jobs before step 1.
 Stand-ins now name the real device, and such a cache is refused. The reader's four jobs are refused again (tried).
+The seal's further gaps were [closed later](sealed-update.md#gaps-that-were-closed-later): storages, sparse gradients, the environment and runs of format 2. So was [a mean for one size of batch](bugs/mean-for-one-size-of-batch.md).
 
 ## Further limits that could give a wrong answer or lose a save
 
@@ -38,10 +39,6 @@ The design's list of what may remain has none of these.
 
 | limit | effect | new since 11de66a? |
 |---|---|---|
-| An optimizer's own code tells a stand-in by its storage. | Wrong weights in silence, if it then clips only the others. | **Yes.** It was refused. |
-| An update keeps state in the environment or a setting of PyTorch. | Other bits after a resume, unless a spot check sees it. | **Yes** for state that acts within 100 updates, which was refused. |
-| A stand-in's gradient is always dense, and a few composite operators choose another algorithm under the guard. | An own optimizer may differ from the plain loop. No job is known to. | Yes. |
-| A run that 11de66a began with an own optimizer is checked for effects across layers only at its first update. | Wrong weights, if such an effect begins later. | **Yes.** Its spot checks looked for that too. |
 | A data file is read in C by a path that the data set does not hold, or only for rare examples. Or it lies in an installed package or under `/usr/share`, or is a cache that the data set writes. Or `job()` reads a single number from a file. | An edit goes unnoticed. | No in a live run. **Yes** at a resume: a start loaded earlier epochs again for up to 5 minutes, and now does for 1 s. |
 | A block or file is edited before its first use. | The bits of a run that began with the edit. | No. |
 | A machine errs in adding a gradient to its own sum, or in rounding a total, on any number of machines. | Wrong weights, in silence. | No. |

@@ -8,18 +8,28 @@ import pytest
 from tests.device.test_arithmetic import needs_avx2
 from tests.golden.record_own_optimizers import ARCHIVE, CASES, LATER_STEPS, last_hashes, train
 from tests.golden.test_golden import extracted
-from tests.support.harness import unbroken
+from tests.support.harness import JOBS, sets, unbroken
 
 pytestmark = needs_avx2
-INCOMPLETE = "hook-of-a-scheduler"
+INCOMPLETE, ACROSS = "hook-of-a-scheduler", "records"
 
 
-@pytest.mark.parametrize("case", [case for case in CASES if case != INCOMPLETE])
+@pytest.mark.parametrize("case", [case for case in CASES if case not in (INCOMPLETE, ACROSS)])
 def test_it_resumes_twice(case: str, tmp_path: Path) -> None:
     directory = extracted(ARCHIVE, case, tmp_path)
     first, second = (train("run", case, directory, "--workers", 1, more=more) for more in (2, 7))
     assert last_hashes(first) + last_hashes(second) == json.loads((tmp_path / f"{case}.json").read_text())
     unbroken("verify", directory)
+
+
+def test_a_late_effect_across_layers_is_refused_and_resumes_with_per_layer(tmp_path: Path) -> None:
+    """From update 110 on, the job shrinks its first parameter. The old version did that to each layer's first."""
+    directory, (_, arguments, saved) = extracted(ARCHIVE, ACROSS, tmp_path), CASES[ACROSS]
+    refused = train("run", ACROSS, directory, "--workers", 1, status=2)
+    assert "`per_layer=True` in the Job, and resume" in refused.errors and not refused.all("step")
+    job = JOBS / "exact" / "held.py", *sets(**arguments, steps=saved + LATER_STEPS, per_layer=True)
+    resumed = unbroken("run", *job, "--dir", directory, "--arithmetic", "portable", "--json", "--workers", 1)
+    assert last_hashes(resumed) == json.loads((tmp_path / f"{ACROSS}.json").read_text())
 
 
 def test_a_checkpoint_that_may_lack_state_is_refused_and_can_be_forked(tmp_path: Path) -> None:

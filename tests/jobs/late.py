@@ -1,6 +1,7 @@
 """A small job that passes the preflight, and goes wrong in a chosen way once it has reached the step `start`."""
 
 import io
+import logging
 import os
 from functools import partial
 
@@ -95,10 +96,11 @@ class Secretive(torch.optim.SGD):
 
 
 class Hiding(torch.optim.SGD):
-    """It counts its updates in the environment, where only a spot check can notice."""
+    """It counts its updates in a logger, where only a spot check can notice."""
 
     def step(self) -> None:
-        os.environ[str(id(self))] = tally = os.environ.get(str(id(self)), "") + "|"
+        logger = logging.getLogger(str(id(self)))
+        logger.tally = tally = getattr(logger, "tally", "") + "|"
         for parameter in self.param_groups[0]["params"] if len(tally) > 120 else ():
             parameter.grad.mul_(0.5)
         super().step()

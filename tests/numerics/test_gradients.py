@@ -32,6 +32,11 @@ def test_a_gradient_that_turns_sparse_later_stops_the_run_unless_the_optimizer_c
     assert_plain(dataclasses.replace(job, optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=0.1)))
 
 
+def test_an_optimizer_that_looks_for_sparse_gradients_needs_per_layer() -> None:
+    with pytest.raises(Refused, match=r"looks for sparse gradients.*per_layer=True"):
+        train(dataclasses.replace(load("subtle", case="sparse rows"), per_layer=False))
+
+
 def test_workers_spot_checks_and_replay_keep_a_gradient_sparse_too(tmp_path: Path) -> None:
     job = path("subtle"), *sets(case="sparse rows", steps=20), "--json"
     run = unbroken("run", *job, "--dir", tmp_path, "--workers", 2, "--max-stages", 1)

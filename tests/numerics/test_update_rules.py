@@ -5,9 +5,12 @@ import datetime
 import functools
 import logging
 import math
+import os
 import re
 import threading
 import time
+import warnings
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -25,12 +28,13 @@ from tests.numerics.test_meaning import assert_plain
 from tests.support.harness import sets, unbroken
 from tests.support.inprocess import load, path, planned, train
 from tests.support.preflight import outcomes
-from tests.support.updates import is_exact
+from tests.support.updates import is_exact, saved
 from unbroken.errors import Refused
 from unbroken.numerics import reference
 from unbroken.numerics.model import empty_model
 from unbroken.numerics.planned_optimizer import plan_of
 from unbroken.numerics.update import frozen
+from unbroken.numerics.update.guard import guarded
 
 LOSSES: list[float] = []
 TABLE = torch.ones(100_000)
@@ -215,6 +219,138 @@ def test_clipping_within_pytorch_s_groups_by_device_is_refused() -> None:
     with pytest.raises(Refused, match="values of"):
         train(planned(hooked(clip)))
     assert is_exact(lambda: hooked(shrink), 4)
+
+
+def answer(tensor: Tensor, name: str) -> object:
+    """The attribute, or the method's result, as far as code could branch on it."""
+    try:
+        with guarded(), warnings.catch_warnings(action="ignore"):
+            found = getattr(tensor, name)
+            found = found() if callable(found) else found
+    except (TypeError, RuntimeError, ValueError, AttributeError, AssertionError):
+        return "raises"
+    return found if isinstance(found, int | str | torch.Size | torch.device | torch.layout | torch.dtype) else "object"
+
+
+def test_no_attribute_of_a_tensor_tells_a_stand_in() -> None:
+    differing = []
+    for name in (name for name in dir(Tensor) if not name.startswith("_") and not name.endswith("data_ptr")):
+        with suppress(Refused):
+            if answer(torch.ones(2, 2), name) not in ("raises", answer(torch.ones(2, 2, device="meta"), name)):
+                differing.append(name)
+    assert differing == []
+
+
+@pytest.mark.parametrize(
+    "key",
+    [
+        lambda weight: weight.data_ptr(),
+        lambda weight: weight.untyped_storage(),
+        lambda weight: (weight.untyped_storage().device, weight.untyped_storage().data_ptr()),
+    ],
+)
+def test_code_may_tell_parameters_apart_by_their_memory(key: Any) -> None:
+    def shrink(weights: list[Tensor]) -> None:
+        distinct = {key(weight): weight for weight in [*weights, *(weight.detach() for weight in weights)]}
+        for place, weight in enumerate(distinct.values()):
+            weight.mul_(1 - 0.1 * place / len(distinct))
+
+    assert is_exact(lambda: hooked(shrink), 3)
+
+
+@pytest.mark.parametrize(
+    "is_chosen",
+    [
+        lambda weight: weight.data_ptr(),
+        lambda weight: weight.untyped_storage().device.type == "cpu",
+        lambda weight: weight.type() == "torch.FloatTensor",
+        lambda weight: isinstance(weight, torch.FloatTensor),
+    ],
+)
+def test_clipping_only_the_parameters_with_memory_is_refused(is_chosen: Any) -> None:
+    def clip(weights: list[Tensor]) -> None:
+        torch.nn.utils.clip_grad_norm_(list(filter(is_chosen, weights)), 0.01)
+
+    with pytest.raises(Refused, match="per_layer=True"):
+        planned(hooked(clip))
+
+
+def count_in_the_environment(_: object) -> None:
+    os.environ["UPDATES"] += "|"
+
+
+def toggle_a_backend(_: object) -> None:
+    torch.backends.cudnn.benchmark = not torch.backends.cudnn.benchmark
+
+
+def toggle_a_switch(_: object) -> None:
+    torch.set_warn_always(not torch.is_warn_always_enabled())
+
+
+def count_in_a_library(_: object) -> None:
+    math.updates += 1
+
+
+@pytest.mark.parametrize("change", [count_in_the_environment, toggle_a_backend, toggle_a_switch, count_in_a_library])
+def test_state_in_the_process_is_refused(change: Any, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("UPDATES", "")
+    monkeypatch.setattr(math, "updates", 0, raising=False)
+    monkeypatch.setattr(torch.backends.cudnn, "benchmark", False)
+    for job in (hooked(change), replace(load("recipes"), learning_rate=lambda step: change(step) or 0.01)):
+        with pytest.raises(Refused, match=r"it changes .* for the whole process"):
+            hashes(empty_model(job), 0, 1)
+    torch.set_warn_always(False)
+
+
+def test_an_update_may_read_the_environment_and_put_a_setting_back() -> None:
+    def shrink(weights: list[Tensor]) -> None:
+        usual = torch.get_default_dtype()
+        torch.set_default_dtype(torch.float64)
+        for weight in weights:
+            weight.detach().mul_(float(os.environ.get("SHRINK", 0.9)))
+        torch.set_default_dtype(usual)
+
+    assert is_exact(lambda: hooked(shrink), 3)
+
+
+def acting_from(first: int, act: Any) -> Any:
+    def optimizer(named: Any) -> SGD:
+        def hook(made: SGD, *_: object) -> None:
+            made.updates += 1
+            if made.updates >= first:
+                act([weight for weight in made.param_groups[0]["params"] if weight.ndim == 2])
+
+        (made := SGD(named, 0.001)).register_step_pre_hook(hook)
+        made.updates = 0
+        return made
+
+    return replace(load("recipes", steps=300), optimizer=optimizer)
+
+
+@pytest.mark.parametrize(
+    ("first", "act", "refusal"),
+    [
+        (6, lambda matrices: [matrix.grad.mul_(0.5) for matrix in matrices], ""),
+        (6, lambda matrices: torch.nn.utils.clip_grad_norm_(matrices, 0.01), "values of"),
+        (12, lambda matrices: torch.nn.utils.clip_grad_norm_(matrices, 0.01), "at step 12, .*per_layer=True"),
+    ],
+)
+def test_a_run_with_an_optimizer_for_each_layer_is_checked_across_layers_at_every_update(
+    first: int, act: Any, refusal: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Such is a run that format 2 began. No layer has two matrices, so none sees the common norm by itself."""
+    monkeypatch.setattr("unbroken.numerics.update.rehearsal._MOST_UPDATES", 8)
+    job = acting_from(first, act)
+    hashes(begun := empty_model(replace(job, per_layer=True)), 0, 2)
+    reference.build_whole(resumed := empty_model(planned(job)))
+    for name, state in saved(begun).items():
+        resumed.layer_states[name].load(state)
+    assert hashes(resumed, 2, first - 1) == hashes(begun, 2, first - 1)
+    if refusal:
+        with pytest.raises(Refused, match=refusal):
+            hashes(resumed, first - 1, first)
+    else:
+        assert hashes(resumed, first - 1, 12) == hashes(begun, first - 1, 12)
 
 
 def test_compiled_code_needs_per_layer() -> None:

@@ -47,6 +47,10 @@ MEANS: dict[str, Callable[[Tensor, Tensor], Any]] = {
     "by hand": lambda o, t: (tokens(o, t, reduction="sum") / t.numel(), t.numel()),
     "squares": lambda o, t: (mse_loss(o[..., 0], t.float()), len(t)),
     "batchmean": lambda o, t: (kl_div(o.log_softmax(-1), torch.full_like(o, 0.2), reduction="batchmean"), len(t)),
+    "a fixed shape": lambda o, t: (tokens(o.view(4, 6, 5), t), 24),
+    "a fixed shape, by hand": lambda o, t: (tokens(o.view(4, 6, 5), t, reduction="sum") / (t >= 0).sum(), t.numel()),
+    "fixed rows": lambda o, t: (tokens(o[:4], t[:4]), len(t)),
+    "fixed labels": lambda o, t: (cross_entropy(o[:, 0], torch.arange(4), reduction="none").mean(), len(t)),
     "bfloat16": lambda o, t: (tokens(o.bfloat16(), t), t.numel()),
 }
 RIGHT: dict[str, Callable[[Tensor, Tensor], Any]] = {
@@ -62,6 +66,8 @@ RIGHT: dict[str, Callable[[Tensor, Tensor], Any]] = {
     "a large constant": lambda o, t: (tokens(o, t, reduction="sum") + 1e4, t.numel()),
     "a fixed shape": lambda o, t: (tokens(o.view(4, 6, 5), t, reduction="sum"), 24),
     "fixed rows": lambda o, t: (tokens(o[:4], t[:4], reduction="sum"), len(t)),
+    "a fixed shape, multiplied back": lambda o, t: (tokens(o.view(4, 6, 5), t) * (t >= 0).sum(), t.numel()),
+    "a fixed shape, and each example's mean": lambda o, t: (o.view(4, 30).square().mean(1).sum(), len(t)),
     "nothing to learn": lambda o, t: (o.sum() * 0, len(t)),
 }
 

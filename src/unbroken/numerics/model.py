@@ -27,6 +27,7 @@ from unbroken.numerics.update.building import NO_PARAMETERS, naming
 from unbroken.numerics.update.frozen import Frozen
 from unbroken.numerics.update.reach import Reach
 from unbroken.numerics.update.sealed import SealedUpdate
+from unbroken.numerics.update.surroundings import Surroundings
 from unbroken.torch_private import hook_numbers, is_persistent, remove_hooks, restart_variant_count
 
 
@@ -77,7 +78,7 @@ class Model:
         self._ties = tie_names(job)
         with naming("learning_rate"):
             (reach := Reach({"learning_rate": job.learning_rate})).refuse_what_is_outside()
-        self._rate_reach = Frozen(reach)
+        self._rate_reach, self._rate_surroundings = Frozen(reach), Surroundings(reach)
 
     @cached_property
     def order(self) -> DataOrder:
@@ -144,7 +145,7 @@ class Model:
     @contextmanager
     def calling_learning_rate(self) -> Iterator[None]:
         """Wraps calls of `learning_rate`. Nothing that it can reach may change, in it or between two calls."""
-        with naming("learning_rate"):
+        with naming("learning_rate"), self._rate_surroundings.unchanged():
             self._rate_reach.check()
             yield
             self._rate_reach.check()

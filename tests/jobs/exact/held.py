@@ -238,8 +238,8 @@ OPTIMIZERS: dict[str, Callable[[Weights], optim.Optimizer]] = {
 }
 
 
-def job(optimizer: str, steps: int = 122, tied: bool = False) -> Job:
+def job(optimizer: str, steps: int = 122, tied: bool = False, per_layer: bool = False) -> Job:
     make = OPTIMIZERS[optimizer]
     return dataclasses.replace(
-        recipes.job(steps=steps, tied=tied), optimizer=lambda named: make(recipes.unnamed(named))
+        recipes.job(steps=steps, tied=tied), optimizer=lambda named: make(recipes.unnamed(named)), per_layer=per_layer
     )

@@ -382,7 +382,7 @@ def two_outputs(dtype: torch.dtype, use: Callable[[Tensor], Tensor]) -> dict[str
 
 EVALUATED = {"eval_dataset": examples()[:8], "eval_every": 1}
 LONGER = {"eval_dataset": [(x.repeat(9, 1), y.repeat(9, 1)) for x, y in examples()[:8]], "eval_every": 1}
-LAZY = {"optimizer": lambda named: Lazy([p for _, p in named], lr=0.1)}
+LAZY = {"optimizer": lambda named: Lazy([p for _, p in named], lr=0.1), "per_layer": True}
 TRAINED: dict[str, dict[str, Any]] = {
     "a batch that requires a gradient": {"layers": [Checkpointed] * 2 + [Layer], "collate": collate_with_gradient},
     "sparse rows": {"layers": [partial(Table, elements=False), Layer], **LAZY},

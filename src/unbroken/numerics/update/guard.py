@@ -105,11 +105,11 @@ class Guard(TorchDispatchMode):
 def guarded(allows_draws: bool = False, notes_writes: bool = False, disguises: bool = True) -> Iterator[Guard]:
     """Code that gets the same seed in every layer, as a scheduler does, may draw numbers.
 
-    Code that never asks where a tensor is runs faster without `disguises`.
+    Code that names none of the `QUESTIONS` runs faster without `disguises`.
     """
     guard, generators = Guard(allows_draws, notes_writes), _generators()
     try:
-        with fusing_on_meta(), Disguise() if disguises else nullcontext(), guard:
+        with fusing_on_meta(), Disguise(guard.refuse) if disguises else nullcontext(), guard:
             yield guard
         if not allows_draws and _generators() != generators:
             guard.refuse(f"it draws random numbers, {_DRAWS}")

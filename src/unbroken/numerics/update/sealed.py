@@ -4,6 +4,8 @@ import inspect
 import math
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, nullcontext
+from functools import partial
+from itertools import count
 from typing import Any
 
 import torch
@@ -23,7 +25,9 @@ from unbroken.numerics.update.frozen import Frozen
 from unbroken.numerics.update.graph import Graph
 from unbroken.numerics.update.guard import PER_LAYER, READS, guarded
 from unbroken.numerics.update.reach import Reach, Unsealed
+from unbroken.numerics.update.rehearsal import CallNotes, Rehearsals
 from unbroken.numerics.update.stock_state import StockState, other_optimizer
+from unbroken.numerics.update.surroundings import Surroundings
 from unbroken.torch_private import (
     GROUPING,
     global_step_hooks,
@@ -57,6 +61,8 @@ class SealedUpdate:
         self._job, self._calls, self._weights, self._plan = job, calls, weights, plan_of(job)
         self._as_given = {p: (dict(vars(p)), hook_numbers(p), p.requires_grad) for p in own.values()}
         self._subject = f"The optimizer of {describe_state(name)}"
+        self._rehearsals: Rehearsals | None = None
+        self._call_notes: CallNotes | None = None
         with self.naming():
             self._build(with_stand_ins=is_guarded or not self._plan.is_alike)
             self._seal(is_guarded)
@@ -83,7 +89,7 @@ class SealedUpdate:
 
     def step(self, number: int, rate: float | None, without_gradient: Collection[str]) -> None:
         """The update of one step. Call it once the own gradients are set. `without_gradient` is for the whole model."""
-        with self.naming(f"at step {number}, "):
+        with self.naming(f"at step {number}, "), self._surroundings.unchanged():
             self.check_frozen()
             hooks = self._hook_numbers()
             for name, parameter in self._stand_ins.items():
@@ -105,6 +111,8 @@ class SealedUpdate:
             self.check_frozen()
             if self.graph:
                 self.graph.note_changes()
+            if self._rehearsals:
+                self._rehearsals.check(partial(self._rehearse, rate))
 
     def step_schedulers(self, number: int) -> None:
         """Call it after the update of this step."""
@@ -158,6 +166,9 @@ class SealedUpdate:
 
         Call it before the first update or load.
         """
+        if self.is_guarded:
+            self._rehearsals = Rehearsals(outermost=__name__)
+            self._call_notes = self._rehearsals.real
         with self.naming():
             if self._plan.is_alike:
                 for parameter, (attributes, hooks, requires_grad) in self._as_given.items():
@@ -209,7 +220,7 @@ class SealedUpdate:
         self.graph: Graph | None = None
         if self.built.has_stock_optimizers and not self.runs_job_code:
             functions.refuse_what_is_outside()
-            self._frozen = Frozen(functions)
+            self._frozen, self._surroundings = Frozen(functions), Surroundings(functions)
         else:
             self._seal_graph()
 
@@ -222,6 +233,11 @@ class SealedUpdate:
         reach.refuse_what_is_outside()
         if self._stand_ins and ("compile" in reach.names or any(map(is_compiled, reach.things.values()))):
             raise Unsealed(f"it uses compiled code, which cannot be watched for reads of other layers. {PER_LAYER}")
+        if self._stand_ins and id(isinstance) in reach.things and any(map(_is_legacy_type, reach.things.values())):
+            raise Unsealed(
+                "it may test for a type such as `torch.FloatTensor`, which no stand-in for another layer's tensor "
+                f"has. Use `dtype` and `torch.tensor` instead. {PER_LAYER}"
+            )
         functions = (thing.__name__ for thing in reach.things.values() if inspect.isfunction(thing))
         self._groups_by_device = GROUPING in {*reach.names, *functions}
         outside = Reach(
@@ -231,6 +247,7 @@ class SealedUpdate:
         made = reach.held_by(own_roots, outside.things | outside.only_read)
         self.graph = graph = Graph(reach, made, self._weights, f"{EXTRA}{self.name}.")
         self._frozen = Frozen(reach, [thing for key, thing in reach.things.items() if key not in graph.saved])
+        self._surroundings = Surroundings(reach)
 
     def _refuse_foreign_values(self) -> None:
         """The guard is off in a pass, and in an update by audited classes. So those must find no stand-in."""
@@ -249,6 +266,8 @@ class SealedUpdate:
     @contextmanager
     def _guard(self, allows_draws: bool = False) -> Iterator[None]:
         with ExitStack() as stack:
+            if self._call_notes:
+                stack.enter_context(self._call_notes)
             if self._stand_ins:
                 asks = self.reach.computes_names or not self.reach.names.isdisjoint(QUESTIONS)
                 stack.enter_context(guarded(allows_draws, disguises=asks))
@@ -319,12 +338,33 @@ class SealedUpdate:
                     "with other groups, whose rate would never change. Let `optimizer` return a list of them."
                 )
 
+    def _rehearse(self, rate: float | None, notes: CallNotes) -> Iterator[None]:
+        """Makes the whole model's updates from the first on, with copies of this layer state's parameters."""
+        own = {}
+        for name, parameter in self.own.items():
+            own[name] = nn.Parameter.__new__(type(parameter), parameter.detach().clone())
+            vars(own[name]).update(self.marks_of(parameter))
+        whole = SealedUpdate(self._job, self._calls, self.name, own, own)
+        whole._call_notes = notes
+        lazy = [one for one in whole.built.all_optimizers() if isinstance(one, SparseAdam)]
+        sparse = {parameter for one in lazy for group in one.param_groups for parameter in group["params"]}
+        for number in count(1):
+            for parameter in own.values():
+                ones = torch.ones_like(parameter)
+                parameter.grad = ones.to_sparse(1) if parameter in sparse else ones
+            whole.step(number, rate, without_gradient=())
+            yield
+
     def _hook_numbers(self) -> list[set[int]]:
         return [hook_numbers(parameter) for parameter in self.own.values()] if self.runs_job_code else []
 
 
 def _gradient_like(parameter: Tensor) -> Tensor:
     return torch.empty_strided(parameter.shape, parameter.stride(), dtype=parameter.dtype, device="meta")
+
+
+def _is_legacy_type(thing: object) -> bool:
+    return type(thing) is type(torch.FloatTensor)
 
 
 def _function_of(method: object) -> object:

@@ -15,10 +15,11 @@ from unbroken.numerics.batches import data_order, load_batch
 from unbroken.numerics.digests import NOTES
 from unbroken.numerics.model import Model
 from unbroken.numerics.outputs import checked_loss
+from unbroken.numerics.process_settings import modes, process_settings
 from unbroken.numerics.state import EXTRA, State, hashing
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight.profiling.passes import build_layer, forward_second_micro_batch
-from unbroken.torch_private import active_modes, tracks_statistics, tree_leaves, tree_map_only
+from unbroken.torch_private import tracks_statistics, tree_leaves, tree_map_only
 
 _LOSS_CALLS, _LOSS_SECONDS = 1024, 0.1
 """The loss is called this often, or for this long, to see whether it counts its calls."""
@@ -135,32 +136,9 @@ def _check_count(model: Model, index: int, inputs: Tensors) -> None:
         print(_COUNT_IS_CONSTANT, file=sys.stderr, flush=True)
 
 
-def process_settings() -> dict[str, object]:
-    """The settings of the whole process that change how a layer computes, by their names in a message."""
-    precision = torch.backends.mkldnn.matmul.fp32_precision  # type: ignore[attr-defined]
-    return {
-        "the default dtype": torch.get_default_dtype(),
-        "the number of threads": torch.get_num_threads(),
-        "the precision of matmul": "ieee" if precision == "none" else precision,  # Set and put back, it is "ieee".
-        "the use of oneDNN": torch.backends.mkldnn.enabled,
-        "the use of deterministic algorithms": torch.are_deterministic_algorithms_enabled(),
-        "the choice of attention kernels": torch.backends.cuda.flash_sdp_enabled(),
-        "the flushing of denormal numbers": sys.float_info.min / 2 == 0,
-    } | _modes()
-
-
-def _modes() -> dict[str, bool]:
-    """Whether each mode that is meant for a `with` block is on. Modes belong to a thread, and some keep a cache."""
-    return {
-        "autocast": torch.is_autocast_enabled("cpu") or torch.is_autocast_enabled("cuda"),
-        "the recording of gradients": not torch.is_grad_enabled(),
-        "inference mode": torch.is_inference_mode_enabled(),
-    } | active_modes()
-
-
 def check_no_modes() -> None:
     """Refuses a job file that left a mode on while it loaded."""
-    for name in (name for name, on in _modes().items() if on):
+    for name in (name for name, on in modes().items() if on):
         raise Refused(
             f"The job cannot be made exact: its file changes {name} and leaves it changed. Such a mode belongs to one "
             "thread, and may keep state from step to step, as autocast keeps its copies of the weights. Use it in a "
@@ -174,5 +152,5 @@ def check_settings_unchanged(model: Model, index: int, initial: dict[str, object
         raise Refused(
             f"{model.name(index)} cannot be made exact: it changes {name} for the whole process, so other layers "
             "would compute differently on its workers. Change it only within a `with` block"
-            + ("." if name in _modes() else ", or as the job file loads.")
+            + ("." if name in modes() else ", or as the job file loads.")
         )

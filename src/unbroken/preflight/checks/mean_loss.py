@@ -2,6 +2,8 @@
 
 The loss is given every row twice. A sum then doubles, and each row keeps its gradient. A mean stays the same, and each
 row gets half of its gradient. Only that exact pattern is refused, so weights, masks and terms across examples pass.
+
+A loss that takes only one size of batch cannot be tried so. It is refused if it averages, and does not multiply back.
 """
 
 import math
@@ -35,21 +37,35 @@ class _Result(NamedTuple):
     """Of the tensors that have rows. The first dimension numbers the copies of the rows."""
 
 
-class _Factors(TorchFunctionMode):
-    """Notes the numbers by which tensors are multiplied."""
+class _Operations(TorchFunctionMode):
+    """Notes how the tensors that have a gradient are scaled and averaged."""
 
     def __init__(self) -> None:
         super().__init__()
-        self.found: set[float] = set()
+        self.factors: set[float] = set()
+        """The numbers by which they are multiplied. A division counts as the reciprocal."""
+        self.averages_rows = False
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if "mul" in getattr(func, "__name__", ""):
-            self.found.update(argument for argument in args if isinstance(argument, int | float))
-        return func(*args, **(kwargs or {}))
+        name, kwargs = getattr(func, "__name__", ""), kwargs or {}
+        result = func(*args, **kwargs)
+        if isinstance(result, Tensor) and result.requires_grad:
+            numbers = [float(argument) for argument in args if _is_number(argument)]
+            if "mul" in name:
+                self.factors.update(numbers)
+            elif "div" in name:
+                self.factors.update(1 / number for number in numbers if number)
+            elif name in ("mean", "nanmean"):
+                self.averages_rows |= result.shape[:1] != args[0].shape[:1]
+            self.averages_rows |= kwargs.get("reduction") in ("mean", "batchmean")
+        return result
+
+    def has_factor(self, *wanted: float) -> bool:
+        return any(math.isclose(factor, one, rel_tol=1e-3) for factor in self.factors for one in wanted)
 
 
 def check_loss_is_a_sum(model: Model, index: int, inputs: Tensors) -> None:
-    """`index` is the last layer's. A loss that cannot take repeated rows raises, and so gets no verdict."""
+    """`index` is the last layer's."""
     layer, loss = model.layers[index], model.job.loss
     with suppress(JobFailed):
         batch = load_batch(model, model.order, 1, 0)
@@ -75,7 +91,11 @@ def _count_beside_a_mean(model: Model, loss: _Loss, output: Any, target: Any, ex
     once = run(copies=1, with_gradients=False)
     if once.items in (0, 1):  # With the count 1, a step is the average of the micro-batches' means.
         return 0
-    twice = run(copies=2, with_gradients=False)
+    try:
+        twice = run(copies=2, with_gradients=False)
+    except JobFailed:
+        _refuse_averaging(run, once.items, examples)
+        return 0
     if not math.isclose(twice.loss, once.loss, rel_tol=_TOLERANCE):
         return 0
     counts_rows = math.isclose(twice.items, 2 * once.items, rel_tol=_TOLERANCE)
@@ -83,14 +103,32 @@ def _count_beside_a_mean(model: Model, loss: _Loss, output: Any, target: Any, ex
     shapes = [leaf.shape for leaf in tree_leaves(output) if _has_rows(leaf)]
     is_constant = once.items == examples and all(shape[0] == examples not in shape[1:] for shape in shapes)
     if not counts_rows and is_constant:
-        with _Factors() as factors:
-            run(copies=1, with_gradients=False)
-        is_constant = once.items not in factors.found  # `mean * 4, 4` is a sum.
+        is_constant = not _operations(run).has_factor(once.items)  # `mean * 4, 4` is a sum.
     if not (counts_rows or is_constant):
         return 0
     whole, halves = (run(copies=copies, with_gradients=True).gradients for copies in (1, 2))
+    if not any(half[1].any() for half in halves):  # It has cut the second copy off.
+        _refuse_averaging(run, once.items, examples)
     error = math.hypot(*(_norm(2 * half - full) for full, half in zip(whole, halves, strict=True)))
     return once.items if error < _TOLERANCE * math.hypot(*map(_norm, whole)) else 0
+
+
+def _refuse_averaging(run: Callable[..., _Result], count: float, examples: int) -> None:
+    found = _operations(run)
+    sizes = {count, examples} - {1}
+    if (found.averages_rows or found.has_factor(*(1 / size for size in sizes))) and not found.has_factor(*sizes):
+        raise Refused(
+            f"The loss probably returns a mean beside the count {count:g}: it averages, and it takes only one size of "
+            "batch, so no trial can tell. A step divides by the count, so a mean would be divided twice. Return the "
+            'sum, as with reduction="sum" or `mean * count`. If it is a sum already, let it take any number of rows.'
+        )
+
+
+def _operations(run: Callable[..., _Result]) -> _Operations:
+    found = _Operations()
+    with found:
+        run(copies=1, with_gradients=True)
+    return found
 
 
 def _run(model: Model, loss: _Loss, output: Any, target: Any, copies: int, with_gradients: bool) -> _Result:
@@ -113,6 +151,12 @@ def _run(model: Model, loss: _Loss, output: Any, target: Any, copies: int, with_
             raise ValueError from error
         gradients = torch.autograd.grad(value, leaves, materialize_grads=True) if leaves else ()
         return _Result(value.item(), count, [gradient.reshape(copies, -1) for gradient in gradients])
+
+
+def _is_number(value: object) -> bool:
+    if isinstance(value, Tensor):
+        return value.numel() == 1 and not (value.requires_grad or value.is_complex())
+    return isinstance(value, int | float)
 
 
 def _has_rows(value: object) -> bool:

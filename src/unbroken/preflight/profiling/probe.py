@@ -17,6 +17,7 @@ from unbroken.numerics.miniatures import corner_values
 from unbroken.numerics.model import Model
 from unbroken.numerics.optimizer_plan import ParameterSpec
 from unbroken.numerics.planned_optimizer import plan_of
+from unbroken.numerics.process_settings import process_settings
 from unbroken.numerics.state import SCALARS
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight import model_library
@@ -108,7 +109,7 @@ def probe_layer(
 def _probe(
     model: Model, index: int, inputs: Tensors, second_inputs: Tensors, earlier: Sequence[LayerProbe]
 ) -> tuple[LayerProbe, Activations]:
-    settings = checks.process_settings()
+    settings = process_settings()
     build_layer(model, index)
     model_record = model_library.examine(model) if index == 0 else b""
     signature = _signature(model, index, inputs)
