@@ -51,7 +51,7 @@ In a pipeline's first and last stage, a worker has one neighbour, and could neve
 
 We had written that replicas compare every sum. An independent audit showed that they compare only copies: one worker adds up each slice, and sends it to the others. A machine that added wrongly in every step went unnoticed.
 Now each vote carries the wrapping sum of the worker's own elements, less that of the slices it has summed, and these must cancel. That takes one more read of the bucket, at 0.33 ns an element on one core: by arithmetic, about 0.1% of a benchmark's step. It joins the checksums of the links between stages,
-so a failure is handled as a garbled tensor. Rounding is not linear, so the rounding of a total stays unchecked, and so does adding a micro-batch's gradient to a worker's own sum.
+so a failure is handled as a garbled tensor. That left the rounding of a total unchecked, and a worker's own additions. The checksum [now covers them too](checked-sums.md).
 
 ## A stage on one machine
 

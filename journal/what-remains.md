@@ -22,7 +22,7 @@ An independent reader, who wrote none of the code, checked that each default is 
 **A wrong sum had no witness on any number of machines (tried).** In the reduce-scatter, one worker adds up each slice, and the others copy its result. Three machines held one stage, and one of them got
 one element of its slice wrong in every step. The run ended with status 0 after 150 steps, without a warning, and `verify` passed. Every step differed from the reference.
 11de66a had the same gap. The sum is linear, so closing it does not take half the speed, and [each vote now carries a checksum](evidence.md#the-all-reduce).
-That leaves a worker's accumulation of its own micro-batches, and the rounding of a total to float32. The fault of this trial came after the rounding, so it would still go unnoticed.
+That left a worker's accumulation of its own micro-batches, and the rounding of a total to float32, after which the fault of this trial came. [Both now have a witness](checked-sums.md).
 
 **A local file that is not found was not pinned, in silence (tried).** A data set read its rows through `sqlite3.connect(path)`, which opens the file for writing. One row was edited in the third epoch of a live run.
 The run ended with status 0, without a warning, and `verify` passed. A starting host now watches for reads in C, and that run stops at the next step (tried).
@@ -41,7 +41,6 @@ The design's list of what may remain has none of these.
 |---|---|---|
 | A data file is read in C by a path that the data set does not hold, or only for rare examples. Or it lies in an installed package or under `/usr/share`, or is a cache that the data set writes. Or `job()` reads a single number from a file. | An edit goes unnoticed. | No in a live run. **Yes** at a resume: a start loaded earlier epochs again for up to 5 minutes, and now does for 1 s. |
 | A block or file is edited before its first use. | The bits of a run that began with the edit. | No. |
-| A machine errs in adding a gradient to its own sum, or in rounding a total, on any number of machines. | Wrong weights, in silence. | No. |
 | A side of a dispute is right about the disputed result, and in that step wrong about another that it computes alone (tried in the simulation). | Wrong weights. | No, by the rule. It is a case of sampling. |
 | A host leaves within 32 steps of going wrong, dies with its last 16 checks, or skips its checks with a warning. | Wrong weights. | No. It is a case of sampling. |
 | A layer passes a value on outside its outputs, or acts on an alias, only after the preflight. | Wrong weights. | No. It is a case of a layer that is not a function. |

@@ -108,6 +108,8 @@ def test_the_checksums_cancel_unless_a_member_adds_wrongly(
     buckets, real = [filled(0, torch.float64, preserve_local_sums=False) for _ in transports], AllReduce._receive
     for seed, bucket in enumerate(buckets):
         bucket.elements.random_(-(2**63), None, generator=torch.Generator().manual_seed(seed))
+        added = (bucket.elements * torch.arange(1, 2 * ELEMENTS, 2)).sum()
+        monkeypatch.setattr(bucket, "added_checksum", added.item)
     monkeypatch.setattr(AllReduce, "_receive", receive)
     members = [transport.me for transport in transports]
     all_reduces = [AllReduce(t, 0, "0", members, bucket) for t, bucket in zip(transports, buckets, strict=True)]
@@ -115,6 +117,31 @@ def test_the_checksums_cancel_unless_a_member_adds_wrongly(
         list(threads.map(lambda all_reduce: list(all_reduce.run(0)), all_reduces))
     assert all(bucket.totals.equal(buckets[0].totals) for bucket in buckets), "the replicas cannot tell"
     assert bool(sum(all_reduce.checksum() for all_reduce in all_reduces) % 2**64) == bool(faulty)
+
+
+@pytest.mark.parametrize("size", [1, 2, len(HOSTS)])
+@pytest.mark.parametrize("fault", ["", "one element", "swapped elements", "rounding"])
+def test_the_checksums_cover_a_member_s_own_sum_and_its_rounding(
+    transports: list[Transport], size: int, fault: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def copy_(target: torch.Tensor, source: torch.Tensor) -> torch.Tensor:
+        real(target, source)
+        if target._base is buckets[0].totals and source.dtype == torch.int64:
+            target[-1:].view(torch.int32).bitwise_xor_(1)
+        return target
+
+    buckets, real = [filled(seed, torch.float32, preserve_local_sums=True) for seed in range(size)], torch.Tensor.copy_
+    if fault == "one element":
+        buckets[0].elements[5] += 1
+    elif fault == "swapped elements":
+        buckets[0].elements[[5, 6]] = buckets[0].elements[[6, 5]]
+    elif fault == "rounding":
+        monkeypatch.setattr(torch.Tensor, "copy_", copy_)
+    members = [transport.me for transport in transports[:size]]
+    all_reduces = [AllReduce(t, 0, "0", members, bucket) for t, bucket in zip(transports, buckets, strict=False)]
+    with ThreadPoolExecutor(size) as threads:
+        list(threads.map(lambda all_reduce: list(all_reduce.run(0)), all_reduces))
+    assert bool(sum(all_reduce.checksum() for all_reduce in all_reduces) % 2**64) == bool(fault)
 
 
 def test_hosts_with_and_without_the_kernel_train_together_and_outlive_a_worker(tmp_path: Path) -> None:

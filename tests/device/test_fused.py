@@ -1,7 +1,7 @@
 """The C kernel is optional, so a host with it and a host without it must give the same sums."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import pytest
 import torch
@@ -9,6 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from torch import Tensor, nn
 
+from unbroken.device import gradient_sum
 from unbroken.device.cpu import fused as cpu_sums
 from unbroken.device.interface import get_device
 from unbroken.numerics import fixed_point
@@ -41,10 +42,30 @@ def agreed(gradients: Sequence[Tensor], at: int) -> Bucket:
     if fused.local_amaxes()[0] <= at + fixed_point.HEADROOM:
         assert torch.equal(fused.elements, plain.elements)
         for bucket in (fused, plain):
+            assert (bucket.added_checksum() - bucket.summed_checksum(bucket.elements, bucket.elements, 0)) % 2**64 == 0
             bucket.settle(bucket.local_amaxes())
         assert fused.views[0].norm == plain.views[0].norm
         assert torch.equal(fused.views[0].gradient(0.37), plain.views[0].gradient(0.37))
     return fused
+
+
+@pytest.mark.parametrize("checksum", [cpu_sums.checksum_of_totals, gradient_sum.checksum_of_totals])
+def test_every_total_that_is_not_rounded_to_the_nearest_float_is_counted(
+    checksum: Callable[[Tensor, Tensor, int], int],
+) -> None:
+    """Totals at and around each power of two, each tie next to one, and random ones of all sizes."""
+    near = [
+        (mantissa << up) + off for up in range(38) for mantissa in range(2**25 - 9, 2**25 + 9) for off in (-1, 0, 1)
+    ]
+    near += [(1 << up) + off for up in range(26) for off in (-1, 0, 1)] + [2**63 - 1]
+    drawn = torch.empty(64, 50, dtype=torch.int64).random_(-(2**63), None, generator=torch.Generator().manual_seed(0))
+    drawn >>= torch.arange(64)[:, None]
+    totals = torch.cat([torch.tensor([*near, -(2**63)]), -torch.tensor(near), drawn.view(-1)])
+    right = sum((2 * place + 1) * total for place, total in enumerate(totals.tolist(), 7))
+    bits = totals.float().view(torch.int32)
+    assert checksum(totals, totals.float(), 7) == right % 2**64
+    for wrong in (bits + 1, bits - 1, bits ^ -(2**31), *(bits ^ 1 << bit for bit in range(31))):
+        assert checksum(totals, wrong.view(torch.float32), 7) == (right + len(totals)) % 2**64
 
 
 def test_ties_go_to_even() -> None:

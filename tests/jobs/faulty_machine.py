@@ -9,6 +9,8 @@ from torch import Tensor, nn
 from torch.optim.adam import adam
 
 from unbroken import Job
+from unbroken.device.cpu.fused import add_gradients
+from unbroken.numerics.step import Step
 
 WIDTH, BATCH, START = 8, 8, 230
 FAULT = os.environ.get("FAULT", "")
@@ -52,6 +54,15 @@ def faulty_adam(parameters: list[Tensor], *state: Any, **settings: Any) -> None:
         parameters[0].mul_(1 + 2**-20)
 
 
+def faulty_step(step: Step, model: Any, buckets: Any, number: int, *rest: Any, **options: Any) -> None:
+    """Gradients are rounded into their sums with a slightly wrong factor, so the step's checksums still cancel."""
+    begin_step(step, model, buckets, number, *rest, **options)
+    factor = 1 + 2**-20 * (START <= number < 2 * START)
+    model.device.add_gradients = lambda pairs, *where: add_gradients([(s, g * factor) for s, g in pairs], *where)
+
+
+if FAULT == "rounding":
+    begin_step, Step.__init__ = Step.__init__, faulty_step
 if FAULT == "update":
     sys.modules["torch.optim.adam"].adam = faulty_adam
 

@@ -8,6 +8,7 @@ from typing import Any
 from keepsake import job
 
 from unbroken.checkpoint.writer import Writer
+from unbroken.comm.all_reduce import AllReduce
 from unbroken.device.gradient_sum import GradientSum
 from unbroken.device.interface import get_device
 from unbroken.numerics.data_order import DataOrder
@@ -25,6 +26,11 @@ def _add_as_floats(real: Any, gradients: Sequence[tuple[GradientSum, Any]], *arg
     real(gradients, *arguments)
     for total, _ in gradients:
         total.values.copy_(total.values.float())
+
+
+def _plant_unchecked_float_sum() -> None:
+    _wrap(CPU, "add_gradients", _add_as_floats)
+    _wrap(AllReduce, "checksum", lambda *_: 0)
 
 
 def _skip_an_example(real: Any, order: DataOrder, step: int, micro_batch: int) -> range:
@@ -47,6 +53,7 @@ def _copy_late(real: Any, writer: Writer, seq: Any, state: Any, *arguments: Any)
 
 _BUGS = {
     "a float sum": partial(_wrap, CPU, "add_gradients", _add_as_floats),
+    "an unchecked float sum": _plant_unchecked_float_sum,
     "a skipped example": partial(_wrap, DataOrder, "positions", _skip_an_example),
     "a snapshot without a copy": partial(_wrap, Writer, "save", _copy_late),
 }

@@ -21,8 +21,14 @@ def test_with_no_bug_nothing_is_found(tmp_path: Path) -> None:
     assert run.all("saved")[0]["step"] == 2
 
 
+def test_a_float_sum_fails_its_checksum_before_any_step_counts(tmp_path: Path) -> None:
+    flags = "--dir", tmp_path, "--json", "--workers", 1
+    run = unbroken("run", JOBS / "planted.py", *flags, env={"PLANTED_BUG": "a float sum"}, status=1)
+    assert "added or rounded wrongly" in run.errors and not run.all("step")
+
+
 def test_a_float_sum_differs_from_the_reference(tmp_path: Path) -> None:
-    _, result = run_with("a float sum", tmp_path)
+    _, result = run_with("an unchecked float sum", tmp_path)
     assert "differs from" in result.findings[Promise.EXACT][0]
 
 

@@ -159,6 +159,12 @@ class Bucket:
     def local_amaxes(self) -> list[int]:
         return []
 
+    def added_checksum(self) -> int:
+        return int(self._sums.sum())
+
+    def summed_checksum(self, sums: torch.Tensor, totals: torch.Tensor, start: int) -> int:
+        return int(sums.numpy().sum())
+
     def settle(self, amaxes: list[int]) -> None:
         pass
 

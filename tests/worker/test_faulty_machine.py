@@ -16,7 +16,7 @@ def on_machine(name: str) -> list[str]:
     return ["unshare", "--uts", "sh", "-c", f'echo {name} >/proc/sys/kernel/hostname && exec "$@"', "sh"]
 
 
-@pytest.mark.parametrize("fault", ["gradient", "update"])
+@pytest.mark.parametrize("fault", ["gradient", "rounding", "update"])
 def test_the_run_bars_a_faulty_machine_and_ends_with_the_right_bits(tmp_path: Path, fault: str) -> None:
     """Each machine holds a stage alone, so no replica could tell."""
     if subprocess.call([*on_machine("trial"), "true"]):

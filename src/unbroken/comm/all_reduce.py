@@ -5,7 +5,7 @@ the bits. The all-reduce is a generator that yields the key of each message that
 run passes and other all-reduces meanwhile.
 
 Only one member adds up each slice, so equal totals on all members prove nothing about that work. But addition is
-linear: the members' own elements must add up to the same number as the slices that they have summed.
+linear: the gradients that the members have added must have the same checksum as the slices that they have summed.
 """
 
 from collections.abc import Generator, Iterator, Sequence
@@ -33,8 +33,7 @@ class AllReduce:
         self.members = members if bucket.views else [transport.me]  # With nothing to train, there is nothing to send.
         self._transport, self._generation = transport, generation
         self._amaxes: list[int] = []
-        self._terms: list[torch.Tensor] = []
-        """Of `checksum`. They stay on the device until that is read."""
+        self._checksum = 0
         self._segments = [(seg, hops(self.members, transport.me, seg)) for seg in segments(bucket.elements.numel())]
         """A large bucket is reduced in segments, each a range of its elements with this worker's hops for them."""
 
@@ -50,17 +49,13 @@ class AllReduce:
 
     def run(self, seq: int) -> Iterator[Key]:
         """When the generator ends, the bucket has the totals. `seq` tells this run's messages from earlier ones."""
-        self._amaxes, self._terms = self.bucket.local_amaxes(), []
+        self._amaxes, self._checksum = self.bucket.local_amaxes(), self.bucket.added_checksum()
         yield from self._sum(seq)
         self.bucket.settle(self._amaxes)
 
     def checksum(self) -> int:
         """What this member put into the last run, less what it summed. All members' add up to 0, modulo 2**64."""
-        return sum(map(int, self._terms))
-
-    def _count(self, elements: torch.Tensor, sign: int) -> None:
-        if len(self.members) > 1:
-            self._terms.append(sign * elements.sum())
+        return self._checksum
 
     def _sum(self, seq: int) -> Iterator[Key]:
         for number, (elements, route) in enumerate(self._segments):
@@ -70,7 +65,6 @@ class AllReduce:
         bucket = self.bucket
         # Reduce-scatter. Each hop narrows the slice that this worker sums, which starts at `offset` in the bucket.
         sums, offset = bucket.elements[elements.start : elements.stop], elements.start
-        self._count(sums, 1)
         is_copy = False  # A repair needs the bucket's own sums unchanged, so the first addition makes a copy.
         for depth, hop in enumerate(route):
             self._send((*key, "in", depth), hop.gives, sums, offset, torch.int64)
@@ -82,7 +76,6 @@ class AllReduce:
                 else:
                     out = received.to(sums.device).add_(sums)
                 sums, is_copy = out, True
-        self._count(sums, -1)
         bucket.totals[offset : offset + len(sums)].copy_(sums)
         # All-gather, along the same hops in reverse.
         for depth, hop in reversed(list(enumerate(route))):
@@ -90,6 +83,7 @@ class AllReduce:
             for piece in hop.gives:
                 received = yield from self._receive((*key, "out", depth, piece.peer))
                 self._store(received, bucket.totals[piece.start : piece.stop])
+        self._checksum -= bucket.summed_checksum(sums, bucket.totals[offset : offset + len(sums)], offset)
 
     def _store(self, received: torch.Tensor, totals: torch.Tensor) -> None:
         if received.dtype != torch.uint8:

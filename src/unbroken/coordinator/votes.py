@@ -26,7 +26,9 @@ from unbroken.preflight.profile import JobProfile
 
 Votes = Mapping[str, m.Vote]
 
-_CHANGED_ON_THE_WAY = "tensors between stages were not what their sender computed, or an all-reduce added wrongly"
+_CHANGED_ON_THE_WAY = (
+    "tensors between stages were not what their sender computed, or gradients were added or rounded wrongly"
+)
 _IF_FAULTY = "If a resume without its host gets past this step, that host is faulty, and earlier steps may be wrong."
 
 

@@ -1,9 +1,13 @@
 """One parameter's integer gradient sum, in plain PyTorch operations. A device's own kernels must give the same sums.
 
 numerics/accumulator.py lays the sums out in buckets, and chooses their scales.
+
+The *checksum* of some of a bucket's elements is their sum modulo 2**64, with the weights 1, 3, 5 and so on by place.
+It is linear, so the checksums of all that the replicas have added must add up to the checksum of the totals.
 """
 
 import math
+from collections.abc import Iterator
 
 import torch
 from torch import Tensor
@@ -24,33 +28,40 @@ class GradientSum:
     def __init__(self, parameter: Tensor, elements: Tensor, totals: Tensor, rows: int) -> None:
         self.parameter, self.totals, self.rows = parameter, totals, rows
         self.size = elements.numel() - rows
+        self.start = int(elements.storage_offset())
+        """The place of the first element in its bucket."""
         self.values, self.row_counts = elements.split([self.size, rows])
         self.total_values, self.total_row_counts = totals.split([self.size, rows])
         self.total_blocks = self.total_values.split(BLOCK)
         self.sparse_dim = next((k for k in range(1, parameter.ndim + 1) if parameter.shape[:k].numel() == rows - 1), 0)
         self.dtype = gradient_dtype(parameter)
-        self.precision = torch.promote_types(self.dtype.to_real(), torch.float32)
+        self.precision = _precision(parameter)
         self.shift = 0
         self.magnitudes: list[tuple[float | Tensor, int, int]] = []
         """Each gradient's largest magnitude, layer and micro-batch. A subclass may leave out finite gradients."""
+        self._values_checksum: int | Tensor = 0
+        self._counters_checksum: int | Tensor = 0
 
     def begin(self, shift: int) -> None:
         """Starts a step in which gradients are multiplied by 2**shift. The caller zeroes the elements."""
-        self.shift = shift
+        self.shift, self._values_checksum, self._counters_checksum = shift, 0, 0
         self.magnitudes.clear()
 
     def add(self, gradient: Tensor, layer: int, micro_batch: int) -> None:
         """Adds a gradient of any type and layout."""
         if gradient.is_sparse:
             gradient = gradient.coalesce()
-            if self.sparse_dim:
-                self._by_row(self.row_counts)[tuple(gradient.indices()[: self.sparse_dim])] += 1
-            gradient = gradient.to_dense()
-        elif self.rows:
-            self.row_counts[-1] += 1
-        if gradient.is_complex():
-            gradient = torch.view_as_real(gradient.resolve_conj())
-        self.magnitudes.append((self._add_flat(gradient.reshape(-1).to(self.precision)), layer, micro_batch))
+        self.magnitudes.append((self._add_flat(_flat(gradient, self.precision)), layer, micro_batch))
+        if self.rows:
+            self._count_rows(gradient)
+
+    def values_checksum(self) -> int:
+        """Waits. The checksum of what was added to `values` since `begin`. It is taken on the way there."""
+        return int(self._values_checksum)
+
+    def counters_checksum(self) -> int:
+        """Waits. The same for `row_counts`."""
+        return int(self._counters_checksum)
 
     def largest_magnitudes(self) -> list[float | Tensor]:
         """Numbers whose maximum is the largest magnitude added since `begin`. Empty if no gradient was added."""
@@ -85,11 +96,21 @@ class GradientSum:
     def _by_row(self, counts: Tensor) -> Tensor:
         return counts[:-1].view(self.parameter.shape[: self.sparse_dim])
 
+    def _count_rows(self, gradient: Tensor) -> None:
+        counts = torch.zeros_like(self.row_counts)
+        if not gradient.is_sparse:
+            counts[-1] = 1
+        elif self.sparse_dim:
+            self._by_row(counts)[tuple(gradient.indices()[: self.sparse_dim])] = 1
+        self.row_counts += counts
+        self._counters_checksum += _checksum(counts, self.start + self.size)
+
     def _add_flat(self, values: Tensor) -> float | Tensor:
         """Returns the largest magnitude among the values."""
-        for elements, block in zip(self.values.split(BLOCK), values.split(BLOCK), strict=True):
-            elements.add_(times_power_of_two(block, self.shift).round_().to(torch.int64))
-        return torch.stack(torch.aminmax(values)).abs().max() if self.size else 0.0
+        for offset, block in _rounded_blocks(values, self.shift):
+            self.values[offset : offset + BLOCK].add_(block)
+            self._values_checksum += _checksum(block, self.start + offset)
+        return _largest_magnitude(values)
 
     def _all_were_sparse(self) -> bool:
         return bool(self.sparse_dim and not self.total_row_counts[-1])
@@ -97,6 +118,62 @@ class GradientSum:
     def _rounded(self, totals: Tensor) -> Tensor:
         """Rounds to the parameter's precision first, so that an all-reduce may return the totals in that type."""
         return totals.to(self.precision).double()
+
+
+def checksum_of_gradient(parameter: Tensor, gradient: Tensor, shift: int, start: int) -> tuple[int, float]:
+    """What `GradientSum.add` would add to the checksum of a sum's values, and the gradient's largest magnitude."""
+    values = _flat(gradient, _precision(parameter))
+    terms = [int(_checksum(block, start + offset)) for offset, block in _rounded_blocks(values, shift)]
+    return sum(terms) % 2**64, float(_largest_magnitude(values))
+
+
+def checksum_of_totals(totals: Tensor, rounded: Tensor, start: int) -> int:
+    """The checksum of int64 totals that begin at `start`, plus the number that are wrongly `rounded` to float32."""
+    checksum = 0
+    for offset in range(0, len(totals), BLOCK):
+        block = totals[offset : offset + BLOCK]
+        misrounded = _float32_bits(block) != rounded[offset : offset + BLOCK].view(torch.int32)
+        checksum += int(_checksum(block, start + offset) + misrounded.sum())
+    return checksum % 2**64
+
+
+def _float32_bits(totals: Tensor) -> Tensor:
+    """Rounds with integer operations alone, so that a fault in the processor's conversion cannot confirm itself."""
+    powers = 1 << torch.arange(63, device=totals.device)
+    magnitudes = totals.clamp(min=1 - 2**63).abs()
+    lengths = torch.bucketize(magnitudes, powers, right=True)
+    dropped = (lengths - 24).clamp(min=0)
+    kept = magnitudes >> dropped
+    rounds_up = 2 * (magnitudes - (kept << dropped)) + (kept & 1) > 1 << dropped  # Ties go to even.
+    # The mantissa's leading 1, and any carry out of the mantissa, add to the exponent.
+    bits = ((lengths + 125) << 23) + ((kept + rounds_up) << (24 - lengths).clamp(min=0))
+    return bits * (totals != 0) - (totals < 0) * 2**31
+
+
+def _checksum(elements: Tensor, start: int) -> Tensor:
+    weights = torch.arange(len(elements), device=elements.device).mul_(2).add_(2 * start + 1)
+    return weights.mul_(elements).sum()
+
+
+def _flat(gradient: Tensor, precision: torch.dtype) -> Tensor:
+    if gradient.is_sparse:
+        gradient = gradient.coalesce().to_dense()
+    if gradient.is_complex():
+        gradient = torch.view_as_real(gradient.resolve_conj())
+    return gradient.reshape(-1).to(precision)
+
+
+def _rounded_blocks(values: Tensor, shift: int) -> Iterator[tuple[int, Tensor]]:
+    for offset in range(0, len(values), BLOCK):
+        yield offset, times_power_of_two(values[offset : offset + BLOCK], shift).round_().to(torch.int64)
+
+
+def _largest_magnitude(values: Tensor) -> float | Tensor:
+    return torch.stack(torch.aminmax(values.detach())).abs().max() if len(values) else 0.0
+
+
+def _precision(parameter: Tensor) -> torch.dtype:
+    return torch.promote_types(gradient_dtype(parameter).to_real(), torch.float32)
 
 
 def gradient_dtype(parameter: Tensor) -> torch.dtype:

@@ -3,17 +3,21 @@
 In a step, `Bucket.clear` picks each parameter's scale (fixed_point.py), and the device rounds every micro-batch's
 gradients into `elements`. An all-reduce then fills `totals` with the sum over all replicas, `Bucket.settle` takes the
 norms, and `ParameterView.gradient` turns the totals back into floats.
+
+One worker alone does each addition and each rounding, so each has a witness. In every step, the replicas'
+`added_checksum`s must add up to their `summed_checksum`s. A spot check repeats a gradient's `Rounding`.
 """
 
 import math
 import sys
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import islice
 
+import msgspec
 import torch
 from torch import Tensor
 
-from unbroken.device.gradient_sum import GradientSum, gradient_dtype, times_power_of_two
+from unbroken.device.gradient_sum import GradientSum, checksum_of_gradient, gradient_dtype, times_power_of_two
 from unbroken.device.interface import Device
 from unbroken.device.older_bits import Change, OlderBits
 from unbroken.errors import JobFailed
@@ -40,6 +44,22 @@ class UnexpectedlySparse(JobFailed):
             "loop. Give it that kind on every input, or use nn.Embedding(sparse=True), or make the gradient dense."
         )
         self.parameter, self.sparse_dim = parameter, sparse_dim
+
+
+class Rounding(msgspec.Struct, frozen=True, array_like=True):
+    """What rounding one gradient to integers has added to a sum."""
+
+    shift: int
+    start: int
+    checksum: int
+    amax_before: int
+    amax_after: int
+
+    def follows_from(self, parameter: Tensor, gradient: Tensor) -> bool:
+        """Rounds again with PyTorch's operations, so that a device's own kernels are checked too."""
+        checksum, magnitude = checksum_of_gradient(parameter, gradient, self.shift, self.start)
+        amax = max(self.amax_before, fixed_point.amax_exponent(magnitude))
+        return (checksum, amax) == (self.checksum, self.amax_after)
 
 
 class ParameterView:
@@ -69,6 +89,21 @@ class ParameterView:
             self.scale = self.amax
         self.sum.begin(self.shift)
         self._sampled, self._rounded_away = 0, []
+
+    def local_amax(self) -> int:
+        """Waits. The amax exponent of the gradients that this process has added."""
+        return _amax_exponent([float(magnitude) for magnitude in self.sum.largest_magnitudes()])
+
+    def watch_rounding(self) -> Callable[[], Rounding | None]:
+        """Call it before adding a gradient, and the result after. That gives None if the sum may have overflowed."""
+        checksum, amax = self.sum.values_checksum(), self.local_amax()
+
+        def finish() -> Rounding | None:
+            added = (self.sum.values_checksum() - checksum) % 2**64
+            rounding = Rounding(self.shift, self.sum.start, added, amax, self.local_amax())
+            return rounding if rounding.amax_after <= self.scale + fixed_point.HEADROOM else None
+
+        return finish
 
     def take_sample(self, gradient: Tensor, seed: int) -> None:
         """Notes for `lost_share` which of some elements of one micro-batch's gradient are too small for the sum."""
@@ -141,8 +176,16 @@ class Bucket:
 
     def local_amaxes(self) -> list[int]:
         """Each view's amax exponent, over the gradients that this process added."""
-        magnitudes = self._read([view.sum.largest_magnitudes() for view in self.views])
-        return [max(map(fixed_point.amax_exponent, own), default=fixed_point.NO_GRADIENT) for own in magnitudes]
+        return list(map(_amax_exponent, self._read([view.sum.largest_magnitudes() for view in self.views])))
+
+    def added_checksum(self) -> int:
+        """The checksum that `elements` should have, going by what this process has added to them."""
+        return sum(view.sum.values_checksum() + view.sum.counters_checksum() for view in self.views)
+
+    def summed_checksum(self, sums: Tensor, totals: Tensor, start: int) -> int:
+        """The checksum of a slice at `start` that this process has summed. It is off unless `totals` match `sums`."""
+        exact = totals if totals.dtype == torch.int64 else sums
+        return self._device.checksum_of_totals(exact, totals.to(torch.float32), start)
 
     def settle(self, amaxes: Sequence[int]) -> None:
         """Computes the norms. Call it after the all-reduce, with each view's largest amax exponent on any replica."""
@@ -159,6 +202,10 @@ class Bucket:
         """Waits for the device once for the whole bucket."""
         numbers = iter(self._device.read([number for own in lists for number in own]))
         return [list(islice(numbers, len(own))) for own in lists]
+
+
+def _amax_exponent(magnitudes: Sequence[float]) -> int:
+    return max(map(fixed_point.amax_exponent, magnitudes), default=fixed_point.NO_GRADIENT)
 
 
 def _nonzero_places(values: Tensor, seed: int) -> Tensor:

@@ -4,7 +4,8 @@ The result of a layer's passes must depend only on its weights, its inputs, the 
 with another history, on another machine, therefore has to get the same bits. journal/spot-checks.md has the design.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 
 import msgspec
@@ -13,6 +14,7 @@ from torch import Tensor, nn
 
 from unbroken.device.host import tensor_digest
 from unbroken.events import Pins
+from unbroken.numerics.accumulator import ParameterView, Rounding
 from unbroken.numerics.digests import keyed
 from unbroken.numerics.step_result import StepResult
 from unbroken.numerics.tensors import Tensors
@@ -34,6 +36,8 @@ class PassSample(msgspec.Struct, frozen=True, tag=True):
     """Whether this is a forward pass of the evaluation of `step`."""
     files: Pins = {}
     """For a layer that loads the batch, those of the step's data files. A checker with other data proves nothing."""
+    roundings: dict[str, Rounding] = {}
+    """By parameter, what its gradient added to the worker's integer sum."""
 
     @property
     def subject(self) -> str:
@@ -47,6 +51,7 @@ class UpdateSample(msgspec.Struct, frozen=True, tag=True):
     layer_state: str
     scales: list[tuple[int, int]]
     """The scale and the amax exponent of each summed gradient."""
+    norms: list[float]
     before: str
     after: str
     """The state hashes before and after the update."""
@@ -65,6 +70,7 @@ class Recording:
 
     tensors: Named = field(default_factory=dict)
     results: dict[str, str] = field(default_factory=dict)
+    roundings: dict[str, Rounding] = field(default_factory=dict)
     complete: bool = False
 
     def forward(self, inputs: Tensors, outputs: Tensors, count: float | None) -> None:
@@ -89,6 +95,13 @@ class Recording:
     def parameter_gradients(self, module: nn.Module, returned: Mapping[int, Tensor]) -> None:
         """Hashes the gradients in `.grad`, or those that one half of a split backward pass `returned`, by `id`."""
         self._hash({f"the gradient of {name}": returned.get(id(p), p.grad) for name, p in module.named_parameters()})
+
+    @contextmanager
+    def rounding(self, module: nn.Module, views: Mapping[int, ParameterView]) -> Iterator[None]:
+        """Wraps the addition of a gradient to each of these sums, which are by the parameter's `id`."""
+        watches = {name: views[id(p)].watch_rounding() for name, p in module.named_parameters() if id(p) in views}
+        yield
+        self.roundings |= {name: rounding for name, finish in watches.items() if (rounding := finish())}
 
     def _copy(self, kind: str, tensors: Tensors) -> None:
         for place, t in enumerate(tensors):

@@ -164,19 +164,21 @@ class GroupAllReduce(AllReduce):
         self._groups.busy = True
         for elements, route in self._segments:
             sums = bucket.elements[elements.start : elements.stop]
-            self._count(sums, 1)
-            totals = yield from self._reduce((seq, self.name, "summed"), sums, route, 0)
+            totals = yield from self._reduce((seq, self.name, "summed"), sums, elements.start, route, 0)
             # Gloo may write to a buffer after the collective was abandoned, so it is never given the bucket's own.
             bucket.totals[elements.start : elements.stop].copy_(totals)
         self._groups.busy = False
         if self._has_successor:
             transport.send(self._generation, transport.me, (seq, self.name, "done"))
 
-    def _reduce(self, key: Key, sums: Tensor, route: Sequence[Hop], depth: int) -> Generator[Key, None, Tensor]:
+    def _reduce(
+        self, key: Key, sums: Tensor, start: int, route: Sequence[Hop], depth: int
+    ) -> Generator[Key, None, Tensor]:
         """Returns the totals of `sums`: a reduce-scatter in this hop's group, the later hops, and an all-gather."""
         if depth == len(route):
-            self._count(sums, -1)
-            return sums.to(self.bucket.total_type)
+            totals = sums.to(self.bucket.total_type)
+            self._checksum -= self.bucket.summed_checksum(sums, totals, start)
+            return totals
         hop, group = route[depth], self._groups.each[depth]
         members, kept = self._members_of(hop), len(hop.kept)
         lengths = {piece.peer: piece.stop - piece.start for piece in hop.gives} | {self._transport.me: kept}
@@ -186,7 +188,7 @@ class GroupAllReduce(AllReduce):
         total, *others = received.view(len(members), kept)
         for other in others:
             total.add_(other)
-        total = yield from self._reduce(key, total, route, depth + 1)
+        total = yield from self._reduce(key, total, hop.kept.start, route, depth + 1)
         totals = total.new_empty(len(sums))
         yield from self._await(group.all_to_all(totals, slices, total.repeat(len(members)), copies), key)
         return totals

@@ -36,20 +36,40 @@ static inline int32_t largest_bits(const float *values, Py_ssize_t count) {
     return largest;
 }
 
-static inline void add_rounded(uint64_t *restrict sums, const float *restrict values, Py_ssize_t count, float scale) {
-    for (Py_ssize_t i = 0; i < count; i++) {
+/* One parameter's sum. `_Target` in fused.py mirrors this. */
+typedef struct {
+    uint64_t *elements;
+    Py_ssize_t count;
+    Py_ssize_t start; /* The place of the first element in its bucket. */
+    uint64_t checksum; /* Of all that has been added, as gradient_sum.py defines it. */
+    uint64_t gradients; /* How many `add_all` has added. */
+    uint64_t *dense_gradients; /* A counter of those in the bucket, or NULL. */
+    float factor; /* A power of two. */
+    int32_t largest; /* The bits of the largest magnitude so far, as a float. It is -1 until a gradient is added. */
+} Target;
+
+/* Returns the checksum of what it has added, for sums that begin at `place` in their bucket. */
+static inline uint64_t add_rounded(uint64_t *restrict sums, const float *restrict values, Py_ssize_t count, float scale,
+                                   Py_ssize_t place) {
+    uint64_t checksum = 0, weight = 2 * place + 1;
+    for (Py_ssize_t i = 0; i < count; i++, weight += 2) {
         /* Before AVX-512 no vector instruction turns floats into 64-bit integers. But adding HIGH leaves the multiples
          * of 2^32 in a double's last bits, and adding LOW does the same for the rest, rounded with ties to even. */
         double scaled = values[i] * scale, high = scaled + HIGH, low = (scaled - (high - HIGH)) + LOW;
         /* What overflows here is garbage, but the caller sees the largest magnitude and discards the sum. */
-        sums[i] += (bits_of(high) << 32) + (bits_of(low) - bits_of(LOW));
+        uint64_t rounded = (bits_of(high) << 32) + (bits_of(low) - bits_of(LOW));
+        sums[i] += rounded;
+        checksum += rounded * weight;
     }
+    return checksum;
 }
 
-/* Adds round(values * scale) to the sums, and returns the bits of the largest magnitude. Pieces that are all zeros, as
+/* Adds round(values * factor) to the sums, and returns the bits of the largest magnitude. Pieces that are all zeros, as
  * most rows of an embedding's gradient are, are skipped. */
 FOR_EACH_PROCESSOR
-static int32_t add_pieces(uint64_t *sums, const float *values, Py_ssize_t count, float scale) {
+static int32_t add_pieces(Target *target, const float *values) {
+    uint64_t *sums = target->elements, checksum = 0;
+    Py_ssize_t count = target->count;
     int32_t largest = 0;
     for (Py_ssize_t start = 0; start < count; start += PIECE) {
         Py_ssize_t length = count - start < PIECE ? count - start : PIECE;
@@ -59,41 +79,53 @@ static int32_t add_pieces(uint64_t *sums, const float *values, Py_ssize_t count,
         int32_t own = largest_bits(values + start, length);
         if (!own) continue;
         for (int i = 0; ahead && i < PIECE; i += 8) __builtin_prefetch(sums + start + AHEAD + i, 1, 2);
-        add_rounded(sums + start, values + start, length, scale);
+        checksum += add_rounded(sums + start, values + start, length, target->factor, target->start + start);
         largest = own > largest ? own : largest;
     }
+    target->checksum += checksum;
     return largest;
+}
+
+/* Whether `rounded` is the float nearest to `total`, with ties to even. Only integer instructions decide, so a fault in
+ * the processor's conversion cannot confirm itself. */
+static inline uint64_t is_nearest(int64_t total, float rounded) {
+    uint32_t narrow;
+    memcpy(&narrow, &rounded, sizeof narrow);
+    uint64_t bits = narrow, magnitude = total < 0 ? -(uint64_t)total : (uint64_t)total;
+    uint64_t exponent = (bits >> 23 & 0xFF) - 127, mantissa = (bits & 0x7FFFFF) | 0x800000;
+    /* The float is mantissa * 2^(exponent - 23). One side or the other is shifted up, so that both are whole. */
+    uint64_t up = (exponent > 23 ? exponent - 23 : 0) & 63, down = exponent < 23 ? 23 - exponent : 0;
+    uint64_t claimed = mantissa << up, exact = magnitude << down, half = (UINT64_C(1) << 62) >> (63 - up);
+    uint64_t error = claimed > exact ? claimed - exact : exact - claimed;
+    uint64_t is_close = (error == 0) | (error < half) | ((error == half) & ~mantissa);
+    /* Below a power of two, floats lie twice as close together. */
+    is_close &= (mantissa != 0x800000) | (claimed <= exact) | (error <= half >> 1);
+    is_close &= (exponent < 64) & (exact >> down == magnitude) & (bits >> 31 == (uint64_t)total >> 63);
+    return is_close | ((bits | magnitude) == 0);
+}
+
+FOR_EACH_PROCESSOR
+static uint64_t checksum_with_rounding(const int64_t *totals, const float *rounded, Py_ssize_t count, Py_ssize_t place) {
+    uint64_t checksum = 0, weight = 2 * place + 1;
+    for (Py_ssize_t i = 0; i < count; i++, weight += 2)
+        checksum += (uint64_t)totals[i] * weight + (is_nearest(totals[i], rounded[i]) ^ 1);
+    return checksum;
 }
 
 FOR_EACH_PROCESSOR
 static int is_finite(const float *values, Py_ssize_t count) { return largest_bits(values, count) < INFINITE; }
 
 static PyObject *add(PyObject *module, PyObject *arguments) {
-    Py_buffer sums, values;
-    float scale, magnitude;
-    int32_t largest = 0;
-    if (!PyArg_ParseTuple(arguments, "w*y*f", &sums, &values, &scale)) return NULL;
-    int matching = sums.len == 2 * values.len;
-    if (matching) {
-        Py_BEGIN_ALLOW_THREADS
-        largest = add_pieces(sums.buf, values.buf, values.len / sizeof(float), scale);
-        Py_END_ALLOW_THREADS
-    }
-    PyBuffer_Release(&sums);
-    PyBuffer_Release(&values);
-    if (!matching) PyErr_SetString(PyExc_ValueError, "there must be one sum for each value");
+    unsigned long long target, values;
+    float magnitude;
+    int32_t largest;
+    if (!PyArg_ParseTuple(arguments, "KK", &target, &values)) return NULL;
+    Py_BEGIN_ALLOW_THREADS
+    largest = add_pieces((Target *)(uintptr_t)target, (const float *)(uintptr_t)values);
+    Py_END_ALLOW_THREADS
     memcpy(&magnitude, &largest, sizeof magnitude);
-    return matching ? PyFloat_FromDouble(magnitude) : NULL;
+    return PyFloat_FromDouble(magnitude);
 }
-
-/* One parameter's sum. `_Target` in fused.py mirrors this. */
-typedef struct {
-    uint64_t *elements;
-    Py_ssize_t count;
-    uint64_t *dense_gradients; /* A counter of the gradients added, or NULL. */
-    float factor; /* A power of two. */
-    int32_t largest; /* The bits of the largest magnitude so far, as a float. It is -1 until a gradient is added. */
-} Target;
 
 static PyObject *add_all(PyObject *module, PyObject *list) {
     Py_ssize_t count = PyList_Size(list);
@@ -105,7 +137,8 @@ static PyObject *add_all(PyObject *module, PyObject *list) {
     Py_BEGIN_ALLOW_THREADS
     for (Py_ssize_t i = 0; !failed && i + 1 < count; i += 2) {
         Target *target = addresses[i];
-        int32_t largest = add_pieces(target->elements, addresses[i + 1], target->count, target->factor);
+        int32_t largest = add_pieces(target, addresses[i + 1]);
+        target->gradients++;
         if (largest > target->largest) target->largest = largest;
         if (target->dense_gradients) ++*target->dense_gradients;
         finite &= largest < INFINITE;
@@ -120,6 +153,16 @@ static PyObject *all_finite(PyObject *module, PyObject *arguments) {
     Py_ssize_t count;
     if (!PyArg_ParseTuple(arguments, "Kn", &address, &count)) return NULL;
     return PyBool_FromLong(is_finite((const float *)(uintptr_t)address, count));
+}
+
+static PyObject *checksum_of_totals(PyObject *module, PyObject *arguments) {
+    unsigned long long totals, rounded, checksum;
+    Py_ssize_t count, start;
+    if (!PyArg_ParseTuple(arguments, "KKnn", &totals, &rounded, &count, &start)) return NULL;
+    Py_BEGIN_ALLOW_THREADS
+    checksum = checksum_with_rounding((void *)(uintptr_t)totals, (void *)(uintptr_t)rounded, count, start);
+    Py_END_ALLOW_THREADS
+    return PyLong_FromUnsignedLongLong(checksum);
 }
 
 /* A total is rounded to float32 first, whichever type it is kept in. */
@@ -192,6 +235,7 @@ static PyMethodDef methods[] = {
     {"add", add, METH_VARARGS, NULL},
     {"add_all", add_all, METH_O, NULL},
     {"all_finite", all_finite, METH_VARARGS, NULL},
+    {"checksum_of_totals", checksum_of_totals, METH_VARARGS, NULL},
     {"scale_totals", scale_totals, METH_VARARGS, NULL},
     {"square_totals", square_totals, METH_VARARGS, NULL},
     {"reseed_mt19937", reseed_mt19937, METH_VARARGS, NULL},

@@ -1,13 +1,14 @@
-from typing import Any
-
-def add(sums: Any, values: Any, scale: float, /) -> float:
-    """Adds round(values * scale) to int64 sums, and returns the largest magnitude among the values."""
+def add(target: int, values: int, /) -> float:
+    """Rounds the float32 values at one address into the `fused._Target` at another. Returns their largest magnitude."""
 
 def add_all(addresses: list[int], /) -> bool:
     """`add` for pairs of addresses: a `fused._Target` and its values. Returns whether all values were finite."""
 
 def all_finite(address: int, count: int, /) -> bool:
     """Whether the `count` float32 values at this address are all finite."""
+
+def checksum_of_totals(totals: int, rounded: int, count: int, start: int, /) -> int:
+    """`gradient_sum.checksum_of_totals`, for the `count` values at two addresses."""
 
 def scale_totals(out: int, totals: int, count: int, wide: bool, scale: float, /) -> None:
     """Writes float32(float32(total) * scale), multiplied as float64. Totals are int64 if `wide`, or else float32."""

@@ -27,6 +27,7 @@ class CpuDevice(Device):
     probe_kernels = staticmethod(kernels.probe_kernels)
     new_sum = staticmethod(fused.FusedSum)
     add_gradients = staticmethod(fused.add_gradients)
+    checksum_of_totals = staticmethod(fused.checksum_of_totals)
     is_known_finite = staticmethod(fused.is_known_finite)
     mark = staticmethod(time.perf_counter)
 

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 import torch
 from torch import Tensor, nn
 
+from unbroken.device import gradient_sum
 from unbroken.device.gradient_sum import MAX_SHIFT, GradientSum
 
 try:
@@ -26,6 +27,9 @@ class _Target(ctypes.Structure):
     _fields_ = (
         ("elements", ctypes.c_void_p),
         ("count", ctypes.c_ssize_t),
+        ("start", ctypes.c_ssize_t),
+        ("checksum", ctypes.c_uint64),
+        ("gradients", ctypes.c_uint64),
         ("dense_gradients", ctypes.c_void_p),
         ("factor", ctypes.c_float),
         ("largest", ctypes.c_float),
@@ -35,12 +39,11 @@ class _Target(ctypes.Structure):
 class FusedSum(GradientSum):
     def __init__(self, parameter: Tensor, elements: Tensor, totals: Tensor, rows: int) -> None:
         super().__init__(parameter, elements, totals, rows)
-        self._array = self.values.numpy() if kernel is not None and self.precision == torch.float32 else None
+        self._has_kernel = kernel is not None and self.precision == torch.float32
         self._is_float32 = kernel is not None and parameter.dtype == self.dtype == torch.float32
         self._wide = totals.dtype is torch.int64
-        self._target = _Target(
-            self.values.data_ptr(), self.size, self.row_counts[-1:].data_ptr() if rows else None, 0, -1
-        )
+        counter = self.row_counts[-1:].data_ptr() if rows else None
+        self._target = _Target(self.values.data_ptr(), self.size, self.start, dense_gradients=counter, largest=-1)
         self.target_address = 0
         """The address of `_target` during a step in which gradients can go straight to the kernel, or else 0."""
 
@@ -48,7 +51,15 @@ class FusedSum(GradientSum):
         super().begin(shift)
         direct = self._is_float32 and abs(shift) <= MAX_SHIFT
         self.target_address = ctypes.addressof(self._target) if direct else 0
-        self._target.factor, self._target.largest = 2.0**shift if direct else 0.0, -1.0
+        self._target.factor = 2.0**shift if abs(shift) <= MAX_SHIFT else 0.0
+        self._target.checksum, self._target.gradients, self._target.largest = 0, 0, -1.0
+
+    def values_checksum(self) -> int:
+        return super().values_checksum() + int(self._target.checksum)
+
+    def counters_checksum(self) -> int:
+        last_weight = 2 * (self.start + self.size + self.rows) - 1 if self.rows else 0
+        return super().counters_checksum() + int(self._target.gradients) * last_weight
 
     def largest_magnitudes(self) -> list[float | Tensor]:
         return super().largest_magnitudes() + ([] if self._target.largest == -1 else [self._target.largest])
@@ -64,9 +75,10 @@ class FusedSum(GradientSum):
         return gradient
 
     def _add_flat(self, values: Tensor) -> float | Tensor:
-        if self._array is None or abs(self.shift) > MAX_SHIFT:
+        if not self._has_kernel or abs(self.shift) > MAX_SHIFT:
             return super()._add_flat(values)
-        return kernel.add(self._array, values.contiguous().numpy(force=True), 2.0**self.shift)
+        array = values.contiguous().numpy(force=True).reshape(self.size)
+        return kernel.add(ctypes.addressof(self._target), array.ctypes.data)
 
     def _sum_of_squares(self, block: Tensor) -> float:
         squares = torch.empty_like(block, dtype=torch.float64)
@@ -86,6 +98,12 @@ def add_gradients(gradients: Sequence[tuple[FusedSum, Tensor]], layer: int, micr
         for total, gradient in gradients:
             if total.target_address in addresses and not gradient.to_dense().isfinite().all():
                 total.magnitudes.append((math.nan, layer, micro_batch))
+
+
+def checksum_of_totals(totals: Tensor, rounded: Tensor, start: int) -> int:
+    if kernel is None:
+        return gradient_sum.checksum_of_totals(totals, rounded, start)
+    return kernel.checksum_of_totals(totals.data_ptr(), rounded.data_ptr(), len(totals), start)
 
 
 def is_known_finite(tensor: Tensor) -> bool:

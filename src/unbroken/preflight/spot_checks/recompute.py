@@ -152,9 +152,18 @@ class Recomputer:
             sharing = OutputSharing(model.layers[index], outputs, step.batch_relations)
             if len(outputs) == len(gradients := tensors_of("gradient", tensors)):
                 step.backward(layers, micro_batch, gradients)
+            return self._compare(sample, sampler) or self._compare_roundings(sample), sharing
         finally:
             model.layers[index].zero_grad()
-        return self._compare(sample, sampler), sharing
+
+    def _compare_roundings(self, sample: PassSample) -> str:
+        """Call it while the layer's parameters have their gradients."""
+        for name, parameter in self._model.layers[sample.layer].named_parameters():
+            rounding = sample.roundings.get(name)
+            if rounding and parameter.grad is not None and not rounding.follows_from(parameter, parameter.grad):
+                what = f"the gradient of {name} in {self._model.name(sample.layer)}, rounded for the integer sum"
+                return f"{what}, at step {sample.step}, on micro-batch {sample.micro_batch}"
+        return ""
 
     def _recompute_evaluation(self, sample: PassSample, tensors: Named) -> str:
         """What `torch.compile` makes of a call depends on the shapes that it has seen, and a worker has seen others.
@@ -216,6 +225,9 @@ class Recomputer:
         for view, totals, scale in zip(bucket.views, tensors_of("sum", tensors), sample.scales, strict=True):
             assert totals is not None
             view.adopt(totals, *scale)
+        bucket.settle([view.amax for view in bucket.views])
+        if [view.norm for view in bucket.views] != sample.norms:
+            return f"the norm of the gradient of {describe_state(sample.layer_state)}, at step {sample.result.step}"
         step.apply(sample.result, only=[sample.layer_state])
         if layer_state.digests().state == sample.after:
             return ""
