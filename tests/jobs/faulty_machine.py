@@ -10,6 +10,8 @@ from torch.optim.adam import adam
 
 from unbroken import Job
 from unbroken.device.cpu.fused import add_gradients
+from unbroken.device.gradient_sum import checksum_of_gradient
+from unbroken.numerics import accumulator
 from unbroken.numerics.step import Step
 
 WIDTH, BATCH, START = 8, 8, 230
@@ -55,10 +57,11 @@ def faulty_adam(parameters: list[Tensor], *state: Any, **settings: Any) -> None:
 
 
 def faulty_step(step: Step, model: Any, buckets: Any, number: int, *rest: Any, **options: Any) -> None:
-    """Gradients are rounded into their sums with a slightly wrong factor, so the step's checksums still cancel."""
+    """Workers and checkers round gradients with a slightly wrong factor, so the step's checksums still cancel."""
     begin_step(step, model, buckets, number, *rest, **options)
     factor = 1 + 2**-20 * (START <= number < 2 * START)
     model.device.add_gradients = lambda pairs, *where: add_gradients([(s, g * factor) for s, g in pairs], *where)
+    accumulator.checksum_of_gradient = lambda weight, g, *rest: checksum_of_gradient(weight, g * factor, *rest)
 
 
 if FAULT == "rounding":

@@ -4,7 +4,7 @@ The result of a layer's passes must depend only on its weights, its inputs, the 
 with another history, on another machine, therefore has to get the same bits. journal/spot-checks.md has the design.
 """
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 
@@ -114,28 +114,37 @@ class Recording:
 class Sampler:
     """Chooses which of a step's passes are recorded. A step with no sampler records nothing."""
 
-    def __init__(self, chosen: Mapping[int, int], also: Collection[int] = ()) -> None:
-        """`chosen` has a micro-batch for each layer. The layers in `also` record the first that they compute too."""
+    def __init__(
+        self, chosen: Mapping[int, int], remote: Collection[int] = (), rank: Callable[[int], int] = int
+    ) -> None:
+        """`chosen` has a micro-batch of each layer, for this host's checker.
+
+        For each `remote` layer, another host gets whichever of this worker's micro-batches has the lowest `rank`.
+        """
         self.recordings: dict[tuple[int, int], Recording] = {}
         """By layer and micro-batch."""
-        self.first: dict[int, int] = {}
-        """This worker's first micro-batch in each layer of `also`."""
-        self.chosen, self._also = chosen, also
+        self.chosen, self.remote, self._rank = chosen, remote, rank
 
     def begin(self, layer: int, micro_batch: int) -> Recording | None:
         """A new recording if this forward pass is to be recorded."""
-        if layer in self._also:
-            self.first.setdefault(layer, micro_batch)
-        if micro_batch not in (self.chosen.get(layer), self.first.get(layer)):
+        is_wanted = micro_batch == self.chosen.get(layer)
+        if layer in self.remote and not is_wanted:
+            # Offloading decides during the step which micro-batches this worker finishes, so each best so far is kept.
+            best = self.for_another_host(layer)
+            is_wanted = best is None or self._rank(micro_batch) < self._rank(best)
+        if not is_wanted:
             return None
         recording = self.recordings[layer, micro_batch] = Recording()
         return recording
 
+    def for_another_host(self, layer: int) -> int | None:
+        """The recorded micro-batch that another host is to check, if any."""
+        recorded = [micro_batch for index, micro_batch in self.recordings if index == layer and layer in self.remote]
+        return min(recorded, key=self._rank, default=None)
+
     def forget(self, layer: int, micro_batch: int) -> None:
         """Drops the recording of an offloaded micro-batch. The worker that takes it records it, if it is chosen."""
         self.recordings.pop((layer, micro_batch), None)
-        if self.first.get(layer) == micro_batch:
-            del self.first[layer]
 
 
 def chosen_micro_batch(step: int, layer: int, micro_batches: int) -> int:

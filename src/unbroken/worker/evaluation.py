@@ -13,13 +13,13 @@ from typing import NamedTuple
 from unbroken.comm.backend import Backend
 from unbroken.comm.messages import Link, SequenceNumber
 from unbroken.comm.transport import Key, Transport
-from unbroken.numerics.samples import Sampler, chosen_micro_batch
 from unbroken.numerics.step_result import Losses
 from unbroken.numerics.tensors import Tensors
 from unbroken.plan.costs import runs_in_lockstep
 from unbroken.plan.layout import Layout
 from unbroken.worker.attempt import copies_to_send, message_hash
 from unbroken.worker.replica import Replica
+from unbroken.worker.sampling import evaluation_sampler
 from unbroken.worker.witnesses import witnesses
 
 _IN_FLIGHT_LIMIT = 2
@@ -52,8 +52,8 @@ class PipelineEvaluation:
     ) -> None:
         assert replica.profile.held_out is not None
         self._micro_batches = replica.profile.held_out.micro_batches
-        step, layers = replica.state_hashes.step, range(len(replica.profile.layers))
-        replica.evaluated = Sampler({layer: chosen_micro_batch(step, layer, self._micro_batches) for layer in layers})
+        step, layers = replica.state_hashes.step, layout.layers_of(layout.stage_of(transport.me))
+        replica.evaluated = evaluation_sampler(replica.profile, transport.me, step, layers)
         self._evaluation = replica.numerics.evaluation(replica.model, step, replica.evaluated)
         self._chunks, self._routes, self._device = layout.chunks, layout.routes(), replica.model.device.torch_device
         self._transport, self._backend, self._seq = transport, backend, seq

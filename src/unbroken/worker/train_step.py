@@ -51,7 +51,7 @@ def train_step(
         spot_checks.files = data.pins_for_samples()
         spot_checks.submit(step, replica, task.seq.generation, stage.peers, stage.layout)
         if task.evaluate:
-            spot_checks.submit_evaluation(replica, task.seq.generation)
+            spot_checks.submit_evaluation(replica, task.seq.generation, stage.peers, stage.layout)
 
     # Vote. When every worker has voted, the coordinator computes the global loss and norm, and commits the step.
     checksums = for_vote(held_out.checksums, attempt.checksums, stage.sum_checksums())

@@ -181,7 +181,7 @@ class Trainer:
         data = self.data.report(task.disputed.files if task.disputed else ())
         self.replica.verify()
         self.spot_checks.files = self.data.pins_for_samples()
-        self.spot_checks.submit_evaluation(self.replica, task.seq.generation)
+        self.spot_checks.submit_evaluation(self.replica, task.seq.generation, stage.peers, stage.layout)
         stats = StepStats({}, {}, {}, fits=True, finite=True, non_finite=None)
         return m.Vote(stats, 0.0, for_vote(checksums), held_out=losses, held_out_batches=batches, data=data)
 
