@@ -121,6 +121,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A failed spot check that was marked after --from-save was ignored, even if the run still built on its steps](finding-after-going-back-is-ignored.md) | fixed |
 | [A failed spot check was thrown away if its worker had died](finding-dies-with-the-worker.md) | fixed |
 | [A faulty host that is restarted during a tie confirms its own wrong update](restarted-host-confirms-itself.md) | fixed |
+| [A fork that lists its groups in another order gets their settings swapped](fork-swaps-its-groups.md) | fixed |
 | [A frozen host can undo a backup that needed no --forget-run](backup-that-nobody-recognises.md) | fixed |
 | [A global or scheduler's step hook loses state that first acts beyond the trials](unsaved-state-of-a-global-hook.md) | fixed |
 | [A group's count of steps fell behind in a layer that some batches did not use](group-count-with-skipped-layer.md) | fixed |
@@ -151,6 +152,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A repaired group stays on one machine while a learner builds](learner-keeps-a-group-on-one-machine.md) | fixed |
 | [A restarted side of a tie computes the steps before it alone](restarted-side-trains-alone.md) | fixed |
 | [A restore lost a scheduler's attributes that could not be flattened](scheduler-state-dropped-in-silence.md) | fixed |
+| [A resume accepts another setting that step 1 does not show](resume-with-a-late-setting.md) | fixed |
 | [A resume loses an optimizer's tensors in a global](optimizer-state-in-a-global.md) | fixed |
 | [A resume lost an optimizer's own tensors, and those of a hook that is a method or an object](own-attributes-left-out.md) | fixed |
 | [A resume lost the state of a held optimizer, or of a helper from another file](held-state-lost-at-resume.md) | fixed |

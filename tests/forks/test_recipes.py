@@ -116,6 +116,7 @@ def test_a_new_clipping_norm_changes_the_first_update(forks: Forks, tmp_path: Pa
         ({"order": 1}, {"order": -1}, "to another place in the list of optimizers"),
         ({"hook": True}, {"hook": True} | PER_LAYER, "cannot tell which part of `memory of optimizer.copies["),
         (FIRST_SEEN, FIRST_SEEN | PER_LAYER, "cannot tell which part of `optimizer.param_groups["),
+        (FIRST_SEEN, FIRST_SEEN | {"groups": -2}, "other groups or another order"),
         ({}, {"steps": 3}, "beyond the job's 3 steps"),
         ({"optimizer": "own"}, {"optimizer": "own", "ramp": 2.0}, "which value to give `ramp`"),
     ],
@@ -127,6 +128,12 @@ def test_a_change_that_cannot_take_effect_is_refused_by_name(
     directory = forks.parent(tmp_path / "parent", **parent)
     refused = forks.reference(tmp_path / "new" / "fork", "--init-from", directory, status=2, **fork)
     assert message in refused.errors and not (tmp_path / "new").exists()
+
+
+def test_a_resume_notices_a_setting_that_acts_only_later(forks: Forks, tmp_path: Path) -> None:
+    run = forks.parent(tmp_path / "run", late=0.5)
+    assert "`optimizer.late` for layer 0 is 0.5 in the run" in forks.reference(run, status=2, late=0.8).errors
+    assert "--set gives until another value" in forks.reference(run, late=0.5, until=6).errors
 
 
 def test_a_refused_resume_names_the_fork_only_if_that_would_be_accepted(forks: Forks, tmp_path: Path) -> None:

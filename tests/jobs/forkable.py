@@ -52,6 +52,12 @@ def copy_weights(weights: list[Tensor], optimizer: Any, *_: object) -> None:
         copy.copy_(weight.detach())
 
 
+def shrink_late(optimizer: Any, *_: object) -> None:
+    for parameter, state in optimizer.state.items():
+        if state["step"] > 5:
+            parameter.detach().mul_(optimizer.late)
+
+
 def block(width: int, frozen: tuple[str, ...]) -> nn.Module:
     module = nn.Sequential(nn.Linear(4, width), nn.Dropout(), nn.Linear(width, 4))
     for name, parameter in module.named_parameters():
@@ -75,6 +81,7 @@ def job(
     groups: int = 1,
     order: int = 0,
     hook: bool = False,
+    late: float = 0.0,
     width: int = 4,
     frozen: tuple[str, ...] = (),
     first_changed: int = 64,
@@ -93,7 +100,11 @@ def job(
         if groups < 0:  # In the order in which their kinds of parameter are first seen, which differs by layer.
             ranks = dict.fromkeys(p.ndim for _, p in named)
             given = [{"params": [p for _, p in named if p.ndim == n], "weight_decay": n / 4} for n in ranks]
+            given = given[::-1] if groups == -2 else given
         made = kind(given, lr=first_rate, weight_decay=first_decay, **options or {})
+        if late:
+            made.late = late
+            made.register_step_post_hook(shrink_late)
         if hook:
             made.copies = [p.detach().clone() for _, p in named]
             made.register_step_post_hook(partial(copy_weights, [p for _, p in named]))

@@ -8,6 +8,8 @@ import xxhash
 
 NOTES = "@notes."
 """How the name of the one tensor begins that a layer state saves but does not hash. See update/encoding.py."""
+PLACES = f"{NOTES}places."
+"""Begins the name of the note with `SealedUpdate.places`, which only a fork reads."""
 SCHEDULER_NOTES = f"{NOTES}scheduler."
 """Likewise, but not even the name is hashed, and only format 2 has it."""
 
@@ -38,7 +40,7 @@ def combine(named: Mapping[str, str]) -> str:
 
 def state_hash(tensors: Mapping[str, str]) -> str:
     """`Digests.state`, from the hashes of a layer state's tensors. The notes must be there, but may hold anything."""
-    names = (name for name in tensors if not name.startswith(SCHEDULER_NOTES))
+    names = (name for name in tensors if not name.startswith((SCHEDULER_NOTES, PLACES)))
     return combine({name: "" if name.startswith(NOTES) else tensors[name] for name in names})
 
 

@@ -25,20 +25,24 @@ class LibraryModel:
         """What an export needs beside a checkpoint. The run keeps it."""
         raise NotImplementedError
 
+    def settings(self) -> dict[str, str]:
+        """All of its configuration that can change what it computes. Every host of a run must have the same."""
+        raise NotImplementedError
+
     def __deepcopy__(self, memo: object) -> "LibraryModel":
         return self
 
 
-def examine(model: Model) -> bytes:
-    """Applies the library's checks, and returns its record. Empty without a library. `model` holds the first layer."""
+def examine(model: Model) -> tuple[bytes, dict[str, str]]:
+    """Applies any library's checks, and returns its record and its settings. `model` holds the first layer."""
     for module in model.layers[0].modules():
         if isinstance(library := vars(module).get("library_model"), LibraryModel):
             # A layer of the user's own around the library's may take other inputs.
             if module is model.layers[0]:
                 library.check_batches(model.job.loss, _training_batches(model))
                 library.check_batches(model.job.loss, _held_out_batches(model))
-            return library.record()
-    return b""
+            return library.record(), library.settings()
+    return b"", {}
 
 
 def _training_batches(model: Model) -> Iterator[tuple[tuple[Any, ...], Any]]:

@@ -13,6 +13,7 @@ import torch
 from unbroken.agent.init_from import saved_record
 from unbroken.agent.init_from.recipe import RecipeChange
 from unbroken.errors import JobFailed, Refused
+from unbroken.numerics.digests import PLACES
 from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.names import describe_state
 from unbroken.numerics.state import EXTRA, State, read_json, write_json
@@ -35,13 +36,14 @@ def adopt(layer_state: LayerState, saved: State, step: int, change: RecipeChange
         return
     saved_record.choose_guard(update, record, saved)
     saved_record.refuse_moved_weights(update, record, saved)
+    saved_record.refuse_regrouping(update, record, saved)
     built = _settings(update)
     _replay_schedule(layer_state, update, step)
     replayed = _settings(update)
     has_dropped_groups = saved_record.drop_groups(update, record)
     resumes_scheduler = saved_record.is_graph(record) and change.has_same_schedule
     layer_state.load(state | {name: write_json(record)}, for_fork=not resumes_scheduler)
-    merge = _Merge(update, change, resumes_scheduler)
+    merge = _Merge(update, change, resumes_scheduler, [] if PLACES + update.name in saved else replayed)
     for group, first, wanted in zip(update.groups(), built, replayed, strict=False):
         if has_dropped_groups:
             group.update(wanted)
@@ -65,6 +67,8 @@ class _Merge:
     update: SealedUpdate
     change: RecipeChange
     resumes_scheduler: bool
+    unplaced: list[_Settings]
+    """The fork's groups, if the checkpoint does not say which parameters the parent's had."""
 
     def takes(self, key: str, saved: _Settings, built: _Settings, replayed: object) -> bool:
         """Whether the value that the fork's job has after the replay of its schedule replaces the `saved` one."""
@@ -72,6 +76,12 @@ class _Merge:
             return True
         if _is_same(saved[key], replayed):
             return False
+        is_replaced = self._is_replaced(key, saved, built, replayed)
+        if not is_replaced and any(_is_same(saved[key], other.get(key)) for other in self.unplaced):
+            raise self._unclear(key, saved[key], "Another group has that value. Keep the parent's order of groups.")
+        return is_replaced
+
+    def _is_replaced(self, key: str, saved: _Settings, built: _Settings, replayed: object) -> bool:
         if self._is_scheduled(key) or not _is_same(built.get(key), replayed):
             return self._has_another_schedule(key, saved[key])
         if not self.change.may_have_changed(key):

@@ -12,7 +12,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from unbroken.agent.init_from import own_share
 from unbroken.agent.init_from.recipe import RecipeChange
 from unbroken.errors import Refused
-from unbroken.numerics.digests import NOTES
+from unbroken.numerics.digests import NOTES, PLACES
 from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.model import Model
 from unbroken.numerics.names import describe_state
@@ -78,6 +78,15 @@ def match_trainables(layer_state: LayerState, record: Record, change: RecipeChan
     record[_SCALES] = matched(record[_SCALES], [trainable.scale for trainable in layer_state.trainables])
     for optimizer in optimizers:
         optimizer["state"] = matched(optimizer["state"], [None] * len(after))
+
+
+def refuse_regrouping(update: SealedUpdate, record: Record, saved: State) -> None:
+    """A graph's record has the groups, and any list that the job's code keeps, by their positions."""
+    if is_graph(record) and (key := PLACES + update.name) in saved and read_json(saved[key]) != update.places:
+        raise Refused(
+            f"A fork cannot give the parameters of {describe_state(update.name)} other groups or another order, since "
+            "this optimizer's or scheduler's state is saved by position. Keep the parent's groups in their order."
+        )
 
 
 def refuse_moved_weights(update: SealedUpdate, record: Record, saved: State) -> None:

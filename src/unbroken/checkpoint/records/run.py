@@ -1,6 +1,7 @@
 """The small JSON files that say which run a store holds, and how the run is doing."""
 
 import secrets
+import sys
 from collections.abc import Callable
 from typing import Literal, TypeVar
 
@@ -109,6 +110,7 @@ def register_run(
             _refuse(_explained(list(bits_differences(bits, here)), preflight))
         if changed_inputs and (difference := changed_inputs()):
             _refuse([difference])
+        _warn_of_other_arguments(run.file, preflight.file)
         record_model(store, preflight.model_record)
     return run
 
@@ -219,6 +221,20 @@ def _write_once(store: Store, path: str, proposed: T, first_step: int = 0) -> T:
             raise Damaged(f"The run's record is damaged: {path} is missing. Put it back, or use a new --dir.")
         store.create(path, _encode(proposed))
     return found
+
+
+def _warn_of_other_arguments(in_run: JobFile | None, here: JobFile | None) -> None:
+    """Nothing can tell an argument that acts in a later step from one that moves a folder or mends a crash."""
+    was, now = (dict(one.partition("=")[::2] for one in file.arguments) if file else {} for file in (in_run, here))
+    changed = [name for name in was | now if name != "steps" and was.get(name) != now.get(name)]
+    if changed and in_run and here:
+        print(
+            f"Warning: --set gives {' and '.join(changed)} another value than when the run began. The checks found no "
+            "difference, but they try only step 1. If a later step differs, no reference will have this run's bits. "
+            "To change the recipe, use --init-from.",
+            file=sys.stderr,
+            flush=True,
+        )
 
 
 def _explained(differences: list[str], preflight: PreflightResult) -> list[str]:

@@ -16,15 +16,13 @@ from unbroken.checkpoint.records.model_record import read_model_record
 from unbroken.checkpoint.records.run import RunRecord
 from unbroken.errors import Damaged, Refused, UnbrokenError
 from unbroken.integrations.huggingface.model import new_skeleton
-from unbroken.integrations.huggingface.record import ModelRecord, parse_config
+from unbroken.integrations.huggingface.record import IDLE_SETTINGS, ModelRecord, parse_config
 from unbroken.integrations.huggingface.source import CONFIG, Source, companion_files, find_folder, read_config
 from unbroken.numerics.state import State
 from unbroken.observe import export as safetensors_export
 from unbroken.observe.history import open_run
 
 _ADAPTER_CONFIG, _GENERATION_CONFIG = "adapter_config.json", "generation_config.json"
-_IDLE_SETTINGS = {"architectures", "dtype", "transformers_version", "use_cache", "_name_or_path"}
-"""They do not change what a model computes from the exported weights."""
 _WEIGHT = "the weight "
 """Begins a weight's key in `JobIdentity.settings`."""
 
@@ -128,7 +126,7 @@ def _check_weights(record: ModelRecord, types: Mapping[str, str]) -> None:
 
 def _differences(in_run: Mapping[str, Any], here: Mapping[str, Any], prefix: str = "") -> list[tuple[str, Any, Any]]:
     found = []
-    for name in sorted((in_run.keys() | here.keys()) - _IDLE_SETTINGS, key=str):
+    for name in sorted((in_run.keys() | here.keys()) - IDLE_SETTINGS, key=str):
         one, other = in_run.get(name), here.get(name)
         if isinstance(one, Mapping) and isinstance(other, Mapping):
             found += _differences(one, other, f"{prefix}{name}.")

@@ -10,6 +10,9 @@ import msgspec
 from unbroken.errors import Damaged
 from unbroken.integrations.huggingface.source import CONFIG, read_config
 
+IDLE_SETTINGS = {"architectures", "dtype", "transformers_version", "use_cache", "_name_or_path"}
+"""The keys of a configuration that do not change what a model computes from its weights."""
+
 
 class ModelRecord(msgspec.Struct, frozen=True):
     files: dict[str, bytes]

@@ -14,7 +14,7 @@ from torch.optim import Optimizer, SparseAdam
 
 from unbroken.job import Job
 from unbroken.numerics.calls import Calls
-from unbroken.numerics.digests import NOTES
+from unbroken.numerics.digests import NOTES, PLACES
 from unbroken.numerics.names import describe_state
 from unbroken.numerics.planned_optimizer import optimizer_function, plain_names, plan_of, stand_in
 from unbroken.numerics.state import EXTRA, State, read_json, write_json
@@ -148,6 +148,7 @@ class SealedUpdate:
         with self.naming():
             record, orders = self.graph.record(tensors)
         tensors[NOTES + self.name] = write_json(orders)
+        tensors[PLACES + self.name] = write_json(self.places)
         return {"update": record, "whole": self.is_whole}
 
     def restore(self, record: Mapping[str, Any], tensors: State, with_schedulers: bool) -> None:
@@ -217,12 +218,23 @@ class SealedUpdate:
             self._refuse_foreign_values()
         self.stock_state = StockState(self.name, self.own, optimizers, schedulers)
         self._first_rates = {id(group): group.get("lr") for group in self.groups()}
+        self.places = self._places()
         self.graph: Graph | None = None
         if self.built.has_stock_optimizers and not self.runs_job_code:
             functions.refuse_what_is_outside()
             self._frozen, self._surroundings = Frozen(functions), Surroundings(functions)
         else:
             self._seal_graph()
+
+    def _places(self) -> dict[str, list[int]]:
+        """For each own parameter, the number of its group and its position there. A record goes by both."""
+        names = {parameter: name for name, parameter in self.own.items()}
+        return {
+            names[parameter]: [number, position]
+            for number, group in enumerate(self.groups())
+            for position, parameter in enumerate(group["params"])
+            if parameter in names
+        }
 
     def _seal_graph(self) -> None:
         job, built, hooks = self._job, self.built, {"the hooks of all optimizers": global_step_hooks()}

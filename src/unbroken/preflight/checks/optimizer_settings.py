@@ -1,6 +1,7 @@
 """Describes a layer's optimizers, schedulers and parameters as plain data. Stored fingerprints have these texts."""
 
 from collections.abc import Sequence
+from itertools import islice
 
 from torch import Tensor
 
@@ -10,6 +11,9 @@ from unbroken.numerics.model import Model
 from unbroken.numerics.optimizer_plan import ParameterSpec
 from unbroken.numerics.planned_optimizer import plain_names
 from unbroken.numerics.update.building import Built
+from unbroken.numerics.update.contents import attributes_of
+
+_MOST_NUMBERS = 32
 
 
 def describe_optimizer(states: Sequence[LayerState]) -> str:
@@ -30,6 +34,19 @@ def describe_schedulers(states: Sequence[LayerState]) -> str:
         for update in (state.update for state in states if state.update)
         for scheduler, built in zip(update.built.all_schedulers(), update.stock_state.as_built, strict=True)
     )
+
+
+def own_numbers(states: Sequence[LayerState]) -> dict[str, str]:
+    """The numbers that the job's optimizer code reads from attributes and closures. They may act only later."""
+    found = {}
+    for update in (state.update for state in states if state.update):
+        for key, thing in update.graph.saved.items() if update.graph else ():
+            label = update.reach.labels[key]
+            for name, value in attributes_of(thing).items():
+                is_read = label.startswith("optimizer") and name in update.reach.names
+                if is_read and isinstance(value, int | float) and value not in update.reach.things:  # Not an `id`.
+                    found[f"{label}.{name}".replace(".cell_contents", "")] = str(value)
+    return dict(islice(found.items(), _MOST_NUMBERS))
 
 
 def parameter_specs(model: Model, index: int) -> list[ParameterSpec]:

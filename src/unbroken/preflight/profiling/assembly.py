@@ -59,6 +59,7 @@ def _settings(job: Job, probes: Sequence[LayerProbe]) -> dict[str, str]:
         settings |= {f"the weight {name}": dtype_and_shape for name, dtype_and_shape in probe.weights.items()}
         settings[f"the list of weights of layer {index}"] = ", ".join(probe.weights)
         settings[f"the optimizer of layer {index}"] = probe.optimizer
+        settings |= probe.settings
         if job.lr_scheduler:
             settings[f"the lr_scheduler of layer {index}"] = probe.scheduler
     return settings

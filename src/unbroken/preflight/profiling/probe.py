@@ -28,7 +28,12 @@ from unbroken.preflight.checks.backward import check_no_injected_gradient, check
 from unbroken.preflight.checks.evaluation import check_evaluation
 from unbroken.preflight.checks.lr_schedules import initial_rates, scheduled_rates, summed_rates
 from unbroken.preflight.checks.mean_loss import check_loss_is_a_sum
-from unbroken.preflight.checks.optimizer_settings import describe_optimizer, describe_schedulers, parameter_specs
+from unbroken.preflight.checks.optimizer_settings import (
+    describe_optimizer,
+    describe_schedulers,
+    own_numbers,
+    parameter_specs,
+)
 from unbroken.preflight.checks.sketches import outputs_digest
 from unbroken.preflight.profile import Cost, LayerProfile
 from unbroken.preflight.profiling.passes import LayerRunner, PassMeasurement, build_layer, forward_second_micro_batch
@@ -69,6 +74,8 @@ class LayerProbe(msgspec.Struct, frozen=True):
     scheduled_rates: dict[int, float]
     """Samples of `lr_scheduler` by step, summed over the layer's parameter groups."""
     parameters: list[ParameterSpec]
+    settings: dict[str, str] = {}
+    """Further entries for `JobIdentity.settings`."""
     schedules: dict[str, bytes] = {}
     """The `scheduler_hashes` of each kind of optimizer that no earlier layer had."""
     schedule_owners: dict[str, tuple[bytes, ...]] = {}
@@ -111,7 +118,7 @@ def _probe(
 ) -> tuple[LayerProbe, Activations]:
     settings = process_settings()
     build_layer(model, index)
-    model_record = model_library.examine(model) if index == 0 else b""
+    model_record, configuration = model_library.examine(model) if index == 0 else (b"", {})
     signature = _signature(model, index, inputs)
     alike = sorted((probe.profile for probe in earlier if probe.signature == signature), key=lambda p: p.seconds)
     typical = alike[len(alike) // 2] if len(alike) >= FULL_PROBES else None
@@ -119,6 +126,7 @@ def _probe(
         fresh_digest = checks.check_rebuild(model, index, second_inputs)
     states = list(model.layer_states.values())
     optimizer, parameters = describe_optimizer(states), parameter_specs(model, index)
+    numbers = {f"`{label}` for layer {index}": value for label, value in own_numbers(states).items()}
     fingerprints = [state.fingerprinter() for state in states]
     initial = checks.tensor_hashes([fingerprint(False) for fingerprint in fingerprints])
     before = checks.state_hashes(model) if any(state.has_own_optimizer for state in states) else initial
@@ -172,6 +180,7 @@ def _probe(
         initial_rates=rates,
         scheduled_rates=summed_rates([scheduled_rates(model, state) for state in states]),
         parameters=parameters,
+        settings=configuration | numbers,
         schedules=schedules,
         schedule_owners={state.name: corner_values(state) for state in scheduled.values()},
         has_random_rates=model.has_random_rates,
