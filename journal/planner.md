@@ -68,9 +68,25 @@ their cost would be better than either constant. The constant for separate hosts
 
 ## The time to plan
 
-| workers | 12 | 64 | 512 |
-|---|---|---|---|
-| ms, first plan or after a change of speed | 10-14 | 40-57 | 188-216 |
+Planning runs in the coordinator's event loop, so it must be quick. It grew with the square of the layers, and [a deep model never started](bugs/deep-model-stalls-the-coordinator.md).
+These are processor seconds for made-up profiles with 2,048 micro-batches, in one run each on a busy machine. "After a fault" adapts the last layout while the workers wait. A search runs beside a step.
+
+| layers | workers | stages | first plan, before | now | after a fault | search, before | now |
+|---|---|---|---|---|---|---|---|
+| 34 | 1,000 | 13 | 0.28 | 0.11 | 0.006 | 0.33 | 0.14 |
+| 130, with tight memory | 1,000 | 41 | 21.1 | 0.65 | 0.013 | 10.4 | 0.29 |
+| 5,000 | 4 | 2 | not run | 0.08 | 0.03 | | 0.06 |
+| 5,000 | 1,000 | 14 | | 0.42 | 0.09 | | 0.49 |
+| 5,000, with tight memory | 1,000 | 85 | | 1.2 | 0.04 | | 1.5 |
+
+- **Costs on demand** removed the tables. Alone with the next item, they left 7.8 s for the search of the fourth row.
+- **A search among about 64 places.** Evenly spread places would not do: with tight memory they can need a stage more than there are workers, and the run would pause.
+  So an exact breadth-first search for the fewest stages adds its cuts. The predicted step of the second row became 0.8% longer.
+- **Workers that hold the same layers are counted together.** Equal sets of 400 names had been compared element by element, for every worker of every candidate. That took the 7.8 s to 0.4.
+- **Fewer depths are tried when they are large.** That took the last row's search from 3.6 s to 1.5, with the same predicted step.
+
+Before the last item, 600 random jobs of up to 24 layers got exactly the plans that they had before. That item applies only from about 14 stages.
+We did not move planning to a thread: it would hold the GIL all the same, and the simulation relies on a coordinator without threads.
 
 ## Memory
 

@@ -394,6 +394,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A large constant in a hook slows every step](large-constant-in-a-hook-is-slow.md) | fixed |
 | [A late dataclass that two places referred to stopped the run](record-held-twice-stops-the-run.md) | fixed |
 | [A layer whose spot checks always raised got no warning if another stage on its host passed](layer-that-always-raises-in-checks.md) | fixed |
+| [A model of about 700 layers never started, and one of 600 made a failover's eviction late](deep-model-stalls-the-coordinator.md) | fixed |
 | [A new coordinator evicts an awaited worker at once in a large run, or before a restore](awaited-worker-evicted-at-once.md) | fixed |
 | [A new host that wins while the others lack etcd can evict their healthy workers](winner-evicts-hosts-that-lacked-etcd.md) | fixed |
 | [A new worker that freezes is evicted late if its last report is delayed](delayed-report-of-a-new-worker.md) | fixed |

@@ -1,5 +1,6 @@
 """A candidate layout: the cuts and data-parallel groups that the planner is considering, without in-flight limits."""
 
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 from itertools import pairwise
@@ -7,6 +8,9 @@ from typing import NamedTuple
 
 from unbroken.plan.layout import balance_quotas
 from unbroken.plan.schedule import stage_of_chunk
+
+StageChunks = tuple[tuple[int, int], ...]
+"""The start and stop of the layers in each of a stage's model chunks."""
 
 
 class WorkerSpec(NamedTuple):
@@ -33,6 +37,7 @@ class CandidateGroup:
         self.total_speed, self.slowest_speed = sum(speeds), min(speeds)
         self.memory = min(worker.memory for worker in workers)
         self.quotas = balance_quotas(micro_batches, speeds, bidirectional)
+        self.largest_quota = max(self.quotas)
         self.makespan = max(quota / speed for quota, speed in zip(self.quotas, speeds, strict=True))
         """How long the group takes for a step, in units of one micro-batch on a typical worker."""
 
@@ -40,6 +45,11 @@ class CandidateGroup:
     def is_on_one_host(self) -> bool:
         """Whether its replicas, of which it has several, could all get the same update wrong."""
         return self.size > 1 and all(worker.host_name == self.workers[0].host_name for worker in self.workers)
+
+    @cached_property
+    def holdings(self) -> Counter[frozenset[str]]:
+        """How many of the workers hold each set of layer states. Those that hold none are left out."""
+        return Counter(worker.layer_states for worker in self.workers if worker.layer_states)
 
     @cached_property
     def both_ways(self) -> "CandidateGroup":
@@ -60,8 +70,8 @@ class CandidateLayout:
         return zip(self.chunk_stages, pairwise(self.cuts), strict=True)
 
 
-def layers_by_stage(cuts: Sequence[int], stages: int) -> list[tuple[int, ...]]:
-    layers: list[tuple[int, ...]] = [()] * stages
+def chunks_by_stage(cuts: Sequence[int], stages: int) -> list[StageChunks]:
+    chunks: list[StageChunks] = [()] * stages
     for chunk, ends in enumerate(pairwise(cuts)):
-        layers[stage_of_chunk(chunk, stages)] += tuple(range(*ends))
-    return layers
+        chunks[stage_of_chunk(chunk, stages)] += (ends,)
+    return chunks

@@ -6,11 +6,11 @@ The constants were measured on the settings of benchmarks/README.md. journal/pla
 import math
 from collections.abc import Sequence
 from functools import lru_cache
-from itertools import pairwise
+from itertools import accumulate, pairwise
 
 from unbroken.plan import butterfly
 from unbroken.plan.candidate import CandidateGroup, CandidateLayout
-from unbroken.plan.costs import Costs, is_lockstep
+from unbroken.plan.costs import ChunkCost, Costs, is_lockstep
 from unbroken.plan.layout import Chunk, Layout, LayoutConfig, can_run_both_ways
 from unbroken.plan.schedule import TRAITS, schedule_of
 from unbroken.preflight.profile import JobProfile
@@ -52,18 +52,10 @@ class CostModel:
         self._profile, self._costs, self._config, self._local = profile, costs, config, local
         self._traits, self._micro_batches = TRAITS[config.schedule], profile.order.micro_batches
         self._rate = _LOCAL_BYTES_PER_SECOND if local else link
-        # The tables are lists because the search reads single entries, which is slow in NumPy.
-        self._seconds: list[list[float]] = costs.seconds.tolist()
-        self._forward: list[list[float]] = costs.forward.tolist()
-        small = costs.sums - costs.bulk
-        updates = small / _UPDATE_BYTES_PER_SECOND + costs.bulk / _BULK_UPDATE_BYTES_PER_SECOND
-        self._update_seconds: list[list[float]] = updates.tolist()
-        bulk_weight = _LOCAL_BYTES_PER_SECOND / _BULK_LOCAL_BYTES_PER_SECOND if local else 1
-        self._sums: list[list[float]] = (small + costs.bulk * bulk_weight).tolist()
-        deferrable = costs.worth_deferring_locally if local else costs.deferrable
-        splitting_pays = float(deferrable[0, -1]) / max(self._seconds[0][-1], 1e-12) > _MIN_DEFERRABLE_SHARE
-        splits = self._traits.splits_backward or (config.schedule == "auto" and splitting_pays)
-        self._deferrable: list[list[float]] = (deferrable * splits).tolist()
+        whole = costs.chunk(0, len(profile.layers))
+        deferrable = whole.worth_deferring_locally if local else whole.deferrable
+        splitting_pays = deferrable / max(whole.seconds, 1e-12) > _MIN_DEFERRABLE_SHARE
+        self._may_split = self._traits.splits_backward or (config.schedule == "auto" and splitting_pays)
 
     def step_seconds(self, candidate: CandidateLayout) -> float:
         """The predicted step time. Infinite if the candidate does not fit its workers' memory or has too few stages."""
@@ -76,11 +68,11 @@ class CostModel:
         # By stage: the seconds of its longest chunk, of that chunk's forward pass, and of all that it can defer.
         longest, forward, deferrable = ([0.0] * len(dp_groups) for _ in range(3))
         for seconds, (stage, (start, stop)) in zip(chunk_seconds, candidate.chunks(), strict=True):
-            slowness = dp_groups[stage].size / dp_groups[stage].total_speed
-            deferrable[stage] += self._deferrable[start][stop] * dp_groups[stage].makespan
+            cost, slowness = self._costs.chunk(start, stop), dp_groups[stage].size / dp_groups[stage].total_speed
+            deferrable[stage] += self._deferrable(cost) * dp_groups[stage].makespan
             if seconds * slowness > longest[stage]:
                 longest[stage] = seconds * slowness
-                forward[stage] = slowness * (self._forward[start][stop] + (seconds - self._seconds[start][stop]) / 2)
+                forward[stage] = slowness * (cost.forward + (seconds - cost.seconds) / 2)
         # A small group needs several passes to give each worker of a large group its first micro-batch.
         largest = max(dp_group.size for dp_group in dp_groups)
         ramp = max(longest[stage] * (largest / dp_group.size - 1) for stage, dp_group in enumerate(dp_groups))
@@ -93,7 +85,8 @@ class CostModel:
             bubble = fill + drain - _SPLIT_GAIN * min(drain, deferrable[stage] / _DRAIN_COVER) + ramp / 2
             finish = max(finish, load + bubble_factor * bubble)
         # A little of the other stages' loads counts too: they delay the busiest whenever they jitter.
-        delay: float = (math.fsum((load / max(loads)) ** 24 for load in loads) ** (1 / 96) - 1) * max(loads)
+        busiest = max(loads)
+        delay: float = (math.fsum((load / busiest) ** 24 for load in loads) ** (1 / 96) - 1) * busiest
         return max(finish + delay + self._straggler_seconds(candidate.world_size, loads), sum(chunk_seconds))
 
     def loads(self, candidate: CandidateLayout) -> tuple[list[float], list[float]]:
@@ -101,9 +94,9 @@ class CostModel:
         dp_groups, bidirectional = self._dp_groups(candidate), self.is_bidirectional(candidate)
         per_micro_batch, per_step, chunk_seconds = [0.0] * len(dp_groups), [0.0] * len(dp_groups), []
         for chunk, (stage, (start, stop)) in enumerate(candidate.chunks()):
-            chunk_seconds.append(self._seconds[start][stop] + 2 * _PASS_OVERHEAD_SECONDS)
-            sent = _all_reduce_bytes(self._sums[start][stop], dp_groups[stage].size, packed=not self._local)
-            per_step[stage] += self._update_seconds[start][stop] + 2 * sent / self._rate
+            cost = self._costs.chunk(start, stop)
+            chunk_seconds.append(cost.seconds + 2 * _PASS_OVERHEAD_SECONDS)
+            per_step[stage] += self._reduce_and_update_seconds(cost, dp_groups[stage].size)
             if chunk and (bidirectional or candidate.chunk_stages[chunk - 1] != stage):
                 transfer = 2 * (self._profile.layers[start - 1].output + _MESSAGE_OVERHEAD_BYTES) / self._rate
                 chunk_seconds[chunk] += transfer
@@ -138,6 +131,16 @@ class CostModel:
         dp_groups = tuple(tuple(worker.id for worker in dp_group.workers) for dp_group in candidate.dp_groups)
         return Layout(chunks, dp_groups, tuple(dp_group.quotas for dp_group in self._dp_groups(candidate)), schedule)
 
+    def _deferrable(self, cost: ChunkCost[float]) -> float:
+        """The seconds of weight gradients that one backward pass through a chunk would defer."""
+        return self._may_split * (cost.worth_deferring_locally if self._local else cost.deferrable)
+
+    def _reduce_and_update_seconds(self, cost: ChunkCost[float], replicas: int) -> float:
+        small = cost.sums - cost.bulk
+        bulk_weight = _LOCAL_BYTES_PER_SECOND / _BULK_LOCAL_BYTES_PER_SECOND if self._local else 1
+        sent = _all_reduce_bytes(small + cost.bulk * bulk_weight, replicas, packed=not self._local)
+        return small / _UPDATE_BYTES_PER_SECOND + cost.bulk / _BULK_UPDATE_BYTES_PER_SECOND + 2 * sent / self._rate
+
     def _dp_groups(self, candidate: CandidateLayout) -> Sequence[CandidateGroup]:
         """The candidate's groups, with the quotas that its schedule allows."""
         return [g.both_ways for g in candidate.dp_groups] if self.is_bidirectional(candidate) else candidate.dp_groups
@@ -155,13 +158,14 @@ class CostModel:
         cover = _DRAIN_COVER if self._local else 2 * _DRAIN_COVER  # Separate hosts also leave gaps in mid-step.
         splits, dp_groups = [], self._dp_groups(candidate)
         for chunk, (stage, (start, stop)) in enumerate(candidate.chunks()):
-            deferrable, depth = self._deferrable[start][stop], min(chunk, len(candidate.dp_groups) - 1)
+            cost = self._costs.chunk(start, stop)
+            deferrable, depth = self._deferrable(cost), min(chunk, len(candidate.dp_groups) - 1)
             if deferrable:
-                drain = depth * (self._seconds[start][stop] - self._forward[start][stop] - deferrable)
+                drain = depth * (cost.seconds - cost.forward - deferrable)
                 wanted = cover * drain / deferrable / candidate.chunks_per_stage
             else:  # The profile is noisy, so the user's choice of schedule overrides it.
                 wanted = depth * self._traits.splits_backward
-            splits.append(min(math.ceil(wanted), max(dp_groups[stage].quotas)))
+            splits.append(min(math.ceil(wanted), dp_groups[stage].largest_quota))
         return splits
 
     def _in_flight_limits(self, candidate: CandidateLayout) -> tuple[list[int], float] | None:
@@ -170,7 +174,8 @@ class CostModel:
         if stages < self._config.stages and not self.is_bidirectional(candidate):
             return None
         sizes = [candidate.dp_groups[stage].size for stage in candidate.chunk_stages]
-        later = [sum(sizes[chunk + 1 :]) / size for chunk, size in enumerate(sizes)]  # Workers that each must feed.
+        total, so_far = sum(sizes), accumulate(sizes)
+        later = [(total - fed) / size for fed, size in zip(so_far, sizes, strict=True)]  # Workers that each must feed.
         may_run_ahead = 1 < stages == len(sizes) and not (self._local or self._traits.forwards_first)
         run_ahead = _RUN_AHEAD_OPTIONS if may_run_ahead else ()
         for multiple, slowdown in (*run_ahead, *_IN_FLIGHT_OPTIONS):
@@ -183,7 +188,7 @@ class CostModel:
     def _fits(self, candidate: CandidateLayout, limits: Sequence[int], copies: int = 1) -> bool:
         chunks: list[list[tuple[int, int, int]]] = [[] for _ in candidate.dp_groups]
         for (stage, ends), limit in zip(candidate.chunks(), limits, strict=True):
-            chunks[stage].append((*ends, copies * min(limit, max(candidate.dp_groups[stage].quotas))))
+            chunks[stage].append((*ends, copies * min(limit, candidate.dp_groups[stage].largest_quota)))
         groups = candidate.dp_groups
         lockstep = is_lockstep([copies * limit for limit in limits], [group.size for group in groups])
         return all(self._costs.worker_memory(chunks[s], lockstep) <= g.memory for s, g in enumerate(groups))

@@ -2,17 +2,19 @@
 
 import math
 from collections.abc import Collection, Iterable, Sequence
-from typing import NamedTuple
+from functools import lru_cache
+from itertools import pairwise
+from typing import Generic, NamedTuple, TypeVar
 
 import numpy
 from numpy.typing import NDArray
 
 from unbroken.plan.layout import Layout
 from unbroken.plan.offload import offload_peers
-from unbroken.preflight.profile import Cost, JobProfile
+from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
 
-Table = NDArray[numpy.float64]
-"""`table[start, stop]` is the value for the layers in `range(start, stop)`."""
+Floats = NDArray[numpy.float64]
+Amount = TypeVar("Amount", float, Floats)
 
 _ACTIVATION_MARGIN = 1.25
 """Allows for fragmentation, and for micro-batches larger than the one that was profiled."""
@@ -28,6 +30,7 @@ _MIN_LOCAL_DEFERRABLE_SHARE = 0.2
 """On one machine waits are short, so splitting pays only for layers that can defer this share of a backward pass."""
 _SMALL_ACCUMULATOR_BYTES = 2 << 20
 """Up to this size an accumulator's cost depends mostly on its tensors and messages. Further bytes are cheaper."""
+_CACHED_CHUNKS = 8192
 
 
 def quiesce_seconds(workers: int) -> float:
@@ -54,47 +57,79 @@ class MemoryBudget(NamedTuple):
     free_bytes: int
 
 
+class ChunkCost(NamedTuple, Generic[Amount]):
+    """The totals over the layers of one model chunk. With arrays for its fields, it describes many chunks at once."""
+
+    state: Amount
+    sums: Amount
+    """The gradient accumulators."""
+    bulk: Amount
+    """The part of `sums` that is in large tensors, and so cheaper by the byte."""
+    seconds: Amount
+    """For one micro-batch, as are the next five fields."""
+    forward: Amount
+    deferrable: Amount
+    worth_deferring_locally: Amount
+    activations: Amount
+    recorded: Amount
+    """A spot check's copies of each layer's input and of its output's gradient."""
+    scratch: Amount
+    """The most that any one layer needs for a moment."""
+    largest: Amount
+    """The largest single activation."""
+    input: Amount
+    output: Amount
+
+
 class Costs:
-    """Tables of a job's profile, summed over every range of layers, and the memory model built on them."""
+    """A job's profile, summed over ranges of layers on demand, and the memory model built on those sums.
+
+    Building it takes time in proportion to the number of layers, and so does the first question about any range.
+    """
 
     def __init__(self, profile: JobProfile) -> None:
-        self._profile, layers = profile, profile.layers
-        # Seconds for one micro-batch.
-        self.seconds = _range_sums(layer.seconds for layer in layers)
-        self.forward = _range_sums(layer.forward for layer in layers)
-        self.deferrable = _range_sums(layer.deferrable for layer in layers)
-        self.worth_deferring_locally = _range_sums(
-            layer.deferrable * (layer.deferrable > _MIN_LOCAL_DEFERRABLE_SHARE * layer.backward) for layer in layers
-        )
-        self.activations = _range_sums(layer.activations * _ACTIVATION_MARGIN for layer in layers)
-        """For each micro-batch in flight."""
-        self.state = _range_sums(layer.cost.state for layer in layers)
-        self.sums = _range_sums(layer.cost.sum for layer in layers)
-        """The gradient accumulators."""
-        self.bulk = _range_sums(max(layer.cost.sum - _SMALL_ACCUMULATOR_BYTES, 0) for layer in layers)
-        """The part of `sums` that is in large tensors, and so cheaper by the byte."""
+        self._profile, self._footprint, layers = profile, profile.footprint, profile.layers
+        self.bytes_at_cut = [0, *(layer.output for layer in layers)]
+        """The size of each layer's input, followed by that of the last layer's output."""
+        additive = [_additive(layer, self.bytes_at_cut[index]) for index, layer in enumerate(layers)]
+        self._prefix_sums = numpy.pad(numpy.array(additive).T, ((0, 0), (1, 0))).cumsum(axis=1)
         scratch = [_scratch(layer.cost, layer.activations) for layer in layers]
+        uses = []
         for tie in profile.ties:
-            holds_tie = _range_sums(index in tie.layers for index in range(len(layers))) > 0
-            self.state += holds_tie * tie.cost.state
-            self.sums += holds_tie * tie.cost.sum
-            self.bulk += holds_tie * max(tie.cost.sum - _SMALL_ACCUMULATOR_BYTES, 0)
-            for index in tie.layers:
+            for previous, index in pairwise([-1, *sorted(tie.layers)]):
                 scratch[index] += _scratch(tie.cost, 0)
-        self._footprint, self._scratch = profile.footprint, _range_maxima(scratch)
-        self._bytes_at_cut = [0, *(layer.output for layer in layers)]
-        cuts = numpy.array(self._bytes_at_cut, dtype=numpy.float64)
-        self._with_messages = self.activations / _ACTIVATION_MARGIN + cuts[:, None] + cuts[None, :]
-        """For each micro-batch in flight: its bare activations, and the chunk's input and its output's gradient."""
-        self._recorded = _range_sums(cuts[:-1] + cuts[1:])
-        """A spot check's copies of each layer's input and of its output's gradient."""
-        largest = _range_maxima([max(*cuts[i : i + 2], layer.largest) for i, layer in enumerate(layers)])
-        within = numpy.maximum(2 * largest, _COPIES_IN_THE_HEAP * numpy.minimum(largest, _LARGEST_IN_THE_HEAP))
-        fewer = cuts * numpy.where(cuts < _LARGEST_IN_THE_HEAP, _COPIES_IN_LOCKSTEP_IN_THE_HEAP, _COPIES_IN_LOCKSTEP)
-        self._copies = [numpy.maximum(within, numpy.maximum.outer(at, at)) for at in (_COPIES_AT_A_CUT * cuts, fewer)]
-        """What the pass that is running adds: in general, and in lockstep."""
-        tables = [self.state + self.sums, self.activations, self._scratch, self.sums]
-        self._rows = numpy.stack([*tables, self._with_messages, self._recorded, *self._copies], axis=-1).tolist()
+                uses.append((previous, index, *_held(tie.cost)))
+        self._tie_uses = numpy.array(uses, dtype=numpy.int64).reshape(-1, 5).T
+        """For each use of a tied weight: the layer of its previous use, the layer of this use, and `_held`."""
+        largest = [max(*self.bytes_at_cut[index : index + 2], layer.largest) for index, layer in enumerate(layers)]
+        self._peaks, self._cuts = numpy.array([scratch, largest]), numpy.array(self.bytes_at_cut)
+        self.chunk = lru_cache(maxsize=_CACHED_CHUNKS)(self._chunk)
+        self._copies_in = lru_cache(maxsize=_CACHED_CHUNKS)(lambda cost, lockstep: float(_copies(cost, lockstep)))
+
+    def _chunk(self, start: int, stop: int) -> ChunkCost[float]:
+        return ChunkCost(*self._totals(start, numpy.array([stop]))[:, 0].tolist())
+
+    def chunks_from(self, start: int) -> ChunkCost[Floats]:
+        """All chunks that begin with this layer, from the shortest to the one that ends with the model."""
+        return ChunkCost(*self._totals(start, numpy.arange(start + 1, len(self._cuts))))
+
+    def chunks_between(self, cuts: Sequence[int]) -> ChunkCost[Floats]:
+        """Tables whose entry `[i, j]` is for the chunk from `cuts[i]` to `cuts[j]`. It is 0 unless `i < j`."""
+        tables, stops = numpy.zeros((len(ChunkCost._fields), len(cuts), len(cuts))), numpy.array(cuts)
+        for row, start in enumerate(cuts[:-1]):
+            tables[:, row, row + 1 :] = self._totals(start, stops[row + 1 :])
+        return ChunkCost(*tables)
+
+    def _totals(self, start: int, stops: NDArray[numpy.int64]) -> Floats:
+        """A row for each field of `ChunkCost`, and a column for each of the ascending `stops`."""
+        sums = self._prefix_sums[:, stops] - self._prefix_sums[:, start, None]
+        if self._profile.ties:  # A tied weight counts once, at its first use within the chunk.
+            previous, layers, *held = self._tie_uses
+            first = (previous < start) & (start <= layers)
+            for row, sizes in enumerate(held):
+                sums[row] += numpy.bincount(layers[first], sizes[first], stops[-1]).cumsum()[stops - 1]
+        peaks = numpy.maximum.accumulate(self._peaks[:, start : stops[-1]], axis=1)[:, stops - start - 1]
+        return numpy.vstack([sums, peaks, numpy.full(len(stops), self._cuts[start]), self._cuts[stops]])
 
     def worker_memory(self, chunks: Iterable[tuple[int, int, int]], lockstep: bool = False) -> float:
         """The least memory that a worker needs for these chunks, each given as (start, stop, in-flight limit).
@@ -103,18 +138,18 @@ class Costs:
         """
         total = usual = itemised = scratch = sums = copies = 0.0
         for start, stop, limit in chunks:
-            persistent, activations, own_scratch, own_sums, with_messages, recorded, *in_pass = self._rows[start][stop]
-            total, sums = total + persistent, sums + own_sums
-            usual, itemised = usual + limit * activations, itemised + limit * with_messages + recorded
-            scratch, copies = max(scratch, own_scratch), max(copies, in_pass[lockstep])
+            cost = self.chunk(start, stop)
+            total, sums = total + (cost.state + cost.sums), sums + cost.sums
+            usual, itemised = usual + limit * cost.activations, itemised + limit * _with_messages(cost) + cost.recorded
+            scratch, copies = max(scratch, cost.scratch), max(copies, self._copies_in(cost, lockstep))
         usual += scratch + min(2 * sums, _BUFFER_BYTES)
         return self._footprint + total + max(usual, itemised + copies)
 
-    def memory(self, in_flight_limit: int, lockstep: bool = False) -> Table:
-        """`worker_memory` for every possible single chunk."""
-        usual = in_flight_limit * self.activations + (self._scratch + numpy.minimum(2 * self.sums, _BUFFER_BYTES))
-        itemised = in_flight_limit * self._with_messages + self._recorded + self._copies[lockstep]
-        total: Table = self._footprint + (self.state + self.sums) + numpy.maximum(usual, itemised)
+    def memory(self, chunks: ChunkCost[Floats], in_flight_limit: int, lockstep: bool) -> Floats:
+        """`worker_memory` for each of these chunks by itself."""
+        usual = in_flight_limit * chunks.activations + (chunks.scratch + numpy.minimum(2 * chunks.sums, _BUFFER_BYTES))
+        itemised = in_flight_limit * _with_messages(chunks) + chunks.recorded + _copies(chunks, lockstep)
+        total: Floats = self._footprint + (chunks.state + chunks.sums) + numpy.maximum(usual, itemised)
         return total
 
     def stage_memory(self, layout: Layout, stage: int) -> int:
@@ -128,7 +163,7 @@ class Costs:
     def stage_activations(self, layout: Layout, stage: int) -> int:
         """The activations of a stage that has reached its in-flight limits, without the safety margin."""
         quota, chunks = min(layout.quotas[stage]), layout.chunks_of(stage)
-        total = sum(min(chunk.max_in_memory, quota) * self.activations[chunk.start, chunk.stop] for chunk in chunks)
+        total = sum(min(c.max_in_memory, quota) * self.chunk(c.start, c.stop).activations for c in chunks)
         return int(total / _ACTIVATION_MARGIN)
 
     def loading_memory(self, held: Iterable[str], missing: Collection[str]) -> int:
@@ -157,9 +192,9 @@ class Costs:
         """
         quota, total = max(layout.quotas[stage]), 0.0
         for chunk in layout.chunks_of(stage):
-            ends = chunk.start, chunk.stop
-            sent = self._bytes_at_cut[chunk.start] + self._bytes_at_cut[chunk.stop]
-            total += quota * sent + self.sums[ends] / 2 + min(chunk.in_flight_limit, quota) * self.activations[ends]
+            cost = self.chunk(chunk.start, chunk.stop)
+            sent = cost.input + cost.output
+            total += quota * sent + cost.sums / 2 + min(chunk.in_flight_limit, quota) * cost.activations
         return int(total)
 
     def memory_budget(self, layout: Layout, stage: int, memory: int, repairs: bool) -> MemoryBudget:
@@ -169,9 +204,9 @@ class Costs:
         repairs = repairs and free >= self.repair_memory(layout, stage)
         free -= repairs * self.repair_memory(layout, stage)
         # One offloaded micro-batch runs at a time. The others hold their messages: before running, or for a repair.
-        running = int(max(self.activations[chunk.start, chunk.stop] for chunk in chunks))
+        running = int(max(self.chunk(chunk.start, chunk.stop).activations for chunk in chunks))
         most_peers = len(offload_peers(layout, layout.dp_groups[stage][0]))  # No rank has more than rank 0.
-        messages = most_peers * max(self._bytes_at_cut[c.start] + self._bytes_at_cut[c.stop] for c in chunks) + 1
+        messages = most_peers * max(self.bytes_at_cut[c.start] + self.bytes_at_cut[c.stop] for c in chunks) + 1
         offloads = min(max(free - running, 0) // 2 // messages, max(layout.quotas[stage]))
         return MemoryBudget(repairs, offloads, free - (running + offloads * messages if offloads else 0))
 
@@ -181,14 +216,27 @@ def _scratch(cost: Cost, activations: int) -> float:
     return cost.gradient + max(cost.gradient + activations / 2, cost.update)
 
 
-def _range_sums(values: Iterable[float]) -> Table:
-    prefix = numpy.cumsum([0.0, *values], dtype=numpy.float64)
-    table: Table = prefix[None, :] - prefix[:, None]
-    return table
+def _held(cost: Cost) -> tuple[int, int, int]:
+    """A layer state's share of the first three fields of `ChunkCost`."""
+    return cost.state, cost.sum, max(cost.sum - _SMALL_ACCUMULATOR_BYTES, 0)
 
 
-def _range_maxima(values: list[float]) -> Table:
-    table = numpy.zeros((len(values) + 1, len(values) + 1))
-    for start in range(len(values)):
-        table[start, start + 1 :] = numpy.maximum.accumulate(values[start:])
-    return table
+def _additive(layer: LayerProfile, input_bytes: int) -> tuple[float, ...]:
+    """A layer's share of the fields of `ChunkCost` up to `recorded`."""
+    locally = layer.deferrable * (layer.deferrable > _MIN_LOCAL_DEFERRABLE_SHARE * layer.backward)
+    times = layer.seconds, layer.forward, layer.deferrable, locally
+    return *_held(layer.cost), *times, layer.activations * _ACTIVATION_MARGIN, input_bytes + layer.output
+
+
+def _with_messages(cost: ChunkCost[Amount]) -> Amount:
+    """For each micro-batch in flight: its bare activations, and the chunk's input and its output's gradient."""
+    return cost.activations / _ACTIVATION_MARGIN + cost.input + cost.output
+
+
+def _copies(cost: ChunkCost[Amount], lockstep: bool) -> Floats:
+    """What the pass that is running adds in copies of a single activation, within the chunk or at either end."""
+    most = numpy.maximum(2 * cost.largest, _COPIES_IN_THE_HEAP * numpy.minimum(cost.largest, _LARGEST_IN_THE_HEAP))
+    for size in (cost.input, cost.output):
+        in_lockstep = numpy.where(size < _LARGEST_IN_THE_HEAP, _COPIES_IN_LOCKSTEP_IN_THE_HEAP, _COPIES_IN_LOCKSTEP)
+        most = numpy.maximum(most, size * (in_lockstep if lockstep else _COPIES_AT_A_CUT))
+    return numpy.asarray(most)

@@ -123,8 +123,8 @@ def _plan(profile: JobProfile, config: LayoutConfig, run: RunConditions) -> tupl
 
 
 def _stage(costs: Costs, layout: Layout, stage: int, memory: int) -> StageForecast:
-    chunks = layout.chunks_of(stage)
-    state, sums = (int(sum(table[chunk.start, chunk.stop] for chunk in chunks)) for table in (costs.state, costs.sums))
+    chunks = [costs.chunk(chunk.start, chunk.stop) for chunk in layout.chunks_of(stage)]
+    state, sums = int(sum(chunk.state for chunk in chunks)), int(sum(chunk.sums for chunk in chunks))
     repairs = costs.repair_memory(layout, stage) * costs.memory_budget(layout, stage, memory, repairs=True).repairs
     least = costs.stage_memory(layout, stage)
     return StageForecast(layout.layers_of(stage), len(layout.dp_groups[stage]), state, sums, least, repairs)

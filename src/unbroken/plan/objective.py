@@ -3,11 +3,13 @@
 A penalty is a share of the step time.
 """
 
-from collections import Counter
+import math
+from bisect import bisect_left
 from collections.abc import Sequence
 from functools import cache
+from itertools import accumulate, starmap
 
-from unbroken.plan.candidate import CandidateLayout, WorkerSpec, layers_by_stage
+from unbroken.plan.candidate import CandidateLayout, StageChunks, WorkerSpec, chunks_by_stage
 from unbroken.plan.cost_model import CostModel
 from unbroken.plan.costs import Costs, quiesce_seconds
 from unbroken.preflight.profile import JobProfile
@@ -32,14 +34,24 @@ class Objective:
 
     def __init__(self, profile: JobProfile, costs: Costs, cost_model: CostModel, workers: Sequence[WorkerSpec]) -> None:
         self._profile, self._costs, self._cost_model = profile, costs, cost_model
-        self._held = frozenset[str]().union(*(worker.layer_states for worker in workers))
+        self._held = frozenset[str]().union(*{worker.layer_states for worker in workers})
+        self._everything = frozenset(profile.layer_states())
         memory = min(worker.memory for worker in workers)
-        self._memory_is_tight = bool(self._held) and costs.loading_memory(self._held, profile.layer_states()) > memory
+        self._memory_is_tight = bool(self._held) and costs.loading_memory(self._held, self._everything) > memory
         """Whether a worker might have to free its old layer states to load its new ones."""
         # Most workers hold the same layer states as some other, and most candidates share chunks.
-        self._missing, self._kept = cache(self._missing_bytes), cache(self._kept_while_loading)
+        self._held_layers, self._kept = cache(self._index_held_layers), cache(self._kept_while_loading)
+        self._needed, self._scores = cache(self._layer_states), cache(self._score)
 
     def __call__(self, candidate: CandidateLayout) -> float:
+        return self._scores(candidate)
+
+    def reusable_bytes(self, held: frozenset[str], chunks: StageChunks) -> int:
+        """What a worker with these `held` layer states need not be sent. Even a layer with no state counts one byte."""
+        layers, totals = self._held_layers(held)
+        return sum(totals[bisect_left(layers, stop)] - totals[bisect_left(layers, start)] for start, stop in chunks)
+
+    def _score(self, candidate: CandidateLayout) -> float:
         dp_groups = candidate.dp_groups
         smallest = min(dp_group.size for dp_group in dp_groups)
         stage_penalty = _STAGE_PENALTY if smallest < _LARGE_DP_GROUP else _STAGE_PENALTY / 4
@@ -47,28 +59,35 @@ class Objective:
         seconds *= 1 + _CHUNK_PENALTY * max(candidate.chunks_per_stage - 2, 0)
         seconds *= 1 + SINGLE_REPLICA_PENALTY * (smallest == 1)
 
-        layers = layers_by_stage(candidate.cuts, len(dp_groups))
-        placed = [(worker, stage) for stage, dp_group in enumerate(dp_groups) for worker in dp_group.workers]
-        if self._memory_is_tight:
-            kept = (self._kept(worker.layer_states, worker.memory, layers[stage]) for worker, stage in placed)
-            seconds *= 1 + _LAST_COPY_PENALTY * bool(self._held.difference(*kept))
-        alike = Counter((worker.layer_states, stage) for worker, stage in placed if worker.layer_states)
-        transfers = [(self._missing(held, layers[stage]), workers) for (held, stage), workers in alike.items()]
+        stages = list(zip(dp_groups, chunks_by_stage(candidate.cuts, len(dp_groups)), strict=True))
+        if self._memory_is_tight and seconds < math.inf:
+            moves = {
+                (worker.layer_states, worker.memory, chunks) for group, chunks in stages for worker in group.workers
+            }
+            seconds *= 1 + _LAST_COPY_PENALTY * bool(self._held.difference(*starmap(self._kept, moves)))
+        transfers = [
+            (self._missing_bytes(held, chunks), workers)
+            for group, chunks in stages
+            for held, workers in group.holdings.items()
+        ]
         largest = max((size for size, _ in transfers), default=0)
         receivers = sum(workers for size, workers in transfers if size)
         seconds *= 1 + _TRANSFER_PENALTY * (largest > 0) * quiesce_seconds(receivers) / quiesce_seconds(1)
         return seconds + largest / _TRANSFER_BYTES_PER_SECOND / _PAYBACK_STEPS
 
-    def _missing_bytes(self, held: frozenset[str], layers: tuple[int, ...]) -> int:
-        return sum(transfer_bytes(self._profile, index) for index in layers if str(index) not in held)
+    def _index_held_layers(self, held: frozenset[str]) -> tuple[list[int], list[int]]:
+        """The layers among these layer states in ascending order, and the running total of their bytes."""
+        layers = sorted(int(name) for name in held if name.isdigit())
+        return layers, list(accumulate((1 + self._profile.layers[index].cost.state for index in layers), initial=0))
 
-    def _kept_while_loading(self, held: frozenset[str], memory: int, layers: tuple[int, ...]) -> frozenset[str]:
-        """Which of its `held` layer states a worker can keep while it loads these layers."""
-        needed = frozenset(self._profile.layer_states(layers))
+    def _missing_bytes(self, held: frozenset[str], chunks: StageChunks) -> int:
+        return self.reusable_bytes(self._everything, chunks) - self.reusable_bytes(held, chunks)
+
+    def _kept_while_loading(self, held: frozenset[str], memory: int, chunks: StageChunks) -> frozenset[str]:
+        """Which of its `held` layer states a worker can keep while it loads these chunks."""
+        needed = self._needed(chunks)
         all_fit = needed <= held or self._costs.loading_memory(held, needed - held) <= memory
         return held if all_fit else held & needed
 
-
-def transfer_bytes(profile: JobProfile, layer: int) -> int:
-    """The cost of moving a layer to another worker. Never 0, since even a layer with no state has to be built."""
-    return 1 + profile.layers[layer].cost.state
+    def _layer_states(self, chunks: StageChunks) -> frozenset[str]:
+        return frozenset(self._profile.layer_states(tuple(index for ends in chunks for index in range(*ends))))

@@ -1,21 +1,22 @@
 """Chooses the stages, cuts and data-parallel groups for a set of workers: a few first guesses, then local search."""
 
 import math
-from collections.abc import Iterator, Sequence
-from functools import cache
-from itertools import islice
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import cache, lru_cache, partial
+from itertools import chain, islice, starmap
 from typing import NamedTuple
 
 import numpy
 
 from unbroken.errors import Refused
 from unbroken.numerics.names import layer_name
-from unbroken.plan.candidate import CandidateGroup, CandidateLayout, WorkerSpec, layers_by_stage
+from unbroken.plan.candidate import CandidateGroup, CandidateLayout, WorkerSpec, chunks_by_stage
 from unbroken.plan.cost_model import REMOTE_BYTES_PER_SECOND, CostModel
 from unbroken.plan.costs import Costs
-from unbroken.plan.cuts import balanced_cuts, dp_group_sizes, proportional_cuts, smallest_dp_group
+from unbroken.plan.cuts import CutSearch, dp_group_sizes, proportional_cuts, smallest_dp_group
 from unbroken.plan.layout import Layout, LayoutConfig
-from unbroken.plan.objective import SINGLE_REPLICA_PENALTY, Objective, transfer_bytes
+from unbroken.plan.objective import SINGLE_REPLICA_PENALTY, Objective
 from unbroken.plan.schedule import TRAITS
 from unbroken.preflight.profile import JobProfile
 
@@ -27,6 +28,13 @@ _MIN_REPLICAS_AFTER_HALVING = 3
 """A gain in speed must not make a failure cost a restore from the checkpoint."""
 _FINALISTS, _MAX_MOVES = 3, 8
 """Local search starts from this many of the best guesses, and makes at most this many moves from each."""
+_STAGES_TRIED = 128
+"""The numbers of stages that are tried add up to about this at most, which bounds the time of a search."""
+_MOVE_SHARE = 1 / 32
+"""A move takes this share of a chunk's layers, and at least one."""
+
+_Place = Callable[[Sequence[int], Sequence[int]], CandidateLayout]
+"""Makes a candidate from its cuts and the sizes of its groups."""
 
 
 class Plan(NamedTuple):
@@ -42,10 +50,12 @@ class Planner:
         """`link` is the rate at which a worker sends to other hosts or receives from them, in bytes a second."""
         self._profile, self._config, self._costs = profile, config, Costs(profile)
         self._traits, self._micro_batches = TRAITS[config.schedule], profile.order.micro_batches
-        self._layer_seconds = [layer.seconds for layer in profile.layers]
+        self._layer_seconds = numpy.array([layer.seconds for layer in profile.layers])
         self._max_stages = min(config.max_stages or len(profile.layers), len(profile.layers))
         self._cost_models = {local: CostModel(profile, self._costs, config, local, link) for local in (False, True)}
-        self._cuts = cache(self._balanced_cuts)
+        self._lowest_limit = self._traits.in_flight_limit(self._micro_batches, 1)
+        self._cut_search = lru_cache(maxsize=2)(self._new_cut_search)
+        self._cuts, self.least_stages = cache(self._balanced_cuts), cache(self._least_stages)
 
     def check(self, memory: int) -> None:
         """Raises `Refused` if no number of workers with `memory` bytes each could satisfy the config."""
@@ -56,8 +66,8 @@ class Planner:
             raise Refused(f"--stages {stages} is more than --max-stages {self._max_stages}.")
         if self.least_stages(memory) is not None:
             return  # Two layers may need less than either alone, if a large tensor passes between them.
-        limit = self._traits.in_flight_limit(self._micro_batches, 1)
-        alone = numpy.diagonal(self._costs.memory(limit, lockstep=limit == 1), offset=1)
+        limit = self._lowest_limit
+        alone = numpy.array([self._costs.worker_memory([(i, i + 1, limit)], limit == 1) for i in range(len(layers))])
         if alone.max() > memory:
             name = layer_name(int(alone.argmax()), layers[alone.argmax()].kind)
             raise Refused(
@@ -67,9 +77,10 @@ class Planner:
             )
         raise Refused(f"The model does not fit --max-stages {self._max_stages} with --memory {_mib(memory)}.")
 
-    def least_stages(self, memory: int) -> int | None:
+    def _least_stages(self, memory: int) -> int | None:
         """The fewest allowed stages with which the model fits workers of `memory` bytes. None if it never does."""
-        return next((n for n in range(self._config.stages, self._max_stages + 1) if self._cuts(n, n, memory, 1)), None)
+        stages = self._cut_search(memory).least_stages()
+        return stages if stages and stages <= self._max_stages else None
 
     def usable(self, workers: Sequence[WorkerSpec]) -> list[WorkerSpec]:
         """All the workers but those whose memory is too small to form a pipeline. Empty if none can be formed."""
@@ -84,6 +95,8 @@ class Planner:
 
         With `keep_shape`, other numbers of stages or chunks are tried only if the previous ones no longer work.
         """
+        distinct: dict[frozenset[str], frozenset[str]] = {}  # Equal sets compare at once only if they are one object.
+        workers = [w._replace(layer_states=distinct.setdefault(w.layer_states, w.layer_states)) for w in workers]
         best = self._best(workers, previous, keep_shape)
         if not keep_shape and (halved := self._with_faster_half(best, workers, previous)):
             return halved
@@ -108,7 +121,8 @@ class Planner:
         adapted = self._adapt(previous, workers) if previous else None
         finalists = [adapted] if adapted and objective(adapted) < math.inf else []
         if not (finalists and keep_shape):
-            guesses = [*self._two_way_guesses(workers, previous), *self._guesses(workers, previous)]
+            place = partial(self._place, workers, objective, _ranks(previous))
+            guesses = [*starmap(place, self._two_way_guesses(workers)), *self._guesses(workers, place)]
             guesses.sort(key=objective)
             requested = filter(cost_model.is_bidirectional, guesses) if self._traits.bidirectional else ()
             if feasible := [candidate for candidate in requested if objective(candidate) < math.inf]:
@@ -122,7 +136,7 @@ class Planner:
 
     def _with_faster_half(self, best: Plan, workers: Sequence[WorkerSpec], previous: Layout | None) -> Plan | None:
         """A plan for the faster half of many hosts, if a step is mostly communication and enough replicas remain."""
-        compute_seconds = self._micro_batches * self._costs.seconds[0, -1] / sum(worker.speed for worker in workers)
+        compute_seconds = self._micro_batches * self._layer_seconds.sum() / sum(worker.speed for worker in workers)
         if _hosts(workers) <= _MANY_HOSTS or 4 * compute_seconds > best.seconds:
             return None
         ranked = sorted(workers, key=lambda worker: (-worker.speed, not worker.layer_states))
@@ -137,16 +151,20 @@ class Planner:
     def _cost_model(self, workers: Sequence[WorkerSpec]) -> CostModel:
         return self._cost_models[_hosts(workers) == 1]
 
+    def _new_cut_search(self, memory: int) -> CutSearch:
+        return CutSearch(self._costs, memory, self._lowest_limit, self._config.stages)
+
     def _balanced_cuts(self, stages: int, workers: int, memory: int, most_in_flight: int) -> tuple[int, ...] | None:
         limits = [min(most_in_flight, stages - stage, self._micro_batches) for stage in range(stages)]
         limits = [self._traits.in_flight_limit(self._micro_batches, limit) for limit in limits]
-        return balanced_cuts(self._costs, limits, workers, memory, self._micro_batches)
+        return self._cut_search(memory).balanced(limits, workers, self._micro_batches)
 
-    def _guesses(self, workers: Sequence[WorkerSpec], previous: Layout | None) -> Iterator[CandidateLayout]:
+    def _guesses(self, workers: Sequence[WorkerSpec], place: _Place) -> Iterator[CandidateLayout]:
         """Candidates with equal and with balanced group sizes, for a few numbers of stages from the least that fits."""
         count, memory, seconds = len(workers), min(worker.memory for worker in workers), self._layer_seconds
         least, layers = self.least_stages(memory) or 1, len(seconds)
-        for stages in range(least, min(self._max_stages, count, least + 2 + least // 2) + 1):
+        depths = range(least, min(self._max_stages, count, least + 2 + least // 2) + 1)
+        for stages in depths[:: min(math.ceil(sum(depths) / _STAGES_TRIED), math.ceil(len(depths) / 2))]:
             cuts = self._cuts(stages, count, memory, stages) or self._cuts(stages, count, memory, 1)
             if cuts is None:
                 continue
@@ -157,15 +175,15 @@ class Planner:
                 shapes.append(((1,) * stages, equal))
             chunk_counts = [n for n in self._traits.chunks_per_stage if n == 1 or 1 < stages <= layers // n]
             options = ((proportional_cuts(seconds, shares, n), sizes) for n in chunk_counts for shares, sizes in shapes)
-            proportional = [self._place(*option, workers, previous) for option in dict.fromkeys(options)]
+            proportional = [place(*option) for option in dict.fromkeys(options)]
             yield from proportional
             if 1 in chunk_counts or all(self._cost_model(workers).step_seconds(c) == math.inf for c in proportional):
-                yield (candidate := self._place(cuts, balanced, workers, previous))
+                yield (candidate := place(cuts, balanced))
                 if self._cost_model(workers).step_seconds(candidate) == math.inf:  # The cuts may fit only in lockstep.
-                    yield self._place(cuts, equal, workers, previous)
+                    yield place(cuts, equal)
 
-    def _two_way_guesses(self, workers: Sequence[WorkerSpec], previous: Layout | None) -> Iterator[CandidateLayout]:
-        """Bidirectional candidates. `auto` tries them only between hosts, where they need fewer messages than a V."""
+    def _two_way_guesses(self, workers: Sequence[WorkerSpec]) -> Iterator[tuple[Sequence[int], Sequence[int]]]:
+        """Bidirectional cuts and sizes. `auto` tries them only between hosts, as they need fewer messages than a V."""
         least = self._config.stages
         if self._traits.bidirectional:
             fewest, too_many = 1, 2 * (self.least_stages(min(worker.memory for worker in workers)) or least)
@@ -176,7 +194,7 @@ class Planner:
         for groups in range(max(fewest, math.ceil(least / 2)), too_many):
             if 2 * groups <= min(self._max_stages, len(workers)):
                 sizes = _equal_sizes(len(workers), groups)
-                yield self._place(proportional_cuts(self._layer_seconds, sizes, 2), sizes, workers, previous)
+                yield proportional_cuts(self._layer_seconds, sizes, 2), sizes
 
     def _adapt(self, previous: Layout, workers: Sequence[WorkerSpec]) -> CandidateLayout | None:
         """The previous layout without the workers that have left, and with each new worker where it helps most."""
@@ -184,36 +202,43 @@ class Planner:
             return None
         unplaced, stages = {worker.id: worker for worker in workers}, range(len(previous.dp_groups))
         dp_groups = [[unplaced.pop(w) for w in dp_group if w in unplaced] for dp_group in previous.dp_groups]
-        work = [sum(self._layer_seconds[index] for index in previous.layers_of(stage)) for stage in stages]
+        work = [sum(self._profile.layers[index].seconds for index in previous.layers_of(stage)) for stage in stages]
         needed = [set(map(str, previous.layers_of(stage))) for stage in stages]
+        speeds = [sum(worker.speed for worker in dp_group) for dp_group in dp_groups]
         for worker in unplaced.values():
-            loads = [work[stage] / (sum(w.speed for w in dp_groups[stage]) or 1e-9) for stage in stages]
-            dp_groups[max(stages, key=lambda s: (needed[s] <= worker.layer_states, loads[s]))].append(worker)
+            stage = max(stages, key=lambda s: (needed[s] <= worker.layer_states, work[s] / (speeds[s] or 1e-9)))
+            dp_groups[stage].append(worker)
+            speeds[stage] += worker.speed
         while len(smallest := min(dp_groups, key=len)) < smallest_dp_group(len(workers), len(dp_groups)):
             smallest.append(max(dp_groups, key=len).pop())
-        return CandidateLayout(previous.cuts, [self._keep_ranks(dp_group, previous) for dp_group in dp_groups])
+        ranks = _ranks(previous)
+        return CandidateLayout(previous.cuts, [self._keep_ranks(dp_group, ranks) for dp_group in dp_groups])
 
     def _place(
-        self, cuts: tuple[int, ...], sizes: Sequence[int], workers: Sequence[WorkerSpec], previous: Layout | None
+        self,
+        workers: Sequence[WorkerSpec],
+        objective: Objective,
+        ranks: Mapping[str, int],
+        cuts: Sequence[int],
+        sizes: Sequence[int],
     ) -> CandidateLayout:
         """Fills groups of these `sizes` so that the workers can reuse as much as possible of the state they hold."""
-        stages, layers = range(len(sizes)), layers_by_stage(cuts, len(sizes))
-        reusable = {
-            held: [sum(transfer_bytes(self._profile, i) for i in layers[stage] if str(i) in held) for stage in stages]
-            for held in {worker.layer_states for worker in workers}
-        }
-        dp_groups: list[list[WorkerSpec]] = [[] for _ in stages]
-        placed = set()
-        best_first = sorted((-reusable[w.layer_states][s], s, i) for i, w in enumerate(workers) for s in stages)
-        for _, stage, index in best_first:
-            if index not in placed and len(dp_groups[stage]) < sizes[stage]:
+        unplaced: dict[frozenset[str], deque[int]] = defaultdict(deque)
+        for index, worker in enumerate(workers):
+            unplaced[worker.layer_states].append(index)
+        by_reuse = defaultdict(list)
+        for stage, chunks in enumerate(chunks_by_stage(cuts, len(sizes))):
+            for held, indices in unplaced.items():
+                by_reuse[-objective.reusable_bytes(held, chunks), stage].append(indices)
+        dp_groups: list[list[WorkerSpec]] = [[] for _ in sizes]
+        for (_, stage), queues in sorted(by_reuse.items()):
+            for index in sorted(chain(*queues))[: sizes[stage] - len(dp_groups[stage])]:
                 dp_groups[stage].append(workers[index])
-                placed.add(index)
-        return CandidateLayout(cuts, [self._keep_ranks(dp_group, previous) for dp_group in dp_groups])
+                unplaced[workers[index].layer_states].popleft()
+        return CandidateLayout(cuts, [self._keep_ranks(dp_group, ranks) for dp_group in dp_groups])
 
-    def _keep_ranks(self, workers: Sequence[WorkerSpec], previous: Layout | None) -> CandidateGroup:
-        """Orders a group so that workers keep their previous ranks, and so their pipeline neighbours."""
-        ranks = {w: rank for dp_group in (previous.dp_groups if previous else ()) for rank, w in enumerate(dp_group)}
+    def _keep_ranks(self, workers: Sequence[WorkerSpec], ranks: Mapping[str, int]) -> CandidateGroup:
+        """Orders a group so that workers keep their previous `ranks`, and so their pipeline neighbours."""
         kept: dict[int, WorkerSpec] = {}
         size = len(workers)
         rest = [w for w in workers if ranks.get(w.id, size) >= size or kept.setdefault(ranks[w.id], w) is not w]
@@ -232,14 +257,17 @@ class Planner:
         return min(path, key=objective)
 
     def _moves(self, candidate: CandidateLayout, cost_model: CostModel) -> Iterator[CandidateLayout]:
-        """Ways to relieve the busiest stage: give a layer away, swap its slowest worker, take a worker, or cut anew."""
+        """Ways to relieve the busiest stage: give layers away, swap its slowest worker, take a worker, or cut anew."""
         loads, cuts, dp_groups = cost_model.loads(candidate)[0], candidate.cuts, candidate.dp_groups
         *others, busiest = sorted(range(len(loads)), key=loads.__getitem__)
         idlest = others[:3]
         for giver, (stage, (start, stop)) in enumerate(candidate.chunks()):
             if stage == busiest and stop - start > 1:
+                count = max(int(_MOVE_SHARE * (stop - start)), 1)
                 for taker in (chunk for chunk, other in enumerate(candidate.chunk_stages) if other in idlest):
-                    shifted = [cut - (giver < i <= taker) + (taker < i <= giver) for i, cut in enumerate(cuts)]
+                    shifted = [
+                        cut + count * ((taker < i <= giver) - (giver < i <= taker)) for i, cut in enumerate(cuts)
+                    ]
                     yield CandidateLayout(shifted, dp_groups)
         busy = dp_groups[busiest].workers
         slow = min(busy, key=lambda worker: worker.speed)
@@ -287,6 +315,10 @@ class Planner:
         speeds = [dp_group.total_speed for dp_group in candidate.dp_groups]
         cuts = proportional_cuts(self._layer_seconds, speeds, candidate.chunks_per_stage)
         return CandidateLayout(cuts, candidate.dp_groups)
+
+
+def _ranks(layout: Layout | None) -> dict[str, int]:
+    return {worker: rank for group in (layout.dp_groups if layout else ()) for rank, worker in enumerate(group)}
 
 
 def _equal_sizes(workers: int, groups: int) -> tuple[int, ...]:

@@ -90,7 +90,8 @@ class JobProfile(msgspec.Struct, frozen=True):
         A layer state is the unit that is hashed, has an optimizer, moves between workers and loads from a checkpoint.
         """
         held = range(len(self.layers)) if layers is None else layers
-        return [*map(str, held), *(tie.name for tie in self.ties if any(i in held for i in tie.layers))]
+        members = set(held)
+        return [*map(str, held), *(tie.name for tie in self.ties if not members.isdisjoint(tie.layers))]
 
     def state_bytes(self, layer_states: Iterable[str]) -> int:
         ties = {tie.name: tie.cost for tie in self.ties}

@@ -272,6 +272,7 @@ def _build_alone(model: Model, index: int) -> None:
         values |= {name: s.parameters[name] for name, s in model.layer_states.items() if name.startswith(f"{first}.")}
     model.keep(())
     gc.collect()
+    gc.freeze()  # Or each layer's collection would go through the results of all layers before it.
     model.build(index, at_start=True)
     for name in values.keys() & model.layer_states.keys():
         model.layer_states[name].parameters[name].data = values[name].data
