@@ -1,5 +1,6 @@
 """Measures Unbroken and the peers on one machine. README.md defines the settings and the figures.
 
+python benchmarks/local.py once llama-12
 python benchmarks/local.py no-faults local-12                      # `make bench`
 python benchmarks/local.py no-faults llama --peers "" --unbroken old=31758e7 --unbroken now= --same-bits
 python benchmarks/local.py no-faults local-12 --peers "" --unbroken now= --unbroken "gpipe=--schedule gpipe"
@@ -11,7 +12,7 @@ import sys
 from argparse import ArgumentParser, RawDescriptionHelpFormatter
 from pathlib import Path
 
-from harness.local import no_faults, storms, time_lost
+from harness.local import no_faults, once, storms, time_lost
 from harness.local.contenders import parse_variant
 from harness.machine import choose_gemm
 from harness.settings import add_setting_flags, core_list
@@ -19,15 +20,25 @@ from peers.commands import PEERS
 from peers.config import SCHEDULES
 
 
-def add_comparison_flags(parser: ArgumentParser) -> None:
-    add = parser.add_argument
-    add(
+def add_variant_flag(parser: ArgumentParser) -> None:
+    parser.add_argument(
         "--unbroken",
         action="append",
         type=parse_variant,
         metavar='"NAME=[TREE] FLAGS"',
         help="a variant of Unbroken; TREE is a folder or a git revision. Repeat it to compare (default: this tree)",
     )
+
+
+def add_once_flags(parser: ArgumentParser) -> None:
+    add_variant_flag(parser)
+    parser.add_argument("--warm-up", type=int, default=5, help="steps that are not timed, at least 1 (default: 5)")
+    parser.add_argument("--steps", type=int, default=10, help="steps that are timed (default: 10)")
+
+
+def add_comparison_flags(parser: ArgumentParser) -> None:
+    add_variant_flag(parser)
+    add = parser.add_argument
     # --no-unbroken saves the time of Unbroken's runs. It is off because a fair comparison alternates them with the
     # peers' (journal/like-for-like.md). Turn it on to debug a peer. The gain was not measured.
     add("--no-unbroken", action="store_true", help="run only the peers")
@@ -87,6 +98,7 @@ def main() -> int:
     parser = ArgumentParser(description=__doc__, formatter_class=RawDescriptionHelpFormatter)
     commands = parser.add_subparsers(required=True)
     for name, module, add_flags, purpose in (
+        ("once", once, add_once_flags, "one short run: tokens a second, the time to step 1 and the results' hash"),
         ("no-faults", no_faults, add_no_faults_flags, "goodput without faults, or with one slowed worker"),
         ("storm", storms, add_storm_flags, "goodput under seeded faults (needs root)"),
         ("time-lost", time_lost, add_time_lost_flags, "the time that each kind of fault costs (needs root)"),

@@ -18,12 +18,13 @@ UNBROKEN = (sys.executable, "-m", "unbroken")
 
 # The ideal and the peers get the thread and allocator settings of Unbroken's workers, as its fork server sets them.
 # With its defaults, malloc returns memory after each backward pass, and the next forward pass faults it in again.
+# Only the threshold for mappings is higher: a baseline has no memory limit, so it may keep its largest blocks too.
 TUNING = {
     "OMP_NUM_THREADS": "1",
     "MKL_NUM_THREADS": "1",
     "OPENBLAS_NUM_THREADS": "1",
     "MALLOC_TRIM_THRESHOLD_": str(2 << 30),
-    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "MALLOC_MMAP_THRESHOLD_": str(1 << 30),
     "MALLOC_ARENA_MAX": "1",
     "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
 }
