@@ -39,7 +39,7 @@ The design's list of what may remain has none of these.
 
 | limit | effect | new since 11de66a? |
 |---|---|---|
-| A data file is read in C by a path that the data set does not hold, or only for rare examples. Or it lies in an installed package or under `/usr/share`, or is a cache that the data set writes. Or `job()` reads a single number from a file. | An edit goes unnoticed. | No in a live run. **Yes** at a resume: a start loaded earlier epochs again for up to 5 minutes, and now does for 1 s. |
+| A data file is read in C by a path that the data set does not hold, or only for rare examples, or it is a cache that the data set writes. | An edit goes unnoticed in a live run. A resume [loads the steps again](bugs/resume-compares-one-second.md) for up to 5 minutes, and installed packages' files are now pinned. | No. |
 | A block or file is edited before its first use. | The bits of a run that began with the edit. | No. |
 | A side of a dispute is right about the disputed result, and in that step wrong about another that it computes alone (tried in the simulation). | Wrong weights. | No, by the rule. It is a case of sampling. |
 | A host leaves within 32 steps of going wrong, dies with its last 16 checks, or skips its checks with a warning. | Wrong weights. | No. It is a case of sampling. |
@@ -53,6 +53,6 @@ The design's list of what may remain has none of these.
 | Without `--keep-saves`, a store that stays full for 10 s keeps three checkpoints for an hour. | The finding of a long-silent host may then have no checkpoint but step 0. | No. Three was the default. |
 | A whole cluster is frozen for 10 s while another host starts. | It loses its unsaved steps, but no save. | Yes. The design names this cost. |
 | A launch is paused or has no coordinator for 10 s, and a larger host that it cannot reach starts. | The same. | No. |
-| A fork compares its parent's classes and weights, but not the layers' code. What an own optimizer has changed comes from the checkpoint, even if the job now gives it another first value. | A setting that the user changed may be ignored. | Yes, with forks. |
-| `export --huggingface` cannot see a builder that changes what a layer computes. The check of shifted labels skips a wrapped first layer and a loss of the job's own. | A wrong export, or wrong labels. | No. Nothing was checked before. |
+| A fork of a run that only 11de66a has trained cannot compare the layers' code or an own optimizer's first values. [Any other fork does](bugs/fork-ignores-changed-code.md). | It warns. | Yes, with forks. |
+| The check of shifted labels skips a wrapped first layer and a loss of the job's own. | Wrong labels. | No. Nothing was checked before. |
 | A replica dies just before its call of `after_update`. | That step's log or snapshot is missing. | Yes, with that callback. A hook ran on every replica. |

@@ -121,6 +121,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A failed spot check that was marked after --from-save was ignored, even if the run still built on its steps](finding-after-going-back-is-ignored.md) | fixed |
 | [A failed spot check was thrown away if its worker had died](finding-dies-with-the-worker.md) | fixed |
 | [A faulty host that is restarted during a tie confirms its own wrong update](restarted-host-confirms-itself.md) | fixed |
+| [A fork or an export misses a change in the job](fork-ignores-changed-code.md) | fixed |
 | [A fork that lists its groups in another order gets their settings swapped](fork-swaps-its-groups.md) | fixed |
 | [A frozen host can undo a backup that needed no --forget-run](backup-that-nobody-recognises.md) | fixed |
 | [A global or scheduler's step hook loses state that first acts beyond the trials](unsaved-state-of-a-global-hook.md) | fixed |
@@ -147,6 +148,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A mean beside a count is accepted if the loss takes only one size of batch](mean-for-one-size-of-batch.md) | fixed |
 | [A model with `is_causal: false` was trained with causal attention](huggingface-is-causal-ignored.md) | fixed |
 | [A norm within each of PyTorch's groups by device spanned only one layer](clipping-in-pytorch-s-device-groups.md) | fixed |
+| [A pinned file may be deleted if the data set can do without it](missing-file-is-no-edit.md) | fixed |
 | [A random mask in `optimizer` can hide a factor that is meant for one layer](random-mask-hides-a-factor.md) | fixed |
 | [A rebuilt read-only mapping lost its attributes or its class](read-only-mapping-loses-its-class.md) | fixed |
 | [A repaired group stays on one machine while a learner builds](learner-keeps-a-group-on-one-machine.md) | fixed |
@@ -157,6 +159,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A resume lost an optimizer's own tensors, and those of a hook that is a method or an object](own-attributes-left-out.md) | fixed |
 | [A resume lost the state of a held optimizer, or of a helper from another file](held-state-lost-at-resume.md) | fixed |
 | [A resume lost what an optimizer kept in plain attributes](optimizer-attributes-lost.md) | fixed |
+| [A resume misses an edit that changes few examples](resume-compares-one-second.md) | fixed |
 | [A resume on other data was accepted if the data was within objects](data-within-objects-not-compared.md) | fixed |
 | [A resume thawed a layer that the optimizer had frozen](requires-grad-not-saved.md) | fixed |
 | [A resume was accepted although it changed the rates of steps that were already trained](resume-with-other-rates.md) | fixed |

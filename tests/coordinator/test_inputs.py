@@ -71,8 +71,7 @@ def test_a_host_whose_data_goes_stale_stops_the_run(tmp_path: Path, layout: tupl
     words = JOB, "--dir", tmp_path / "run", "--json", "--workers", 1, *layout
     with Command("run", *words, env=TOKEN) as first:
         join = "join", *words, "--etcd", first.wait_for("started")["etcd"]
-        with Command(*join, env=TOKEN | {"STALE": str(tmp_path / "stale")}) as second:
-            assert "Not all of this host's data" in second.wait_for("warning")["message"]
+        with Command(*join, env=TOKEN | {"STALE": str(tmp_path / "stale")}):
             both = first.wait_for("layout", lambda event: len(event["workers"]) == 2)
             first.wait_for("step", since=first.events.index(both))
             (tmp_path / "stale").touch()

@@ -1,15 +1,20 @@
 """A starting host compares its data with the run's pins, and the first host sets them."""
 
+import ctypes
 import gc
+import logging
 import os
 import shutil
+import socket
 import sqlite3
+import sys
 import time
 from collections.abc import Callable
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import numpy
@@ -22,15 +27,17 @@ from tests.agent.test_data_check import X, record, stepped
 from tests.data.test_watch import Worker, with_side_effect
 from tests.jobs import files
 from unbroken import events
-from unbroken.agent.preflight_runner import batch_reader, data_check
+from unbroken.agent.preflight_runner import batch_reader, data_check, recorded_inputs
 from unbroken.agent.preflight_runner.batch_reader import BatchReader
-from unbroken.agent.preflight_runner.data_check import DataCheck
+from unbroken.agent.preflight_runner.data_check import DataCheck, LoadedJob
 from unbroken.agent.preflight_runner.recorded_inputs import InputCheck
 from unbroken.checkpoint.records import pins
 from unbroken.checkpoint.records.fingerprints import HashList
 from unbroken.checkpoint.store import Store, open_store
 from unbroken.data import watch
+from unbroken.data.job_reads import noting_reads
 from unbroken.data.pins import DataPlan
+from unbroken.data.unpinned import connections
 from unbroken.data.writes import noting_writes
 from unbroken.device.interface import default_device
 from unbroken.errors import Refused
@@ -75,7 +82,7 @@ def store(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Store:
 @pytest.fixture
 def too_slow(store: Store, monkeypatch: pytest.MonkeyPatch) -> None:
     """No time is left to load batches."""
-    for name in ("_RESUME_SECONDS", "_LONG_RESUME_SECONDS", "_AHEAD_SECONDS", "_TRIAL_SECONDS"):
+    for name in ("_RESUME_SECONDS", "_LONG_RESUME_SECONDS", "_RELOAD_SECONDS", "_AHEAD_SECONDS", "_TRIAL_SECONDS"):
         monkeypatch.setattr(data_check, name, -1)
 
 
@@ -84,14 +91,16 @@ def train(store: Store, job: Job, steps: int) -> None:
     record(store, *(stepped(step, reader.step(step)) for step in range(1, steps + 1)))
 
 
-def plan_of(store: Store, job: Job, from_save: int = 0, warn: Callable[[str], None] = pytest.fail) -> DataPlan:
+def plan_of(store: Store, job: Job, from_save: int | None = 0, warn: Callable[[str], None] = pytest.fail) -> DataPlan:
     with noting_writes() as written:
         first_batch = first_batch_hashes(empty_model(job))
     samples = Samples({}, first_batch, frozenset(written))
-    return DataCheck(InputCheck(store, from_save, warn), job, samples, 240, is_brief=False).run()
+    return DataCheck(
+        InputCheck(store, from_save, warn), LoadedJob(job, (), connections()), samples, 240, False, ""
+    ).run()
 
 
-def start(store: Store, job: Job, from_save: int = 0) -> list[str]:
+def start(store: Store, job: Job, from_save: int | None = 0) -> list[str]:
     """Checks the data as a starting host does, and returns the warnings."""
     plan_of(store, job, from_save, (warnings := list[str]()).append)
     return warnings
@@ -243,18 +252,119 @@ def test_a_busy_host_checks_as_much_as_an_idle_one(store: Store, monkeypatch: py
     assert (baseline := pins.read_baseline(store)[1]) and len(baseline.steps) == 5
 
 
-class Served:
-    def __len__(self) -> int:
-        return 2000
-
-    def __getitem__(self, index: int) -> tuple[Tensor, Tensor]:
-        return torch.ones(2) * index, torch.ones(2)
-
-
 @pytest.mark.usefixtures("too_slow")
 def test_data_that_cannot_be_pinned_gets_a_warning(store: Store) -> None:
-    assert start(store, job := replace(JOB, dataset=Served())) == []
-    assert "Not all of this host's data" in start(store, job)[0]
+    job = replace(JOB, dataset=Hooked(lambda _, x: x + ask_a_server()))
+    assert start(store, job) == []
+    train(store, job, 1)
+    assert "reads data that is not pinned" in start(store, job)[0]
+
+
+@pytest.mark.parametrize("name", ["labels.xml", "recipe.yaml"])
+def test_a_file_that_job_reads_is_pinned_unless_it_has_settings(store: Store, tmp_path: Path, name: str) -> None:
+    def start_with(text: str) -> None:
+        (tmp_path / name).write_text(text * 100)
+        with noting_reads() as read:
+            (tmp_path / name).read_text()
+        DataCheck(InputCheck(store, 0, pytest.fail), LoadedJob(JOB, read, connections()), Samples(), 9, True, "").run()
+
+    start_with("cat")
+    with pytest.raises(Refused, match=r"labels\.xml, which job") if name == "labels.xml" else nullcontext():
+        start_with("dog")
+
+
+def ask_a_server() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as server, socket.create_connection(server.getsockname()):
+        return 0
+
+
+def read_in_c(path: bytes) -> int:
+    with open(ctypes.CDLL(None).open(path, os.O_RDONLY), "rb") as file:
+        return int(file.read())
+
+
+class SlowRun:
+    """Has trained for most of an epoch, or more. Each example takes `seconds` on a clock that only loads move."""
+
+    def __init__(self, store: Store, patch: pytest.MonkeyPatch, odd: Callable[[], int], trained: int = 90) -> None:
+        """`odd` gives the index of one example that is changed."""
+
+        def load(index: int, x: Tensor) -> Tensor:
+            return x + (index == odd())
+
+        def step(reader: BatchReader, *arguments: Any) -> int:
+            self.now += 20 * self.seconds
+            return usual(reader, *arguments)
+
+        self.now, self.seconds, usual, self._store = 0.0, 0.08, BatchReader.step, store
+        self._job = replace(JOB, dataset=Hooked(load), steps=300)
+        patch.setattr(BatchReader, "now", lambda _: self.now)
+        patch.setattr(BatchReader, "step", step)
+        for name, limit in (("_RESUME_SECONDS", 2), ("_AHEAD_SECONDS", 5), ("_TRIAL_SECONDS", 0.5)):
+            patch.setattr(data_check, name, limit)
+        self.resume()
+        train(store, self._job, trained)
+        patch.setattr(recorded_inputs, "saved_steps", lambda _: [trained])
+
+    def resume(self) -> list[str]:
+        self.now = 0.0
+        return start(self._store, self._job, from_save=None)
+
+
+@pytest.mark.parametrize(("seconds", "trained"), [(0.1, 90), (0.08, 150)])
+def test_an_edit_of_an_example_that_a_later_epoch_reads_again_is_refused(
+    store: Store, monkeypatch: pytest.MonkeyPatch, seconds: float, trained: int
+) -> None:
+    odd = -1
+    run = SlowRun(store, monkeypatch, lambda: odd, trained)
+    assert run.resume() == [] and run.now < 5
+    run.seconds, odd = seconds, trained * 20 % len(X) * (trained > 100) + 17
+    with pytest.raises(Refused, match=f"the batch of step {1 if trained < 100 else 51} is not the one that the run"):
+        run.resume()
+
+
+@pytest.mark.parametrize("source", ["code", "environment", "read in C", "credentials", "server"])
+def test_an_edit_that_no_pin_covers_is_refused(
+    store: Store, monkeypatch: pytest.MonkeyPatch, tmp_path: Path, source: str
+) -> None:
+    def put(odd: int) -> None:
+        path.write_text(str(odd))
+        if source == "environment":
+            monkeypatch.setenv("ODD_EXAMPLE", str(odd))
+        unseen.level = odd
+
+    monkeypatch.setenv("HOME", str(tmp_path))
+    path, unseen = tmp_path / ("library.py" if source == "code" else ".netrc"), logging.Logger("no walk looks into it")
+    if source == "code":
+        monkeypatch.setitem(sys.modules, "library", SimpleNamespace(__file__=str(path)))
+    odd: dict[str, Callable[[], int]] = {
+        "code": lambda: unseen.level,
+        "environment": lambda: int(os.environ["ODD_EXAMPLE"]),
+        "read in C": partial(read_in_c, bytes(path)),
+        "credentials": lambda: int(path.read_text()),
+        "server": lambda: ask_a_server() + unseen.level,
+    }
+    put(-1)
+    run = SlowRun(store, monkeypatch, odd[source], trained=10)
+    put(27)
+    with pytest.raises(Refused, match="the batch of step 2 is not"):
+        run.resume()
+
+
+@pytest.mark.parametrize("case", ["far too slow", "others are training"])
+def test_a_start_does_not_wait_for_a_second_reading_in_vain(
+    store: Store, monkeypatch: pytest.MonkeyPatch, case: str
+) -> None:
+    odd = -1
+    run = SlowRun(store, monkeypatch, lambda: odd)
+    odd = -2
+    if case == "others are training":
+        monkeypatch.setattr(recorded_inputs, "read_status", lambda _: object())
+        assert run.resume() == [] and not pins.read_loader(store)
+    else:
+        run.seconds = 0.5
+        assert "code, arguments or libraries have changed" in run.resume()[0]
+    assert run.now < 30
 
 
 def in_objects(x: Tensor, wrap: Callable[[Tensor], object]) -> Job:

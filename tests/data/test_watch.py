@@ -22,9 +22,10 @@ from torch import Tensor
 from tests.jobs import files
 from tests.jobs.files import READERS, edit, write_shards
 from unbroken.data import finder, hashing, mappings
+from unbroken.data.data_paths import DataPaths
 from unbroken.data.memory import DataInMemory
 from unbroken.data.names import translation
-from unbroken.data.pins import BLOCK_BYTES, WRITTEN, DataPlan, DataUsed, block_key, new_pins, split_key
+from unbroken.data.pins import ABSENT, BLOCK_BYTES, WRITTEN, DataPlan, DataUsed, block_key, new_pins, split_key
 from unbroken.data.watch import DataWatch, anchors_of
 from unbroken.errors import Refused
 from unbroken.events import Pin
@@ -231,7 +232,9 @@ ORDINARY: dict[str, Callable[[Path, int], object]] = {
 def test_other_files_may_change(folder: Path, tmp_path: Path, kind: str) -> None:
     worker = Worker(with_side_effect(folder, lambda index: ORDINARY[kind](tmp_path / "other", index)))
     for used in map(worker.step, range(1, 5)):
-        assert not used.changed and {key for key, pin in used.pins.items() if pin != WRITTEN} == {f"{folder}/0.bin//0"}
+        assert not used.changed and {key for key, pin in used.pins.items() if pin not in (WRITTEN, ABSENT)} == {
+            f"{folder}/0.bin//0"
+        }
 
 
 def test_a_file_that_others_write_may_be_left_unpinned(folder: Path) -> None:
@@ -251,6 +254,55 @@ def test_what_a_layer_maps_is_no_data(folder: Path) -> None:
     weights = torch.load(folder / "3.pt", mmap=True)
     worker.watch.ignore_other_files()
     assert weights.sum() and names_in(worker.step(1), folder) == {"0.bin"}
+
+
+def test_the_data_of_an_installed_package_or_of_the_system_is_pinned(folder: Path) -> None:
+    (package := folder / "site-packages/words").mkdir(parents=True)
+    (package / "list.txt").write_text("word")
+    job = with_side_effect(folder, lambda _: (package / "list.txt").read_text())
+    assert "list.txt" in names_in(Worker(job).step(1), folder)
+    data = ["/usr/share/dict/words", "/usr/lib/python3/dist-packages/sklearn/iris.csv", "/etc/corpus/labels.json"]
+    others = ["/usr/lib/locale/locale-archive", "/usr/lib/libm.so.6", f"{package}-1.dist-info/RECORD", "/etc/ssl/x"]
+    assert list(filter(DataPaths(job).may_be_data, [*data, *others, os.__file__])) == data
+
+
+@pytest.mark.parametrize("is_there", [True, False], ids=["deleted", "added"])
+@pytest.mark.parametrize("asks_first", [True, False])
+def test_a_file_that_the_data_set_can_do_without_may_not_come_or_go(
+    folder: Path, is_there: bool, asks_first: bool
+) -> None:
+    def read_labels(_: int) -> None:
+        if not asks_first or labels.exists():
+            configparser.ConfigParser().read(labels)
+
+    labels = folder / "labels"
+    if is_there:
+        labels.touch()
+    worker = Worker(with_side_effect(folder, read_labels))
+    assert not worker.step(1).changed and not worker.step(2).changed
+    (labels.unlink if is_there else labels.touch)()
+    assert worker.step(3).changed == str(labels)
+
+
+def test_the_names_in_a_folder_that_a_load_lists_are_pinned(folder: Path) -> None:
+    worker = Worker(with_side_effect(folder, lambda _: list(folder.glob("*.pt"))))
+    assert not worker.step(1).changed and not worker.step(2).changed
+    (folder / "3.pt").unlink()
+    assert worker.step(3).changed == f"{folder}/*"
+
+
+def test_a_file_keeps_its_name_if_the_load_resolves_a_link(folder: Path) -> None:
+    (link := folder / "current").symlink_to("0.pt")
+    worker = Worker(with_side_effect(folder, lambda _: link.resolve().read_bytes()))
+    assert not worker.step(1).changed
+    link.unlink()
+    link.symlink_to("1.pt")
+    assert worker.step(2).changed == str(link)
+
+
+def test_data_may_lie_in_the_run_s_directory(folder: Path) -> None:
+    paths = DataPaths(files.job(str(folder)), run_directory=str(folder.parent))
+    assert paths.may_be_data(f"{folder}/0.bin") and not paths.may_be_data(f"{folder.parent}/saves/step-1/manifest.json")
 
 
 def test_a_corpus_of_python_files_is_data(folder: Path) -> None:

@@ -100,6 +100,12 @@ def test_other_data_is_read_from_the_parent_s_position(forks: Forks, tmp_path: P
     forks.command("verify", tmp_path / "fork")
 
 
+def test_a_layer_may_change_on_purpose(forks: Forks, tmp_path: Path) -> None:
+    parent = forks.parent(tmp_path / "parent")
+    fork = forks.reference(tmp_path / "fork", "--init-from", parent, "--changed-layers", dropout=0.25).bits()
+    assert list(fork) == [5, 6, 7, 8] and fork[5] != forks.control()[5]
+
+
 def test_a_new_clipping_norm_changes_the_first_update(forks: Forks, tmp_path: Path) -> None:
     parent = forks.parent(tmp_path / "parent")
     *figures, weights = forks.reference(tmp_path / "fork", "--init-from", parent, fields={"clip_norm": 0.01}).bits()[5]
@@ -119,6 +125,8 @@ def test_a_new_clipping_norm_changes_the_first_update(forks: Forks, tmp_path: Pa
         (FIRST_SEEN, FIRST_SEEN | {"groups": -2}, "other groups or another order"),
         ({}, {"steps": 3}, "beyond the job's 3 steps"),
         ({"optimizer": "own"}, {"optimizer": "own", "ramp": 2.0}, "which value to give `ramp`"),
+        ({"optimizer": "own"}, {"optimizer": "own", "options": {"updates": 9}}, "gives `optimizer.updates` of layer 0"),
+        ({}, {"dropout": 0.25}, "`1` in layer 1 has other code or settings"),
     ],
     ids=str,
 )

@@ -12,8 +12,12 @@ from torch import nn
 from transformers import AutoConfig, AutoModelForCausalLM, GenerationConfig
 
 from tests.support.harness import ROOT, sets, unbroken
+from unbroken.checkpoint.records.model_record import record_definitions
+from unbroken.checkpoint.store import open_store
 from unbroken.errors import Refused
 from unbroken.huggingface import CausalLM, export, token_loss
+from unbroken.preflight.definitions import AS_BUILT, describe_layer
+from unbroken.preflight.fingerprint import Definition
 
 TOKENS = torch.arange(24).view(2, 12) * 7 % 50
 _SMALL = {"vocab_size": 50, "hidden_size": 16, "num_hidden_layers": 2, "num_attention_heads": 2, "eos_token_id": 1}
@@ -151,6 +155,10 @@ def test_a_run_equals_the_reference_and_its_export_is_whole(tmp_path: Path) -> N
     (other / "config.json").write_text("{}")
     with pytest.raises(Refused, match="is not from an earlier export"):
         export(str(run), str(other))
+    record_definitions(open_store(str(run)), (Definition(is_library_s=True), Definition()))
+    with pytest.raises(Refused, match="settings of layer 1"):
+        export(str(run), str(tmp_path / "changed"))
+    assert export(str(run), str(tmp_path / "changed"), changed_layers=True) == 4
 
 
 @pytest.mark.parametrize("activation", ["prelu", "xielu"])
@@ -159,3 +167,18 @@ def test_an_activation_s_parameters_begin_as_in_transformers(activation: str) ->
     model, original = CausalLM(config), AutoModelForCausalLM.from_config(copy.deepcopy(config)).state_dict()
     own = {model.names[name]: value for name, value in assemble(model).state_dict().items() if "act_fn" in name}
     torch.testing.assert_close(own, {name: value for name, value in original.items() if "act_fn" in name})
+
+
+@pytest.mark.parametrize("change", ["none", "module", "setting", "hook", "class"])
+def test_a_builder_that_changes_what_a_layer_computes_is_noticed(change: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    model = CausalLM(small("llama"))
+    if change == "class":
+        monkeypatch.setattr(type(model.skeleton.model.layers[0].mlp), "forward", lambda _, x: x)
+    mlp = (layer := model.layers[1]()).block.mlp
+    if change == "module":
+        mlp.act_fn = nn.ReLU()
+    if change == "setting":
+        layer.block.self_attn.scaling = 1.0
+    if change == "hook":
+        mlp.register_forward_hook(lambda *given: 2 * given[2])
+    assert (describe_layer(layer) == getattr(layer, AS_BUILT)) == (change == "none")

@@ -16,9 +16,9 @@ RATE, DECAY, BATCH = 0.01, 0.1, 4
 class Ramp(torch.optim.SGD):
     """Keeps state among its settings and in an attribute, as Prodigy and schedule-free optimizers do."""
 
-    def __init__(self, parameters: list[Tensor], lr: float, weight_decay: float, ramp: float) -> None:
+    def __init__(self, parameters: list[Tensor], lr: float, weight_decay: float, ramp: float, updates: int = 0) -> None:
         super().__init__(parameters, lr, momentum=0.9, weight_decay=weight_decay)
-        self.param_groups[0]["ramp"], self.updates = ramp, 0
+        self.param_groups[0]["ramp"], self.updates = ramp, updates
 
     @torch.no_grad()
     def step(self) -> None:
@@ -58,8 +58,8 @@ def shrink_late(optimizer: Any, *_: object) -> None:
             parameter.detach().mul_(optimizer.late)
 
 
-def block(width: int, frozen: tuple[str, ...]) -> nn.Module:
-    module = nn.Sequential(nn.Linear(4, width), nn.Dropout(), nn.Linear(width, 4))
+def block(width: int, frozen: tuple[str, ...], dropout: float) -> nn.Module:
+    module = nn.Sequential(nn.Linear(4, width), nn.Dropout(dropout), nn.Linear(width, 4))
     for name, parameter in module.named_parameters():
         parameter.requires_grad_(name not in frozen)
     return module
@@ -83,6 +83,7 @@ def job(
     hook: bool = False,
     late: float = 0.0,
     width: int = 4,
+    dropout: float = 0.5,
     frozen: tuple[str, ...] = (),
     first_changed: int = 64,
     size: int = 64,
@@ -118,7 +119,7 @@ def job(
     }
     usual = {"global_batch": BATCH, "micro_batch": 2, "shuffle": False}
     return Job(
-        layers=[partial(nn.Linear, 4, 4), partial(block, width, frozen), partial(nn.Linear, 4, 4)],
+        layers=[partial(nn.Linear, 4, 4), partial(block, width, frozen, dropout), partial(nn.Linear, 4, 4)],
         tied=[[(0, "weight"), (2, "weight")]],
         dataset=examples(first_changed, size),
         loss=lambda output, target: ((output - target).square().sum(), len(target)),

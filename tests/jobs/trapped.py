@@ -1,5 +1,7 @@
 """A tiny job with dropout, a tied weight and a schedule, whose workers obey the traps in traps.py."""
 
+import os
+
 import torch
 import traps
 from torch import nn
@@ -36,4 +38,5 @@ def job(steps: int = 200, seed: int = 0, extra_state: bool = False) -> Job:
         clip_norm=1.0,
         tied=[[(0, "0.bias"), (3, "0.bias")]],
         seed=seed,
+        unpinned_files=os.environ.get("TRAPS"),  # A trap in the data set reads its file.
     )

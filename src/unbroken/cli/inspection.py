@@ -51,6 +51,7 @@ def register(add_command: AddCommand) -> None:
     parser.add_argument("out", type=local_path, metavar="OUT", help="a folder on this machine")
     about = "write for from_pretrained or peft; a MODEL must have the run's configuration (default: off)"
     parser.add_argument("--huggingface", nargs="?", const="", metavar="MODEL", help=about)
+    parser.switch("--changed-layers", "with --huggingface: export although the job has changed the model's layers")
     parser.option("--step N", at_least(1), "the checkpoint to export", unset="the newest")
     parser.choice("--dtype", ("same", "float32", "bfloat16", "float16"), "the type of the floating-point weights")
 
@@ -132,7 +133,14 @@ def _export(args: Namespace) -> int:
     if args.huggingface is not None:
         from unbroken import huggingface
 
-        step = huggingface.export(args.dir, args.out, args.huggingface or None, step=args.step, dtype=dtype)
+        step = huggingface.export(
+            args.dir,
+            args.out,
+            args.huggingface or None,
+            step=args.step,
+            dtype=dtype,
+            changed_layers=args.changed_layers,
+        )
     else:
         from unbroken.observe.export import export
 

@@ -10,6 +10,8 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from unbroken.cli import IMPORTED, flags
 from unbroken.cli.display import display
 from unbroken.cli.parser import AddCommand, at_least, location
@@ -29,6 +31,7 @@ def register(add_command: AddCommand) -> None:
         flags.add_output_flags(parser)
         about = "begin as a fork of another run's checkpoint, by default its newest; may stay on the line"
         parser.option("--init-from DIR[@STEP]", _checkpoint_of_a_run, about, unset="begin at step 0")
+        parser.switch("--changed-layers", "let a fork's layers have other code or settings than its parent's")
     for parser in (run, join):
         flags.add_host_flags(parser)
         flags.add_dashboard_flag(parser, optional=True)
@@ -52,6 +55,13 @@ def _checkpoint_of_a_run(text: str) -> InitFrom:
         raise ArgumentTypeError(f"{text!r} is not a run's directory or s3:// URL, with an optional @STEP")
     place = place.rstrip("/") if place.startswith("s3://") else str(Path(place).absolute())
     return InitFrom(place, at_least(0)(step) if has_step else None)
+
+
+def _with_fork_flags(args: Namespace) -> InitFrom | None:
+    given = {name: value for name in ("changed_layers",) if (value := getattr(args, name))}
+    if given and not args.init_from:
+        raise Refused(f"--{min(given).replace('_', '-')} is for a fork. Add --init-from DIR, and give a new --dir.")
+    return replace(args.init_from, **given) if args.init_from else None
 
 
 def _run(args: Namespace) -> int:
@@ -82,7 +92,7 @@ def _start_time() -> float:
 
 
 def _run_agent(args: Namespace, token: str) -> int:
-    began = _start_time()
+    began, args.init_from = _start_time(), _with_fork_flags(args)
     from unbroken.agent.main import run_agent
     from unbroken.agent.memory_limit import memory_share
     from unbroken.observe.sidecars import sidecars
@@ -101,7 +111,7 @@ def _run_agent(args: Namespace, token: str) -> int:
 
 
 def _reference(args: Namespace) -> int:
-    file = flags.job_file(args)
+    file, args.init_from = flags.job_file(args), _with_fork_flags(args)
     flags.enter_environment(file.arithmetic)
     return watched(partial(_train_reference, args, file))
 

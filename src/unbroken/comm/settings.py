@@ -28,11 +28,12 @@ class Cadence(msgspec.Struct, frozen=True):
 
 
 class InitFrom(msgspec.Struct, frozen=True):
-    """`--init-from`."""
+    """`--init-from`, and the flags that go with it."""
 
     directory: str
     step: int | None = None
     """None for the newest checkpoint."""
+    changed_layers: bool = False
 
     def __str__(self) -> str:
         return self.directory if self.step is None else f"{self.directory}@{self.step}"

@@ -8,6 +8,9 @@ finder     which files the loads have used. It builds on `mappings` (the touched
 hashing    hashes those files, or only the used blocks of a mapped one, unless they are known not to have changed
 names      gives a file the same name on every host, wherever its copy lies
 memory     hashes the data that `job()` has read into memory or generated
+job_reads  hashes the files that `job()` has read
+unpinned   tells whether loads read anything else, and `modules` whether their code has changed
+audit      Python's events about files, for all of these
 
 checkpoint/records/pins.py stores the pins. journal/pinned-data.md has the reasons for this design.
 """

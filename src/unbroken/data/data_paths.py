@@ -11,22 +11,38 @@ from pathlib import Path
 from unbroken.errors import Refused
 from unbroken.job import Job
 
-_SYSTEM = ("/proc/", "/sys/", "/etc/", "/usr/lib/", "/usr/lib64/", "/usr/share/", "/run/secrets/", "/var/run/")
+_SYSTEM = (
+    r"/(proc|sys|dev(?!/shm/)|run/secrets|var/run)/",
+    r"/etc/(ssl/|pki/|hosts$|hostname$|resolv\.conf$|passwd$|group$|machine-id$|localtime$|ld\.so|mime\.types$|boto)",
+    r"/usr/(lib|lib64|share)/(.*/)?(locale|gconv|ca-certificates)/|.*/os-release$",
+)
+"""What describes the host, and is read by libraries for their own ends."""
 _CREDENTIALS = ("~/.aws/", "~/.config/", "~/.netrc", "~/.cache/huggingface/token")
 """A data set that reads from a server opens these, and they are renewed while it runs."""
-_CODE_OR_DEVICE = r"/dev/(?!shm/)|.*/(site|dist)-packages/|.*\.(pyc|so)$"
+_OF_A_RUN = (
+    *("saves", "ledger", "history", "evidence", "pins", "fingerprints", "fork", "library", "stops", "traces", "chaos"),
+    *("tensorboard", "no-coordinator", "run.json", "status.json", "reserve.json", "open-checks.json", ".drafts"),
+)
+_CODE = (
+    r".*\.(pyc|so(\.\d+)*)$|.*(/__pycache__|\.dist-info|\.egg-info)/|.*-packages/(certifi|boto3|botocore)/",
+    re.escape(sysconfig.get_path("stdlib")) + "/(?!(site|dist)-packages/)",
+)
+"""Any other file of an installed package may be data: a vocabulary, or a sample data set."""
 
 
 class DataPaths:
     def __init__(self, job: Job, run_directory: str = "") -> None:
-        """Give the `run_directory` to leave out all that is in it."""
-        left_out = [*job.unpinned_files, *filter(None, [run_directory])]
-        folders = (*_SYSTEM, *map(os.path.expanduser, _CREDENTIALS), sysconfig.get_path("stdlib") + "/")
+        """Give the `run_directory` to leave out the run's own files. The user's data may lie beside them."""
+        left_out = [*job.unpinned_files, *(f"{run_directory}/{name}" for name in _OF_A_RUN if run_directory)]
+        credentials = [re.escape(os.path.expanduser(path)) for path in _CREDENTIALS]
         unpinned = {form(path) for path in left_out for form in (os.path.abspath, os.path.realpath)}
         patterns = [fnmatch.translate(path + end) for path in unpinned for end in ("", "/*")]
-        self._not_data = re.compile("|".join([_CODE_OR_DEVICE, *map(re.escape, folders), *patterns]))
-        self.named = [path for pattern in job.data_files for path in _expand(os.fspath(pattern))]
+        self._not_data = re.compile("|".join([*_SYSTEM, *_CODE, *credentials, *patterns]))
+        self._patterns = job.data_files
+
+    def named(self) -> list[str]:
         """The files of `Job.data_files`."""
+        return [path for pattern in self._patterns for path in _expand(os.fspath(pattern))]
 
     def may_be_data(self, path: str) -> bool:
         return not self._not_data.match(path)

@@ -16,33 +16,27 @@ import sys
 import threading
 import time
 import traceback
-import weakref
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
-from functools import cache
 from itertools import islice
 from pathlib import Path
 from types import FrameType
 from typing import Any
 
+from unbroken.data import audit
 from unbroken.data.accesses import FileAccesses
 from unbroken.data.data_paths import DataPaths
 from unbroken.data.mappings import Mapping, MappingTable, parse_maps, read_maps
 from unbroken.data.pins import BLOCK_BYTES, DataPlan
 from unbroken.data.unseen_reads import UnseenReads
-from unbroken.data.writes import path_in
 
 _FEW_FILES, _FEW_BYTES = 64, 256 << 20
 """Up to so many standing files simply count as used by every step."""
 _SCAN_SHARE = 0.01
 """The page table is read before each vote, and after a load if that takes no more than this share of the time."""
 _OWN_CODE = f"{Path(__file__).parents[1]}/"
-_EVENTS = frozenset({"open", "mmap.__new__", "os.rename"})
-
-_finders: "weakref.WeakSet[FileFinder]" = weakref.WeakSet()
-"""An audit hook belongs to the process, and can never be removed."""
 
 
 @dataclass
@@ -51,6 +45,10 @@ class Used:
     """Paths, in the order in which they were found."""
     blocks: dict[Mapping, set[int]] = field(default_factory=dict)
     written: set[str] = field(default_factory=set)
+    absent: set[str] = field(default_factory=set)
+    """The paths that a load has looked for in vain. An image without a file of labels may be an example too."""
+    listed: set[str] = field(default_factory=set)
+    """The folders whose names a load has read, as those of a clip's frames."""
 
     def paths(self) -> list[str]:
         """Of the files that were only read."""
@@ -60,16 +58,16 @@ class Used:
 class FileFinder:
     """Create it once the job is loaded, and before any example is."""
 
-    def __init__(self, paths: DataPaths, plan: DataPlan, run_directory: str = "") -> None:
+    def __init__(self, paths: DataPaths, plan: DataPlan) -> None:
         self._unseen = UnseenReads(plan.unseen)
         self._paths, self._used = paths, Used(written=set(filter(paths.may_be_data, plan.written)))
-        self._own_folder = os.path.realpath(run_directory) + "/" if run_directory else "/proc/"
         self._loader: int | None = None
         """The thread that is loading a batch, if one is."""
         self._opened: dict[str, None] = {}
+        self._links: dict[str, str] = {}
         self._mapped_by_python = Counter[str]()
         self._callers: list[FrameType] = []
-        """Of `mmap`. All three are of the current load."""
+        """Of `mmap`. All four are of the current load."""
         self._kept_alive: list[mmap.mmap] = []
         """What those callers have mapped. A data set may map its file anew for each example."""
         self._sizes = open("/proc/self/statm", "rb", buffering=0)  # noqa: SIM115
@@ -79,15 +77,13 @@ class FileFinder:
         self._set_mappings(mapping for mapping in mapped if mapping.mode != "rw-s" or mapping.path in plan.writable)
         self._table.take_touched()  # What `job()` made of those pages is in memory, and is pinned there.
         self._accounted_for, self._may_hold_more = set[str](), False
-        self._standing, self._accesses = [*paths.named, *self._held_files()], None
+        self._standing, self._accesses = [*paths.named(), *self._held_files()], None
         self._accounted_for.update(self._standing)
         self._held: list[str] = []
         """The files that loads have opened and kept open. Every step counts them as used."""
         if len(self._standing) > _FEW_FILES or sum(map(os.path.getsize, self._standing)) > _FEW_BYTES:
             with suppress(OSError):  # Then every step looks at all of them, which costs only time.
                 self._accesses = FileAccesses(self._standing)
-        _finders.add(self)
-        _install_hook()
 
     def all_known(self) -> Used:
         """All that the job has mapped, holds open or names, whether it has been used or not."""
@@ -100,7 +96,7 @@ class FileFinder:
         pages, descriptor = self._mapped_pages(), _free_descriptor()
         self._loader = threading.get_ident()
         try:
-            with self._unseen.during_a_load(self._used.whole):
+            with self._unseen.during_a_load(self._used.whole), audit.listening(self._on_audit_event):
                 yield
         finally:
             self._loader = None
@@ -115,7 +111,7 @@ class FileFinder:
             if time.monotonic() >= self._scan_due:
                 self._note_touched()
             self._used.whole |= self._opened
-            self._opened, self._mapped_by_python, self._callers = {}, Counter(), []
+            self._opened, self._links, self._mapped_by_python, self._callers = {}, {}, Counter(), []
 
     def ignore_other_files(self) -> None:
         """Call it after layers have been built. The files that they have mapped or opened are no data."""
@@ -133,21 +129,40 @@ class FileFinder:
         used, self._used = self._used, Used()
         read = self._accesses.take() if self._accesses else self._standing
         used.whole |= dict.fromkeys([*read, *self._held])
+        used.absent = {path for path in used.absent - used.written if not os.path.exists(path)}  # Not a new cache.
         used.written = set(filter(os.path.isfile, used.written))  # The others were temporary.
         return used
 
-    def on_audit_event(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if self._loader is None or (self._loader != threading.get_ident() and _is_own_thread()):
+    def _on_audit_event(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if self._loader != threading.get_ident() and _is_own_thread():
             return
         if event == "mmap.__new__":
             with suppress(OSError):  # The descriptor is -1 for plain memory.
                 self._mapped_by_python[os.readlink(f"/proc/self/fd/{arguments[0]}")] += 1
                 self._callers.append(next(_callers_of_the_hook()))
-        elif (found := path_in(event, arguments)) and self._paths.may_be_data(path := found[0]):
+        elif event == audit.NOT_FOUND:
+            if self._paths.may_be_data(path := os.path.abspath(os.fsdecode(arguments[0]))):
+                self._used.absent.add(path)
+        elif event == audit.FOLLOWED:
+            self._links[arguments[0]] = arguments[1]
+        elif event in audit.LISTINGS:
+            folder = "" if isinstance(arguments[0], int) else os.path.abspath(os.fsdecode(arguments[0] or "."))
+            if folder and folder not in sys.path and self._paths.may_be_data(folder + "/") and not _is_importing():
+                self._used.listed.add(folder)
+        elif (found := audit.path_in(event, arguments)) and self._paths.may_be_data(path := found[0]):
             if found[1]:
-                self._used.written |= {path, os.path.realpath(path)}
+                self._used.written |= {path, self._before_resolving(path), os.path.realpath(path)}
             elif not (path.endswith(".py") and _is_reading_code()):
-                self._opened[path] = None
+                self._opened[path := self._before_resolving(path)] = None
+                if not os.access(path, os.F_OK):
+                    self._used.absent.add(path)
+
+    def _before_resolving(self, path: str) -> str:
+        """A file keeps its name if a link such as `current` is pointed at another version."""
+        for link, target in reversed(self._links.items()):
+            if f"{path}/".startswith(f"{target}/") and self._paths.may_be_data(link):
+                path = link + path[len(target) :]
+        return path
 
     def _mapped_pages(self) -> bytes:
         """The size of the address space, which is much cheaper to read than the maps."""
@@ -204,7 +219,7 @@ class FileFinder:
                     continue
                 if (path := os.readlink(f"/proc/self/fd/{descriptor}")) in mapped or path in self._accounted_for:
                     continue
-                is_data = self._paths.may_be_data(path) and not path.startswith(self._own_folder)
+                is_data = self._paths.may_be_data(path)
                 if is_data and stat.S_ISREG((status := os.fstat(descriptor)).st_mode) and status.st_nlink:
                     held.append(path)
         return held
@@ -231,16 +246,10 @@ def _is_reading_code() -> bool:
     return any(file.startswith("<frozen importlib") or file == linecache.__file__ for file in files)
 
 
+def _is_importing() -> bool:
+    return any("importlib" in frame.f_code.co_filename for frame in _callers_of_the_hook())
+
+
 def _callers_of_the_hook() -> Iterator[FrameType]:
     frames = (frame for frame, _ in traceback.walk_stack(inspect.currentframe()))
-    return (frame for frame in frames if frame.f_code.co_filename != __file__)
-
-
-@cache
-def _install_hook() -> None:
-    def hook(event: str, arguments: tuple[Any, ...]) -> None:
-        if event in _EVENTS:
-            for finder in _finders:
-                finder.on_audit_event(event, arguments)
-
-    sys.addaudithook(hook)
+    return (frame for frame in frames if frame.f_code.co_filename not in (__file__, audit.__file__))

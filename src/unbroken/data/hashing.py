@@ -11,6 +11,7 @@ from pathlib import Path
 import xxhash
 
 from unbroken.data.mappings import Mapping
+from unbroken.data.names import printable
 from unbroken.data.pins import BLOCK_BYTES
 from unbroken.numerics.digests import keyed
 
@@ -38,6 +39,13 @@ def stamp_of(status: os.stat_result, is_cheap_to_hash: bool) -> int:
 
 def hash_block(path: str, block: int) -> int:
     return _hash(_read_block(path, block), path, block)
+
+
+def hash_listing(folder: str) -> int | None:
+    """None if the folder is gone. Hidden files are other programs'."""
+    with suppress(OSError):
+        return keyed(*sorted(printable(name) for name in os.listdir(folder) if not name.startswith(".")))
+    return None
 
 
 def hash_mapped_block(mapping: Mapping, block: int) -> int:

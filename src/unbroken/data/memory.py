@@ -1,32 +1,39 @@
 """Hashes the data that `job()` has read into memory or generated: all that the data sets and `collate` can reach.
 
-Only *bulk* counts: arrays, long texts, and containers of many items. A single number or name may be a rank, a folder
-or the job's `steps`. If it changes the examples, the samples of those show it.
+Only *bulk* is pinned: arrays, long texts, and containers of many items. A single number or name may be a rank, a folder
+or the job's `steps`. If one of those changes, a start loads the recorded steps again: see unpinned.py.
 """
 
 import ctypes
+import datetime
 import os
 import re
 import sys
-import sysconfig
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from functools import cache, cached_property, lru_cache
+from decimal import Decimal
+from enum import Enum
+from fractions import Fraction
+from functools import cached_property, lru_cache
 from itertools import islice
-from pathlib import Path, PurePath
+from pathlib import PurePath
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
+from uuid import UUID
 
 import msgspec
 import numpy
 import torch
+import xxhash
 from numpy.lib.array_utils import byte_bounds
 from torch import Tensor
 
 from unbroken.data.mappings import MappingTable, parse_maps, read_maps, starts_of_mappings_with
+from unbroken.data.modules import is_own_module
 from unbroken.device.host import tensor_digest
 from unbroken.job import Job
 from unbroken.numerics.digests import digest
+from unbroken.numerics.update.code_names import names_in
 
 _FEW_ITEMS, _FEW_ENTRIES, _FEW_CHARACTERS = 16, 256, 1024
 """The most that a list or an array, a dictionary, and a text can have without being bulk."""
@@ -34,7 +41,8 @@ _DEEPEST, _MOST_PATHS = 40, 10_000
 _WORTH_REMEMBERING = 64
 """Values. A smaller object is hashed again each time it is reached."""
 _COPIED_BYTES = 64 << 20
-_SCALARS = (type(None), bool, int, float, complex, numpy.generic)
+_STANDARD_VALUES = (datetime.date, datetime.time, datetime.timedelta, Decimal, Fraction, UUID, Enum)
+_SCALARS = (type(None), bool, int, float, complex, numpy.generic, *_STANDARD_VALUES)
 _SEQUENCES = (list, tuple, set, frozenset)
 _PLAIN_CONTAINERS = frozenset({dict, *_SEQUENCES})
 _CLIENTS = {"boto3", "botocore", "fsspec", "gcsfs", "httpx", "requests", "s3fs", "tqdm", "urllib3", "wandb"}
@@ -48,7 +56,6 @@ _WITHOUT_DATA = (sys.stdlib_module_names | _CLIENTS) - {
 }
 """The packages whose objects hold no data, but state that may differ each time: loggers, pools and sessions."""
 _RELATIVE_PATH = re.compile(r"[\w./-]+\.[A-Za-z][A-Za-z0-9]*", re.ASCII)
-_STANDARD_LIBRARY = sysconfig.get_path("stdlib") + "/"
 
 
 class DataInMemory:
@@ -65,12 +72,20 @@ class DataInMemory:
         self._seen: dict[int, object] = {}
         self._known: dict[int, tuple[object, str]] = {}
         """Both are by `id`, and keep the object alive so that no other gets its `id`."""
-        self._values = 0
+        self._folders: dict[str, int] = {}
+        """Numbers the folders within one piece of bulk. Which files share a folder may be their label."""
+        self._values, self._settings = 0, xxhash.xxh3_64()
         for name in ("dataset", "eval_dataset", "collate"):
             self._look_for_bulk(name, getattr(job, name), 0)
         self._seen, self._known = {}, {}
+        self.settings = self._settings.hexdigest()
+        """The hash of all values that are no bulk."""
 
     def _look_for_bulk(self, name: str, value: object, depth: int) -> None:
+        if isinstance(value, (*_SCALARS, str, bytes, PurePath, re.Pattern, range)) and not _is_bulk(value):
+            self._settings.update(f"{name}={value!r}".encode(errors="replace"))
+        elif isinstance(value, Tensor | numpy.ndarray) and not _is_bulk(value):
+            self._settings.update(self._digest(value, depth).encode())
         if id(value) in self._seen or depth > _DEEPEST:
             return
         self._seen[id(value)] = value
@@ -79,7 +94,9 @@ class DataInMemory:
         if not _is_bulk(value):
             for suffix, part in _parts(value):
                 self._look_for_bulk(name + suffix, part, depth + 1)
-        elif hashed := self._digest(value, depth):
+            return
+        self._folders = {}
+        if hashed := self._digest(value, depth):
             self.digests[name] = hashed
 
     def _digest(self, value: Any, depth: int) -> str:
@@ -91,9 +108,10 @@ class DataInMemory:
             text = str(value)
             if not _is_path(value):
                 return digest(text.encode(errors="replace"))
+            folder = text.rpartition("/")[0]
             if len(self.paths) < _MOST_PATHS:
-                self.paths.add(text.rpartition("/")[0])
-            return _without_folder(text)
+                self.paths.add(folder)
+            return f"{self._folders.setdefault(folder, len(self._folders))} {_without_folder(text)}"
         if known := self._known.get(id(value)):
             return known[1]
         self._known[id(value)], before = (value, ""), self._values  # A value that contains itself ends here.
@@ -117,6 +135,8 @@ class DataInMemory:
         parts: Iterable[object] = value.items() if isinstance(value, dict) else value
         if not isinstance(value, dict) and type(value) not in _PLAIN_CONTAINERS:
             parts = [part for _, part in _parts(value)]
+        elif isinstance(value, set | frozenset):
+            parts = sorted(value, key=lambda item: str(item) if isinstance(item, str | PurePath) else "")
         hashes = [self._digest(part, depth + 1) for part in parts]
         ordered = sorted(hashes) if isinstance(value, dict | set | frozenset) else hashes
         return digest(" ".join(ordered).encode(errors="replace")) if any(hashes) else ""
@@ -215,7 +235,7 @@ def _without_folder(path: str) -> str:
 def _are_plain_records(items: list[Any]) -> bool:
     """Whether they are objects of one class with nothing but plain attributes, as tokenized examples often are."""
     kind = type(items[0])
-    is_record = kind.__bases__ == (object,) and _is_own_module(kind.__module__) and not hasattr(kind, "__slots__")
+    is_record = kind.__bases__ == (object,) and is_own_module(kind.__module__) and not hasattr(kind, "__slots__")
     return is_record and _begins_plainly(vars(items[0]), 1) and all(type(item) is kind for item in items)
 
 
@@ -241,7 +261,7 @@ def _parts(value: Any) -> Iterator[tuple[str, object]]:
     elif isinstance(value, MethodType):
         yield from (("", value.__self__), ("", value.__func__))
     elif isinstance(value, type):
-        own = (base for base in value.__mro__ if _is_own_module(base.__module__))
+        own = (base for base in value.__mro__ if is_own_module(base.__module__))
         yield from ((f".{name}", item) for base in own for name, item in list(vars(base).items()))
     elif isinstance(value, staticmethod | classmethod | property):
         yield "", value.fget if isinstance(value, property) else value.__func__
@@ -257,7 +277,7 @@ def _state_of(value: Any) -> Iterator[tuple[str, object]]:
         if attributes := {**(state[0] or {}), **state[1]} if isinstance(state, tuple) else state:
             return ((f".{name}", item) for name, item in list(attributes.items()))
     with suppress(Exception):
-        if not _is_own_module(type(value).__module__) and not isinstance(reduced := value.__reduce_ex__(5), str):
+        if not is_own_module(type(value).__module__) and not isinstance(reduced := value.__reduce_ex__(5), str):
             return (("", list(part) if isinstance(part, Iterator) else part) for part in reduced[1:])
     return iter(())
 
@@ -267,15 +287,17 @@ def _named_by(function: FunctionType) -> Iterator[tuple[str, object]]:
     for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
         with suppress(ValueError):  # The variable is not set.
             yield f" > {name}", cell.cell_contents
-    if not _is_own_module(function.__module__):
+    if not is_own_module(function.__module__):
         return
     yield " > defaults", (function.__defaults__, function.__kwdefaults__)
     yield from ((" > constant", text) for text in function.__code__.co_consts if isinstance(text, str) and "/" in text)
+    variables = (text for text in sorted(names_in(function.__code__).texts) if text.isidentifier() and text.isascii())
+    yield from ((f" > ${name}", digest(os.fsencode(os.environ[name]))) for name in variables if name in os.environ)
     names = sorted(_names_in(function.__code__))
     for name in (name for name in names if name in function.__globals__):
         if not isinstance(found := function.__globals__[name], ModuleType):
             yield f" > {name}", found
-        elif _is_own_module(found.__name__):
+        elif is_own_module(found.__name__):
             yield from ((f" > {name}.{other}", vars(found)[other]) for other in names if other in vars(found))
 
 
@@ -285,12 +307,3 @@ def _names_in(code: CodeType) -> set[str]:
 
 def _may_hold_data(module: str) -> bool:
     return module.partition(".")[0] not in _WITHOUT_DATA and not module.startswith("numpy.random")
-
-
-@cache
-def _is_own_module(name: str | None) -> bool:
-    """Whether it is the job file, or another module that is no part of an installed package."""
-    if not (file := getattr(sys.modules.get(name or ""), "__file__", None)) or file.startswith(_STANDARD_LIBRARY):
-        return False
-    root = os.path.join(file, *[".."] * (1 + str(name).count(".") + file.endswith("__init__.py")))
-    return name == "unbroken_job" or not any(Path(os.path.abspath(root)).glob("*.dist-info"))

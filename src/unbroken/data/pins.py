@@ -12,6 +12,8 @@ BLOCK_BYTES = 2 << 20
 """A mapped file is pinned in blocks of this size. Runs have stored their hashes, so it must not change."""
 WRITTEN = Pin(0, 0)
 """Stands for a file that the data set writes, such as a cache or a log. Its contents are not compared."""
+ABSENT = Pin(2, 0)
+"""Stands for a file that the data set has looked for, and that was not there."""
 MOST_REMEMBERED = 250_000
 """How many of the run's pins a worker keeps, in about 60 MB. It hashes any other block again whenever it uses it."""
 _SEPARATOR = "//"
@@ -28,6 +30,8 @@ class DataPlan(msgspec.Struct, frozen=True):
     """The run's pins so far, or the first of them. Those that this host has checked have the stamps of its copy."""
     memory: dict[str, str] | None = None
     """`DataInMemory.digests`, which each worker must find again. None if the data has not been checked."""
+    job_reads: dict[str, int] = {}
+    """`JobReads.data`, likewise."""
     writable: frozenset[str] = frozenset()
     """`DataInMemory.writable`."""
     written: frozenset[str] = frozenset()

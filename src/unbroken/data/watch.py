@@ -11,6 +11,7 @@ from unbroken.data.data_paths import DataPaths
 from unbroken.data.finder import FileFinder, Used
 from unbroken.data.names import FileNames, printable, translation
 from unbroken.data.pins import (
+    ABSENT,
     BLOCK_BYTES,
     MOST_REMEMBERED,
     WRITTEN,
@@ -29,6 +30,8 @@ from unbroken.numerics.digests import keyed
 Found = Iterator[tuple[str, Pin]]
 
 _MOST_ANCHORS = 100_000
+_LISTING = "/*"
+"""Ends the key of the names in a folder."""
 _UNKNOWN = Pin(1, 0)
 _START_SECONDS = 1.0
 """How long a start may hash files that no step has used yet."""
@@ -63,7 +66,7 @@ class DataWatch:
 
     def begin(self, job: Job) -> None:
         """Call it once the job is loaded, and before any example is."""
-        self._finder = FileFinder(DataPaths(job), self.plan, self._run_directory)
+        self._finder = FileFinder(DataPaths(job, self._run_directory), self.plan)
         # A symbolic link may lead to another file than when the host started, and a temporary file has a new name.
         known = self.plan.loaded_with_job
         if known and not known.keys() <= set(map(printable, paths := self.all_known().paths())):
@@ -101,8 +104,8 @@ class DataWatch:
         """Whether this host's copies have had these contents ever since that Unix time."""
         self._loading_since, self._changed_meanwhile = since, False
         keys = [key for key in pins if not is_written(key, pins)]
-        found = dict(self.pins_of_keys(keys))
-        return all(key in found for key in keys) and not changed_keys(pins, found) and not self._changed_meanwhile
+        found = dict.fromkeys(keys, ABSENT) | dict(self.pins_of_keys(keys))
+        return not changed_keys(pins, found) and not self._changed_meanwhile
 
     def confirm(self, new: Mapping[str, Pin]) -> None:
         """Call it with each decision's pins."""
@@ -139,26 +142,42 @@ class DataWatch:
     def pins_of(self, used: Used) -> Found:
         names = self._name_of
         written = {names(path): WRITTEN for path in used.written}
+        written |= {os.path.dirname(name) + _LISTING: WRITTEN for name in written}
         yield from ((name, pin) for name, pin in written.items() if self._of_run.get(name) != WRITTEN)
         for mapping, blocks in used.blocks.items():
             if not is_written(name := names(mapping.name), self._of_run, written):
                 yield from self._pins_of_mapping(mapping, name, blocks)
-        for path in used.whole:
-            # A file that is gone was a temporary one, or a cache that the data set has looked for in vain.
-            if not is_written(name := names(path), self._of_run, written) and (status := hashing.regular_status(path)):
+        for path in (*used.whole, *used.absent.difference(used.whole)):
+            if is_written(name := names(path), self._of_run, written):
+                continue
+            if status := hashing.regular_status(path):
                 yield from self._pins_of_file(path, status, name, None)
+            elif pinned := [key for key in (name, block_key(name, 0)) if key in self._of_run]:
+                yield pinned[0], ABSENT
+            elif path in used.absent:  # Otherwise it was a temporary file.
+                yield name, ABSENT
+        for folder in used.listed:
+            if not is_written(name := names(folder + _LISTING), self._of_run, written):
+                if contents := hashing.hash_listing(folder):
+                    yield name, Pin(contents, 0)
+                elif name in self._of_run:
+                    yield name, ABSENT
 
     def pins_of_keys(self, keys: Iterable[str]) -> Found:
         """Those of this host's copies, where it has them."""
         for name, block in map(split_key, keys):
             if status := hashing.regular_status(path := self.plan.paths(name)):
                 yield from self._pins_of_file(path, status, name, block)
+            elif path.endswith(_LISTING) and (contents := hashing.hash_listing(os.path.dirname(path))):
+                yield name, Pin(contents, 0)
 
     def _name_of(self, path: str) -> str:
         return self.plan.names(self._as_on_host(path))
 
     def _pins_of_mapping(self, mapping: mappings.Mapping, name: str, blocks: Iterable[int]) -> Found:
         status = hashing.regular_status(mapping.path)
+        if self._of_run.get(name) == ABSENT:
+            yield name, _UNKNOWN
         for block in blocks:
             if status and status.st_ino == mapping.inode:
                 yield from self._pins_of_file(mapping.path, status, name, block)

@@ -61,6 +61,17 @@ class BitsIdentity(msgspec.Struct, frozen=True):
     """By name, for each layer's initial weights, outputs, gradients and update."""
 
 
+class Definition(msgspec.Struct, frozen=True):
+    """How the job defines one layer. See definitions.py."""
+
+    modules: dict[str, str] = {}
+    """See `describe_layer`."""
+    first_values: dict[str, dict[str, str]] = {}
+    """By the names of its layer states."""
+    is_library_s: bool = False
+    """Whether it is just as a library such as `unbroken.huggingface` has built it."""
+
+
 class Samples(msgspec.Struct, frozen=True):
     """What the preflight has found of the data: see `BitsIdentity` and `PreflightResult`."""
 
@@ -82,6 +93,7 @@ class PreflightResult(msgspec.Struct, frozen=True):
     file: JobFile | None = None
     model_record: bytes = b""
     """See `LibraryModel.record`."""
+    definitions: tuple[Definition, ...] = ()
     call_times: dict[str, CallTimes] = {}
     """By the calls' names. Workers derive their call timeouts from these."""
     rates: RateHashes = RateHashes()

@@ -19,6 +19,7 @@ from unbroken.numerics.names import describe_state
 from unbroken.numerics.state import EXTRA, State, read_json, write_json
 from unbroken.numerics.update import audited
 from unbroken.numerics.update.sealed import SealedUpdate
+from unbroken.preflight.definitions import first_values
 
 _CYCLED = ("lr", "momentum", "betas")
 """The settings that PyTorch's schedulers set."""
@@ -39,7 +40,7 @@ def adopt(layer_state: LayerState, saved: State, step: int, change: RecipeChange
     saved_record.refuse_regrouping(update, record, saved)
     built = _settings(update)
     _replay_schedule(layer_state, update, step)
-    replayed = _settings(update)
+    replayed, own_values = _settings(update), first_values(update) if change.new_first_values else {}
     has_dropped_groups = saved_record.drop_groups(update, record)
     resumes_scheduler = saved_record.is_graph(record) and change.has_same_schedule
     layer_state.load(state | {name: write_json(record)}, for_fork=not resumes_scheduler)
@@ -49,6 +50,13 @@ def adopt(layer_state: LayerState, saved: State, step: int, change: RecipeChange
             group.update(wanted)
         else:
             group.update({key: value for key, value in wanted.items() if merge.takes(key, group, first, value)})
+    loaded = first_values(update) if change.new_first_values else {}
+    for label in sorted(label for label in change.new_first_values if loaded.get(label) != own_values.get(label)):
+        raise Refused(
+            f"The job gives `{label}` of {describe_state(update.name)} another first value than the parent did. A fork "
+            "would ignore it, since updates have changed that state. Keep the parent's value. To change a setting at a "
+            "fork, keep it in `param_groups`, or in an attribute that no update changes."
+        )
 
 
 def _replay_schedule(layer_state: LayerState, update: SealedUpdate, step: int) -> None:

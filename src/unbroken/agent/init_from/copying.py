@@ -3,7 +3,6 @@
 import random
 import sys
 import time
-from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -17,7 +16,7 @@ from unbroken.agent.init_from.parent import Parent, Pruned, find_parent, reading
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.manifest import damaged, folder
 from unbroken.checkpoint.origin import Origin
-from unbroken.checkpoint.records.run import read_bits, read_run
+from unbroken.checkpoint.records.run import read_run
 from unbroken.checkpoint.shards import read_layer_states, serialise, write_shard
 from unbroken.checkpoint.store import Store, open_store
 from unbroken.checkpoint.store.timeouts import for_host
@@ -29,6 +28,10 @@ from unbroken.numerics.names import describe_state, layer_name
 from unbroken.numerics.state import State
 from unbroken.preflight.fingerprint import PreflightResult
 
+_NOT_COMPARED = (
+    "An earlier version of Unbroken trained the parent, so the code of its layers and the first values in its "
+    "optimizer cannot be compared with this job's. To record them, start the parent's own command once."
+)
 _TRIES = 10
 """How many checkpoints of a live parent are tried, if it keeps deleting them while they are read."""
 
@@ -73,6 +76,8 @@ class _Copy:
             if parts.read_part(self.store, path) is None:
                 parts.record_part(self.store, path, self._write_part(work[path]))
         refuse_if_in_doubt(parent)
+        if not (parent.definitions or parent.flag.changed_layers or parent.layers == self.preflight.bits.layers):
+            print(_NOT_COMPARED, file=sys.stderr, flush=True)
         return Origin(
             directory=parent.flag.directory,
             run=parent.run.id,
@@ -89,6 +94,13 @@ class _Copy:
         parent, steps = self.parent, self.preflight.profile.steps
         for obstacle in recipe.obstacles(parent.run.job, self.preflight.job):
             raise refusal(parent.flag, obstacle)
+        changed = next(recipe.changed_modules(parent.definitions, self.preflight.definitions), None)
+        if changed and not parent.flag.changed_layers:
+            raise refusal(
+                parent.flag,
+                f"that checkpoint is of another model: {changed} has other code or settings there. If you have changed "
+                "it on purpose, add --changed-layers.",
+            )
         if steps < parent.step:
             raise refusal(
                 parent.flag,
@@ -110,17 +122,15 @@ class _Copy:
         states, hashes = dict[str, State](), dict[str, Digests]()
         with reading(parent.flag, parent.store, parent.step):
             saved = dict(read_layer_states(parent.store, parent.manifest, names))
-            bits = read_bits(parent.store)
             for name in names:
-                states[name], hashes[name] = self._adopt(name, saved.pop(name), bits.layers if bits else {})
+                states[name], hashes[name] = self._adopt(name, saved.pop(name))
         shards = [
             write_shard(self.store, f"{folder(parent.step)}/0-0-{digest(data)}.safetensors", data, contents)
             for data, contents in serialise(states)
         ]
         return parts.Part(hashes, tuple(shards))
 
-    def _adopt(self, name: str, saved: State, parent_s_layers: Mapping[str, str]) -> tuple[State, Digests]:
-        """`parent_s_layers` is as in `BitsIdentity.layers`."""
+    def _adopt(self, name: str, saved: State) -> tuple[State, Digests]:
         parent, layer = self.parent, int(name.partition(".")[0])  # A tied weight has the name of its first use.
         self.model.keep(())
         self.model.build(layer, at_start=True)
@@ -128,7 +138,8 @@ class _Copy:
         change = recipe.RecipeChange(
             recipe.OptimizerSettings.of(parent.run.job, layer),
             recipe.OptimizerSettings.of(self.preflight.job, layer),
-            begins_alike=parent_s_layers.get(known_as) == self.preflight.bits.layers[known_as],
+            begins_alike=parent.layers.get(known_as) == self.preflight.bits.layers[known_as],
+            new_first_values=recipe.new_first_values(parent.definitions, self.preflight.definitions, layer, name),
         )
         layer_state = self.model.layer_states[name]
         saved = saved_record.converted(self.model, layer_state, saved, recipe.has_one_group(parent.run.job))

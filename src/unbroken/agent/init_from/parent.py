@@ -10,11 +10,13 @@ from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records import unmarked
 from unbroken.checkpoint.records.logs import read_steps
-from unbroken.checkpoint.records.run import RunRecord, open_registered, read_run
+from unbroken.checkpoint.records.model_record import read_definitions
+from unbroken.checkpoint.records.run import RunRecord, open_registered, read_bits, read_run
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.comm.settings import InitFrom
 from unbroken.errors import Damaged, Refused
+from unbroken.preflight.fingerprint import Definition
 
 
 class Pruned(Refused):
@@ -27,6 +29,9 @@ class Parent:
     store: Store
     run: RunRecord
     manifest: Manifest
+    definitions: tuple[Definition, ...]
+    layers: dict[str, str]
+    """As in `BitsIdentity`."""
 
     @property
     def step(self) -> int:
@@ -45,7 +50,8 @@ def find_parent(flag: InitFrom, deadline: float) -> Parent:
         store = for_host(open_registered(flag.directory, run.id), deadline)
         step = _choose_step(flag, store)
         with reading(flag, store, step):
-            parent = Parent(flag, store, run, catalog.read_manifest(store, step))
+            layers = bits.layers if (bits := read_bits(store)) else {}
+            parent = Parent(flag, store, run, catalog.read_manifest(store, step), read_definitions(store), layers)
         refuse_if_in_doubt(parent)
         for objection in objections(run.origin, deadline) if run.origin else ():
             raise refusal(flag, f"that run is itself a fork, and {objection}.")

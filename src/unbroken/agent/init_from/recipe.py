@@ -1,13 +1,10 @@
-"""Compares a fork's job with its parent's. The model must be the same, and the recipe may differ.
-
-Only the parent's fingerprint is at hand, and not its code. So a change in what a layer computes is not noticed.
-"""
+"""Compares a fork's job with its parent's. The model must be the same, and the recipe may differ."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
-from unbroken.preflight.fingerprint import JobIdentity
+from unbroken.preflight.fingerprint import Definition, JobIdentity
 
 _MODEL = re.compile(r"the number of layers|tied|layer \d+|the weight .*|the list of weights of layer \d+")
 """The keys of `JobIdentity.settings` that describe the model."""
@@ -56,6 +53,8 @@ class RecipeChange:
     fork: OptimizerSettings
     begins_alike: bool
     """Whether the layer has the same fingerprint in both, which covers settings of any type."""
+    new_first_values: set[str]
+    """The labels of the `first_values` that differ."""
 
     @property
     def has_same_schedule(self) -> bool:
@@ -92,6 +91,20 @@ def obstacles(parent: JobIdentity, fork: JobIdentity) -> Iterator[str]:
     for layer in range(layers):
         for change in _changes_of_state(OptimizerSettings.of(parent, layer), OptimizerSettings.of(fork, layer)):
             yield f"the optimizer of layer {layer} cannot go on from the saved state: {change}."
+
+
+def changed_modules(parent: Sequence[Definition], fork: Sequence[Definition]) -> Iterator[str]:
+    """Names those whose code or settings differ."""
+    for index, (was, now) in enumerate(zip(parent, fork, strict=False)):
+        for path in was.modules | now.modules:
+            if was.modules.get(path) != now.modules.get(path):
+                yield f"`{path}` in layer {index}" if path else f"layer {index}"
+
+
+def new_first_values(parent: Sequence[Definition], fork: Sequence[Definition], layer: int, name: str) -> set[str]:
+    """For the layer state `name` of this layer."""
+    was, now = (job[layer].first_values.get(name, {}) if job else {} for job in (parent, fork))
+    return {label for label, value in was.items() if now.get(label, value) != value}
 
 
 def _changes_of_state(parent: OptimizerSettings, fork: OptimizerSettings) -> Iterator[str]:

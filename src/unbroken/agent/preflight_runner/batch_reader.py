@@ -46,6 +46,14 @@ class BatchReader:
     def loads_into_zeros(self) -> bool:
         return self._model.loads_into_zeros
 
+    def load_within(self, loading: Callable[[], AbstractContextManager[None]]) -> None:
+        self._model.loading = loading
+
+    def steps_to_see_all(self, last: int) -> int:
+        """How many steps, going back from the `last`, are sure to have every example."""
+        order = self._order
+        return -(-(last * order.global_batch % order.size * order.shuffle + order.size) // order.global_batch)
+
     def now(self) -> float:
         """A clock that stands while this thread waits for a core, so that a busy host checks what an idle one does."""
         return time.monotonic() - self._model.device.preempted_seconds()

@@ -5,11 +5,11 @@ It does only what is quick, so that a wrong copy is turned away at once. The ste
 
 import math
 import os
-from collections.abc import Callable, Iterable, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import chain, islice
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -25,21 +25,27 @@ from unbroken.checkpoint.records.run import read_bits
 from unbroken.checkpoint.store import StoreError, open_store
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.data.data_paths import DataPaths
+from unbroken.data.job_reads import hash_reads, noting_reads
 from unbroken.data.memory import DataInMemory
+from unbroken.data.modules import imported_code
 from unbroken.data.names import translation
-from unbroken.data.pins import MOST_REMEMBERED, WRITTEN, DataPlan, changed_keys, describe_change, is_written
+from unbroken.data.pins import ABSENT, MOST_REMEMBERED, WRITTEN, DataPlan, changed_keys, describe_change, is_written
+from unbroken.data.unpinned import UnpinnedReads, connections
 from unbroken.data.unseen_reads import Suffixes, find_unseen_reads
 from unbroken.data.watch import DataWatch, anchors_of
 from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.events import Failed, Pins
 from unbroken.job import Job
 from unbroken.numerics.calls import open_job
+from unbroken.numerics.digests import digest
 from unbroken.preflight.fingerprint import Samples, example_of
 
 K = TypeVar("K")
 
 _RESUME_SECONDS, _LONG_RESUME_SECONDS = 1.0, 60.0
 """For loading recorded steps again. --from-save gets more, as it sets checkpoints aside. So does a run without pins."""
+_RELOAD_SECONDS = 300.0
+"""So much longer, if that is enough, where pins do not vouch for the examples: their code is new, or reads more."""
 _AHEAD_SECONDS = 5.0
 """The batches to come are hashed only at a pace that gets through all of them within this time."""
 _TRIAL_SECONDS = 0.5
@@ -58,8 +64,11 @@ def check_inputs(role: DataCheckRole, timeout: float, answer: int) -> None:
         store = for_host(open_store(settings.directory), settings.deadline)
         recorded = InputCheck(store, settings.from_save, lambda text: report(DataFinding("warning", text)))
         recorded.check_rates(role.rates, role.live)
-        job = open_job(settings.job)
-        plan = DataCheck(recorded, job, role.samples, timeout, role.is_brief, settings.directory).run()
+        own_connections = connections()
+        with noting_reads() as read:
+            loaded = LoadedJob(open_job(settings.job), read, own_connections)
+        check = DataCheck(recorded, loaded, role.samples, timeout, role.is_brief, settings.directory)
+        plan = check.run(settings.job.arguments)
         recorded.record_rates(role.rates, role.live)
     except StoreError as error:
         report(DataFinding("store error", str(error)))
@@ -73,21 +82,31 @@ def check_inputs(role: DataCheckRole, timeout: float, answer: int) -> None:
         report(DataFinding("passed", plan=plan))
 
 
+class LoadedJob(NamedTuple):
+    job: Job
+    read: Collection[str]
+    """The files that were read while it was loaded."""
+    own_connections: Collection[str]
+    """The `connections` from before that."""
+
+
 class DataCheck:
     """Raises `Refused`, with a clause that says what differs. If it `is_brief`, it loads only the first batches."""
 
     def __init__(
-        self, recorded: InputCheck, job: Job, samples: Samples, timeout: float, is_brief: bool, directory: str = ""
+        self, recorded: InputCheck, loaded: LoadedJob, samples: Samples, timeout: float, is_brief: bool, directory: str
     ) -> None:
         """`samples` are the preflight's, which has loaded the job in another process."""
         self._recorded, self._store, self._samples, self._is_brief = recorded, recorded.store, samples, is_brief
-        memory = DataInMemory(job)
-        self._plan = DataPlan(memory=memory.digests, writable=frozenset(memory.writable), written=samples.written)
+        memory, reads = DataInMemory(job := loaded.job), hash_reads(job, loaded.read, directory)
+        writable = frozenset(memory.writable)
+        self._plan = DataPlan(memory=memory.digests, job_reads=reads.data, writable=writable, written=samples.written)
         self._plan = replace(self._plan, unseen=self._find_unseen_reads(job, memory.paths, timeout, directory))
         self._watch = DataWatch(self._plan, directory)
         self._watch.begin(job)
         self._plan = replace(self._plan, loaded_with_job=anchors_of(self._watch.all_known().paths()))
-        self._reader = reader = BatchReader(job, timeout, self._watch.loading)
+        self._unpinned = UnpinnedReads(loaded.own_connections)
+        self._reader = reader = BatchReader(job, timeout, self._trial_loading)
         if part := _first_difference(samples.first_batch, reader.first_batch()):
             raise DataNotReproducible(f"The first batch had another {part}. {_DROP_IT}.")
         if not is_brief:
@@ -95,8 +114,31 @@ class DataCheck:
             reader.load_from_all_over()
         self._used, known = self._watch.take_used(), self._watch.all_known()
         self._anchors = anchors_of(known.paths()) | anchors_of(self._used.paths())
+        pinned = {*known.paths(), *self._used.paths()} - self._used.written
+        whole = pinned & {*known.whole, *self._used.whole}
+        self._reads_unpinned = bool(job.unpinned_files) or self._unpinned.any_beside(whole, pinned)
+        reader.load_within(self._watch.loading)
+        self._loader = imported_code() + memory.settings + repr(reads.settings)
+        """The hash of what turns the data into examples."""
+        self._has_new_loader = True
 
-    def run(self) -> DataPlan:
+    def run(self, arguments: Sequence[str] = ()) -> DataPlan:
+        """`arguments` are those of --set. `steps` counts only if the data set holds it, since users often raise it."""
+        others = sorted(argument for argument in arguments if not argument.startswith("steps="))
+        self._loader = digest(repr((self._loader, others)).encode())
+        self._has_new_loader = pins.read_loader(self._store) != self._loader
+        plan = self._compare_or_pin()
+        if self._has_new_loader:
+            is_the_only_one = not (self._recorded.others_are_training or self._is_brief)
+            pins.write_loader(self._store, self._loader if is_the_only_one else "")
+        return plan
+
+    @contextmanager
+    def _trial_loading(self) -> Iterator[None]:
+        with self._watch.loading(), self._unpinned.loading():
+            yield
+
+    def _compare_or_pin(self) -> DataPlan:
         while True:
             number, baseline = pins.read_baseline(self._store)
             expected, mends = baseline or self._older_baseline(), 0.0
@@ -106,7 +148,7 @@ class DataCheck:
                     return plan
             except Refused as difference:
                 mends = self._check_mend(expected, difference)
-            taken = replace(self._take_baseline(), since=expected.since, mends=mends)
+            taken = replace(self._take_baseline(), since=expected.since, mends=mends, job_reads=self._plan.job_reads)
             if pins.create_baseline(self._store, number + 1, taken):
                 return self._plan_with(taken.files)
 
@@ -141,19 +183,18 @@ class DataCheck:
         self._watch.plan = replace(self._plan, names=names, paths=paths)
         self._watch.know(pinned)
         caches = {names(path): WRITTEN for path in self._used.written}
-        newest_first = (key for key in reversed(pinned) if not is_written(key, pinned, caches))
+        newest_first = (
+            key for key in reversed(pinned) if pinned[key] != ABSENT and not is_written(key, pinned, caches)
+        )
         found = self._watch.as_time_allows(self._watch.pins_of_keys(newest_first), self._reader.now)
         for key in changed_keys(pinned, found):
             raise Refused(describe_change(key))
         self._compare_samples(expected)
-        is_complete = self._compare_batches(expected, has_pins)
+        skipped = self._compare_recorded_steps(expected, has_pins)
+        self._compare_listed_batches(expected)
         if has_pins:
             self._compare_memory(expected)
-        if has_pins and not (is_complete or expected.memory or expected.anchors or pinned):
-            self._recorded.warn(
-                "Not all of this host's data could be compared with the run's, since it comes from no file or memory "
-                "that the run has pinned. If it is in files, name them in `data_files`."
-            )
+        self._warn_of_gaps(expected, has_pins, skipped)
         return self._plan_with(dict(islice(pinned.items(), MOST_REMEMBERED)) | found)
 
     def _plan_with(self, known: Pins) -> DataPlan:
@@ -177,23 +218,45 @@ class DataCheck:
                 f"the data set differs: `{name}`, which job() has read or generated, is not what the run began with. "
                 "Put the run's data back, or fork the run with --init-from"
             )
+        if file := _first_difference(expected.job_reads, self._plan.job_reads):
+            raise Refused(describe_change(f"{file}, which job() reads,"))
 
-    def _compare_batches(self, expected: Baseline, has_pins: bool) -> bool:
-        """Returns whether all the batches that the run knows of have been compared, the held-out ones too."""
+    def _compare_recorded_steps(self, expected: Baseline, has_pins: bool) -> int:
+        """Returns the last step that could not be compared, or 0."""
         if self._is_brief:
-            return False
-        reader, is_long = self._reader, not has_pins or self._recorded.from_save is not None
-        end = reader.now() + (_LONG_RESUME_SECONDS if is_long else _RESUME_SECONDS)
-        skipped = self._recorded.check_batches(reader, expected.since, end)
-        if skipped and not has_pins and self._recorded.has_steps:
-            self._recorded.warn(f"The run's data is pinned from now on. Step {skipped} could not be compared with it.")
+            return self._recorded.trained
+        seconds = _LONG_RESUME_SECONDS if not has_pins or self._recorded.from_save is not None else _RESUME_SECONDS
+        extension = _RELOAD_SECONDS if self._has_new_loader or self._reads_unpinned else 0.0
+        return self._recorded.check_batches(self._reader, expected.since, seconds, extension)
+
+    def _compare_listed_batches(self, expected: Baseline) -> None:
+        if self._is_brief:
+            return
+        reader = self._reader
         for step in (step for step, hashed in expected.steps.items() if self._differs(reader.step, step, hashed)):
             raise Refused(f"the data set differs: the batch of step {step} is not the one that the run began with")
         for number, hashed in expected.held_out.items():
             if self._differs(reader.held_out, number, hashed):
                 raise Refused(f"the held-out set differs: micro-batch {number - 1} is not what the run began with")
-        has_epoch = reader.has_seen_all or bool(expected.steps and (not skipped or skipped in expected.steps))
-        return has_epoch and len(expected.held_out) == reader.held_out_batches
+
+    def _warn_of_gaps(self, expected: Baseline, has_pins: bool, skipped: int) -> None:
+        recorded = self._recorded
+        if not (skipped and recorded.has_steps) or recorded.others_are_training or self._is_brief:
+            return
+        if not has_pins:
+            recorded.warn(f"The run's data is pinned from now on. Step {skipped} could not be compared with it.")
+        elif self._reader.has_seen_all or skipped <= expected.since or skipped in expected.steps:
+            return
+        elif self._reads_unpinned:
+            recorded.warn(
+                f"The data set reads data that is not pinned, and step {skipped} could not be loaded again in time to "
+                "compare it. If that data is in files, name them in `data_files`."
+            )
+        elif self._has_new_loader:
+            recorded.warn(
+                f"The job's code, arguments or libraries have changed, and step {skipped} could not be loaded again in "
+                "time to compare it. If the change alters any example, fork the run with --init-from instead."
+            )
 
     def _differs(self, hash_of: Callable[[int], int], number: int, expected: int) -> bool:
         with suppress(Unreadable):

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
+from itertools import chain, repeat
 
 from msgspec.structs import replace
 
@@ -12,12 +13,14 @@ from unbroken.agent.preflight_runner.batch_reader import BatchReader, Unreadable
 from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.records import fingerprints, pins
 from unbroken.checkpoint.records.logs import read_backwards, read_recorded_results
-from unbroken.checkpoint.records.run import read_run
+from unbroken.checkpoint.records.run import read_run, read_status
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Refused
 from unbroken.events import Failed, Stepped
 from unbroken.numerics.rate_hashes import RateHashes
 
+_LOOK_SECONDS = 1.0
+"""A long comparison looks this often whether other hosts are training."""
 _SAMPLED_STEPS = 256
 """The job's fingerprint has the rate of each step up to this one."""
 
@@ -43,6 +46,8 @@ class InputCheck:
         self._missing = 0
         """The last step that the history has turned out to lack."""
         self.has_old_hashes = fingerprints.has_old_hashes(self.store)
+        self.others_are_training = False
+        """Whether `check_batches` has ended early, since other hosts will compare every batch with this host's."""
 
     def check_rates(self, rates: RateHashes, live: bool) -> None:
         """The rates of recorded steps must not change. Later ones may, unless the run is `live`."""
@@ -68,24 +73,40 @@ class InputCheck:
         with suppress(Unreadable):
             self._check_batch(reader, event, baseline.since if baseline else event.step, math.inf)
 
-    def check_batches(self, reader: BatchReader, since: int, end: float) -> int:
+    def check_batches(self, reader: BatchReader, since: int, seconds: float, extension: float = 0.0) -> int:
         """Loads the recorded steps again: those that will be recomputed, and then earlier ones, newest first.
 
-        It stops at the time `end`, or unless that is infinite, once it has seen every example. Returns the last step
-        that it could not compare, or 0. `since` is as in `Baseline`.
+        It stops after `seconds`, or unless those are infinite, once it has seen every example. It takes up to
+        `extension` seconds more if that is enough for all. Returns the last step that it could not compare, or 0.
+        `since` is as in `Baseline`.
         """
-        skipped = 0
-        for events in (self._recomputed, self._earlier_steps()):
-            for event in events:
-                if reader.has_seen_all and end < math.inf:
+        skipped, ends = 0, self._time_limits(reader, reader.now() + seconds, extension)
+        for event, end in zip(chain(self._recomputed, self._earlier_steps()), ends, strict=False):
+            if reader.has_seen_all and end < math.inf:
+                return skipped
+            try:
+                self._check_batch(reader, event, since, end)
+            except Unreadable:
+                skipped = max(skipped, event.step)
+                if reader.now() > end:
                     return skipped
-                try:
-                    self._check_batch(reader, event, since, end)
-                except Unreadable:
-                    skipped = max(skipped, event.step)
-                    if reader.now() > end:
-                        return skipped
         return max(skipped, self._missing)
+
+    def _time_limits(self, reader: BatchReader, end: float, extension: float) -> Iterator[float]:
+        """For each step. They rise at the pace that loads all steps within the extension."""
+        steps = (
+            min(self.trained - self._first, len(self._recomputed) + reader.steps_to_see_all(self._start))
+            if extension
+            else 0
+        )
+        status, looked = read_status(self.store) if steps else None, end - _LOOK_SECONDS
+        for done in range(1, steps + 1):
+            if reader.now() > looked + _LOOK_SECONDS:
+                looked, self.others_are_training = reader.now(), read_status(self.store) != status
+            if self.others_are_training:
+                break
+            yield end + extension * done / steps
+        yield from repeat(end)
 
     def last_failure(self) -> Failed | None:
         """The run's failure, if there has been no step since."""

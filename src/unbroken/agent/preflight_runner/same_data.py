@@ -1,9 +1,11 @@
 """Checks that a process which has just loaded the job has the data that its host started with, perhaps weeks ago."""
 
 import math
+from collections.abc import Collection
 from itertools import islice
 
 from unbroken.agent.fork_client import DataNotReproducible
+from unbroken.data.job_reads import hash_reads
 from unbroken.data.memory import DataInMemory
 from unbroken.data.watch import DataWatch
 from unbroken.errors import Refused
@@ -17,8 +19,10 @@ _RECHECK_ONE_IN = 8
 """Unless its data is in files, a restarted worker reloads one in this many of the preflight's samples."""
 
 
-def check_same_data(job: Job, profiled: PreflightResult, restarted: bool, watch: DataWatch | None) -> None:
-    """It also begins the `watch`, which must see these first loads."""
+def check_same_data(
+    job: Job, read: Collection[str], profiled: PreflightResult, restarted: bool, watch: DataWatch | None
+) -> None:
+    """`read` has the files that `job()` has read. It also begins the `watch`, which must see these first loads."""
     if (data_order(job), held_out(job)) != (profiled.profile.order, profiled.profile.held_out):
         raise Refused("A worker cannot start, because the data set is no longer as long as it was.")
     if expected := profiled.data.memory:
@@ -27,6 +31,12 @@ def check_same_data(job: Job, profiled: PreflightResult, restarted: bool, watch:
             if restarted:
                 raise Refused(f"A worker cannot start, because the data in `{name}` has changed. Put it back.")
             raise DataNotReproducible(f"`{name}` differed. If it is a buffer, make it with zeros, or on first use.")
+    for name, contents in hash_reads(job, read).data.items() if profiled.data.job_reads else ():
+        if profiled.data.job_reads.get(name, contents) != contents:
+            raise Refused(
+                f"A worker cannot start, because {name}, which job() reads, has changed. Put it back. If it is no "
+                "data, name it in `unpinned_files`."
+            )
     model, known = empty_model(job), profiled.bits.examples
     if watch:
         watch.begin(job)

@@ -19,6 +19,7 @@ from unbroken.errors import Refused
 from unbroken.events import Event, LaidOut, Pins, Stepped
 
 FOLDER = "pins"
+_LOADER = f"{FOLDER}/loader"
 
 
 class Baseline(msgspec.Struct, frozen=True):
@@ -40,6 +41,8 @@ class Baseline(msgspec.Struct, frozen=True):
     """The steps up to this one were trained without pins."""
     mends: float = 0.0
     """The time of the failure after which the user has changed the data, if that is why this baseline was taken."""
+    job_reads: dict[str, int] = {}
+    """`JobReads.data`."""
 
 
 class _Added(msgspec.Struct):
@@ -57,6 +60,15 @@ def read_baseline(store: Store) -> tuple[int, Baseline | None]:
 def create_baseline(store: Store, number: int, baseline: Baseline) -> bool:
     """False if another host was first."""
     return store.create(_baseline_path(number), checked_json.encode(baseline))
+
+
+def read_loader(store: Store) -> str:
+    """The hash of the code and the settings with which the run loads its examples. Empty if that is not known."""
+    return (store.get(_LOADER, LARGEST_RECORD) or b"").decode(errors="replace")
+
+
+def write_loader(store: Store, hashed: str) -> None:
+    store.put(_LOADER, hashed.encode())
 
 
 def read_pins(store: Store, number: int, baseline: Baseline | None) -> Pins:

@@ -13,7 +13,7 @@ from unbroken.checkpoint.ledger import older_hosts
 from unbroken.checkpoint.ledger.changes import End
 from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records import checked_json
-from unbroken.checkpoint.records.model_record import record_model
+from unbroken.checkpoint.records.model_record import record_definitions, record_model
 from unbroken.checkpoint.store import Owner, Store, open_store
 from unbroken.comm.messages import timeline_of
 from unbroken.errors import Damaged, Refused
@@ -112,6 +112,7 @@ def register_run(
             _refuse([difference])
         _warn_of_other_arguments(run.file, preflight.file)
         record_model(store, preflight.model_record)
+        record_definitions(store, preflight.definitions)
     return run
 
 

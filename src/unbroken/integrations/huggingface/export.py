@@ -12,7 +12,7 @@ from transformers import GenerationConfig
 from transformers.core_model_loading import revert_weight_conversion
 
 from unbroken.checkpoint.origin import Origin
-from unbroken.checkpoint.records.model_record import read_model_record
+from unbroken.checkpoint.records.model_record import read_definitions, read_model_record
 from unbroken.checkpoint.records.run import RunRecord
 from unbroken.errors import Damaged, Refused, UnbrokenError
 from unbroken.integrations.huggingface.model import new_skeleton
@@ -28,11 +28,18 @@ _WEIGHT = "the weight "
 
 
 def export(
-    directory: str, out: str, source: Source = None, *, step: int | None = None, dtype: torch.dtype | None = None
+    directory: str,
+    out: str,
+    source: Source = None,
+    *,
+    step: int | None = None,
+    dtype: torch.dtype | None = None,
+    changed_layers: bool = False,
 ) -> int:
     """Exports a `CausalLM` job with the configuration and the tokenizer that its run recorded. Returns the step.
 
     A `source` must have that configuration. If it is a folder, it adds the tokenizer's files that the run lacks.
+    Without `changed_layers`, it refuses a job that has changed the code or the settings of the model's layers.
     """
     store, run = open_run(directory)
     if (stored := read_model_record(store)) is None:
@@ -42,25 +49,32 @@ def export(
             "run and records it, even if the run has finished. Otherwise export without --huggingface."
         )
     record = ModelRecord.decode(stored)
-    if record.whole and run.origin and not _has_same_base(record, [*run.origin.lineage()][-1]):
+    if record.whole and run.origin and not all(_has_same_base(record, one) for one in run.origin.lineage()):
         record = replace(record.whole, files=record.files)
     form = _Form(record, run, dtype)
+    changed = [index for index, layer in enumerate(read_definitions(store)) if not layer.is_library_s]
+    if changed and not changed_layers:
+        raise Refused(
+            f"The job has changed the code, the hooks or the settings of layer {changed[0]}, so transformers may "
+            "compute something else from these weights. If the change does not matter, add --changed-layers."
+        )
     if source is not None:
         form.add_files_of(source)
     return safetensors_export.export(directory, out, form, step=step, dtype=dtype)
 
 
-def _has_same_base(record: ModelRecord, first: Origin) -> bool:
-    """Whether a fork's job names the model that its frozen weights came from, by way of the `first` run."""
+def _has_same_base(record: ModelRecord, ancestor: Origin) -> bool:
+    """Whether a fork's job names the model that an ancestor began with, and the ancestor has not trained that."""
 
     def base(one: ModelRecord) -> list[object]:
         settings = json.loads(one.adapter_config or b"{}")
         return [settings.get("base_model_name_or_path"), settings.get("revision")]
 
     with suppress(UnbrokenError):  # That run may be gone.
-        store, run = open_run(first.directory)
-        if run.id == first.run and (stored := read_model_record(store)):
-            return base(ModelRecord.decode(stored)) == base(record)
+        store, run = open_run(ancestor.directory)
+        if run.id == ancestor.run and (stored := read_model_record(store)):
+            earlier = ModelRecord.decode(stored)
+            return base(earlier) == base(record) and record.left_out <= earlier.left_out
     return False
 
 

@@ -43,7 +43,8 @@ def assemble(
     profile = msgspec.structs.replace(profile, sparse_dims=probes[-1].sparse_dims)
     identity = JobIdentity(FORMAT, file.arithmetic, profile.order, _settings(job, probes), rates, held)
     bits = BitsIdentity(*model.device.describe(), kernels, examples, {name: p.digest for name, p in by_name.items()})
-    return PreflightResult(profile, identity, bits, _sources(file), file=file, model_record=probes[0].model_record)
+    record, defined = probes[0].model_record, tuple(probe.definition for probe in probes)
+    return PreflightResult(profile, identity, bits, _sources(file), file=file, model_record=record, definitions=defined)
 
 
 def _settings(job: Job, probes: Sequence[LayerProbe]) -> dict[str, str]:

@@ -20,7 +20,7 @@ from unbroken.numerics.planned_optimizer import plan_of
 from unbroken.numerics.process_settings import process_settings
 from unbroken.numerics.state import SCALARS
 from unbroken.numerics.tensors import Tensors
-from unbroken.preflight import model_library
+from unbroken.preflight import definitions, model_library
 from unbroken.preflight.checks import counters
 from unbroken.preflight.checks import layers as checks
 from unbroken.preflight.checks.all_rates import scheduled_kinds, scheduler_hashes
@@ -35,6 +35,7 @@ from unbroken.preflight.checks.optimizer_settings import (
     parameter_specs,
 )
 from unbroken.preflight.checks.sketches import outputs_digest
+from unbroken.preflight.fingerprint import Definition
 from unbroken.preflight.profile import Cost, LayerProfile
 from unbroken.preflight.profiling.passes import LayerRunner, PassMeasurement, build_layer, forward_second_micro_batch
 
@@ -82,6 +83,7 @@ class LayerProbe(msgspec.Struct, frozen=True):
     """The layer states that they are from, with their `corner_values`."""
     has_random_rates: bool = False
     model_record: bytes = b""
+    definition: Definition = Definition()
     sparse_dims: dict[str, int] = {}
     """`JobProfile.sparse_dims`, for this layer and all earlier ones."""
     counts: bool = False
@@ -119,7 +121,7 @@ def _probe(
     settings = process_settings()
     build_layer(model, index)
     model_record, configuration = model_library.examine(model) if index == 0 else (b"", {})
-    signature = _signature(model, index, inputs)
+    signature, definition = _signature(model, index, inputs), definitions.define(model, index)
     alike = sorted((probe.profile for probe in earlier if probe.signature == signature), key=lambda p: p.seconds)
     typical = alike[len(alike) // 2] if len(alike) >= FULL_PROBES else None
     if not typical:
@@ -185,6 +187,7 @@ def _probe(
         schedule_owners={state.name: corner_values(state) for state in scheduled.values()},
         has_random_rates=model.has_random_rates,
         model_record=model_record,
+        definition=definition,
         sparse_dims=dict(model.sparse_dims),
         runs_job_code=any(state.update and state.update.runs_job_code for state in states),
     )

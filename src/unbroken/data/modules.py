@@ -1,0 +1,36 @@
+"""Tells the job's own modules from installed ones, and hashes the code that a process has imported."""
+
+import os
+import sys
+import sysconfig
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+
+import numpy
+
+from unbroken.numerics.digests import combine, digest
+
+_STANDARD_LIBRARY = sysconfig.get_path("stdlib") + "/"
+_KNOWN_BY_VERSION = sys.stdlib_module_names | {"__main__", "__mp_main__", "unbroken", "numpy", "torch", "sympy"}
+"""A run has one version of PyTorch, and only PyTorch uses SymPy."""
+
+
+@cache
+def is_own_module(name: str | None) -> bool:
+    """Whether it is the job file, or another module that is no part of an installed package."""
+    if not (file := getattr(sys.modules.get(name or ""), "__file__", None)) or file.startswith(_STANDARD_LIBRARY):
+        return False
+    root = os.path.join(file, *[".."] * (1 + str(name).count(".") + file.endswith("__init__.py")))
+    return name == "unbroken_job" or not any(Path(os.path.abspath(root)).glob("*.dist-info"))
+
+
+def imported_code() -> str:
+    """The hash of the job's modules and of the libraries, wherever they lie. A compiled one counts by its size."""
+    hashes = {"python": sys.version, "numpy": numpy.__version__}
+    for name, module in list(sys.modules.items()):
+        file = getattr(module, "__dict__", {}).get("__file__")
+        if isinstance(file, str) and name.partition(".")[0] not in _KNOWN_BY_VERSION:
+            with suppress(OSError):
+                hashes[name] = digest(Path(file).read_bytes()) if file.endswith(".py") else str(os.path.getsize(file))
+    return combine(hashes)

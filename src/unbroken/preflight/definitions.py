@@ -1,0 +1,221 @@
+"""Describes how a job defines its layers and its own optimizer, whatever the data, the weights and the processor.
+
+A resume compares the bits that the layers compute. A fork may have other data and another processor, and an export has
+no job at all, so those two compare these descriptions.
+"""
+
+import dis
+import inspect
+import re
+from collections import deque
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from enum import Enum
+from functools import cache, partial
+from types import CodeType, FunctionType, MethodType, ModuleType
+from typing import Any
+
+import numpy
+import torch
+from torch import Tensor, nn
+
+from unbroken.data.modules import is_own_module
+from unbroken.numerics.digests import digest
+from unbroken.numerics.model import Model
+from unbroken.numerics.update.code_names import names_in
+from unbroken.numerics.update.contents import attributes_of, by_class, is_value
+from unbroken.numerics.update.libraries import is_standard, package_of
+from unbroken.numerics.update.sealed import SealedUpdate
+from unbroken.preflight.fingerprint import Definition
+from unbroken.torch_private import is_persistent
+
+AS_BUILT = "definition_as_built"
+"""The attribute in which a library's layer keeps `describe_layer(layer, with_patches=False)` from its own builder."""
+_IDLE = {AS_BUILT, "training", "transformers_version", "use_cache", "architectures"}
+_HOOKS = ("_forward_hooks", "_forward_pre_hooks")
+_NOT_IN_A_PASS = {f"__{name}__" for name in ("init", "post_init", "repr", "eq", "hash", "setattr", "delattr")}
+_NOT_IN_A_PASS |= {"extra_repr", "reset_parameters"}
+_MOST_OBJECTS, _DEEPEST, _FEW_NUMBERS = 5000, 20, 16
+_PLACE = re.compile(r"\[\d[^\]]*\]")
+"""A position or a parameter's name within a label of `Reach`."""
+
+
+def define(model: Model, index: int) -> Definition:
+    """Call it when `model` holds only this layer, just as it was built."""
+    modules = describe_layer(layer := model.layers[index])
+    values = {name: first_values(state.update) for name, state in model.layer_states.items() if state.update}
+    return Definition(modules, values, is_library_s=vars(layer).get(AS_BUILT) == modules)
+
+
+def describe_layer(layer: nn.Module, with_patches: bool = True) -> dict[str, str]:
+    """By each module's path, the hash of its code and its settings. A library's code counts only by its name.
+
+    Patches are functions of the job that it has put into a library's class or module.
+    """
+    return {path: _ModuleText(module, with_patches).hash() for path, module in layer.named_modules()}
+
+
+class _ModuleText:
+    """Turns one module into text, without its children and its saved weights."""
+
+    def __init__(self, module: nn.Module, with_patches: bool) -> None:
+        self._module, self._with_patches = module, with_patches
+        self._names: set[str] = set()
+        """What the job's code names. A configuration may also hold the learning rate, which no layer reads."""
+        self._seen: dict[int, tuple[int, object]] = {}
+
+    def hash(self) -> str:
+        module, known = self._module, None
+        constants = {name: one for name, one in module.named_buffers(recurse=False) if not is_persistent(module, name)}
+        public = {name: value for name, value in vars(module).items() if name not in _module_internals()}
+        hooks = [list(vars(module).get(name, {}).values()) for name in _HOOKS]
+        while known != (known := len(self._names)):  # Each walk may find code that names more.
+            self._seen = {}
+            text = self._text([type(module), hooks, [*constants.values()]], 0) + self._fields(module, public, 0)
+        return digest(text.encode(errors="replace"))[:8]
+
+    def _text(self, value: Any, depth: int) -> str:
+        if is_value(value) or isinstance(value, Enum):
+            return "" if isinstance(value, torch.device) or (isinstance(value, str) and "/" in value) else repr(value)
+        if isinstance(value, nn.Module | nn.Parameter) or depth > _DEEPEST or len(self._seen) > _MOST_OBJECTS:
+            return ""
+        if id(value) in self._seen:
+            return f"#{self._seen[id(value)][0]}"
+        if not isinstance(value, tuple):  # Whether equal tuples are one object is up to the compiler.
+            self._seen[id(value)] = len(self._seen), value
+        if isinstance(value, Tensor | numpy.ndarray):
+            return _rounded(value)
+        if isinstance(value, dict):
+            is_named = all(isinstance(key, str) for key in value) and not self._names.isdisjoint(value)
+            parts = [item for item in value.items() if not is_named or item[0] in self._names]
+        else:
+            parts = list(self._parts(value))
+        texts = [self._text(part, depth + 1) for part in parts]
+        is_code = isinstance(value, FunctionType | MethodType | type | ModuleType)
+        fields = "" if is_code else self._fields(value, attributes_of(value), depth)
+        return f"({','.join(sorted(texts) if isinstance(value, set | frozenset) else texts)}{fields})"
+
+    def _fields(self, owner: object, attributes: Mapping[str, object], depth: int) -> str:
+        """A library's code is not read, so all public attributes of its objects count."""
+        counts_all = _has_library_settings(type(owner))
+        used = (name for name in attributes if name in self._names or (counts_all and not name.startswith("_")))
+        shown = sorted({*used, *attributes.keys() & {"forward"}} - _IDLE)
+        return "".join(f" {name}={self._text(attributes[name], depth + 1)}" for name in shown)
+
+    def _parts(self, value: Any) -> Iterator[Any]:
+        if isinstance(value, list | tuple | set | frozenset):
+            yield from value
+        elif isinstance(value, partial):
+            yield from (value.func, value.args, sorted(value.keywords.items()))
+        elif isinstance(value, MethodType):
+            yield from (value.__func__, value.__self__)
+        elif isinstance(value, staticmethod | classmethod | property):
+            yield value.fget if isinstance(value, property) else value.__func__
+        elif isinstance(value, type):
+            yield from self._class_parts(value)
+        elif not isinstance(value, FunctionType | ModuleType):
+            yield getattr(value, "__name__", None) if isinstance(value, type(len)) else type(value)
+        elif not _is_the_job_s(value):
+            yield from (value.__name__, vars(value).get("__wrapped__"))
+        elif isinstance(value, ModuleType):
+            yield from (vars(value)[name] for name in sorted(self._names & vars(value).keys()))
+        else:
+            yield from self._function_parts(value)
+
+    def _class_parts(self, kind: type) -> Iterator[Any]:
+        for base in kind.__mro__:
+            if not _is_the_job_s(base):
+                yield from (base.__name__, *(_patches(base) if self._with_patches else ()))
+                continue
+            for name, member in sorted(vars(base).items()):
+                is_implicit = name.startswith("__") or any(name in vars(other) for other in base.__mro__[1:])
+                is_method = isinstance(member, FunctionType | staticmethod | classmethod)
+                if name not in _NOT_IN_A_PASS and (name in self._names or (is_implicit and is_method)):
+                    yield member
+
+    def _function_parts(self, function: FunctionType) -> Iterator[Any]:
+        found = names_in(function.__code__)
+        self._names |= found.attributes | found.texts
+        yield from (_instructions(function.__code__), function.__defaults__, function.__kwdefaults__)
+        yield from (attributes_of(cell).get("cell_contents") for cell in function.__closure__ or ())
+        yield from (function.__globals__.get(name) for name in sorted(found.globals))
+
+
+@cache
+def _instructions(code: CodeType) -> str:
+    """The hash of what the code does. Comments, docstrings, lines and the names of local variables do not count."""
+    texts = []
+    for one in dis.get_instructions(code):
+        operand = one.argval if one.opcode in (*dis.hasconst, *dis.hasname) else one.arg
+        if one.opname == "KW_NAMES":
+            operand = code.co_consts[one.arg or 0]
+        if isinstance(operand, CodeType):
+            operand = _instructions(operand)
+        texts.append(f"{one.opname} {sorted(map(repr, operand)) if isinstance(operand, frozenset) else operand!r}")
+    return digest("\n".join(texts).encode(errors="replace"))
+
+
+@cache
+def _module_internals() -> set[str]:
+    return set(vars(nn.Module()))
+
+
+def _is_the_job_s(code: object) -> bool:
+    return (package := package_of(code)).partition(".")[0] != "unbroken" and is_own_module(package)
+
+
+@by_class
+def _has_library_settings(kind: type) -> bool:
+    packages = {package_of(base) for base in kind.__mro__ if base is not nn.Module and not _is_the_job_s(base)}
+    return any(not is_standard(package) and not package.startswith("unbroken.") for package in packages)
+
+
+def _patches(kind: type) -> list[object]:
+    """The job's functions among a library's methods, and among the globals that its `forward` names."""
+    members, forward = list(vars(kind).values()), inspect.unwrap(vars(kind).get("forward", len))
+    if isinstance(forward, FunctionType):
+        members += [forward.__globals__.get(name) for name in sorted(names_in(forward.__code__).globals)]
+    return [member for member in members if isinstance(member, FunctionType) and _is_the_job_s(member)]
+
+
+def _rounded(constant: Any) -> str:
+    """A table such as that of rotary positions, to three digits, since another processor may round it otherwise."""
+    with suppress(RuntimeError, TypeError, ValueError):
+        values = torch.as_tensor(constant).detach().flatten()
+        values = values[:: len(values) // _MOST_OBJECTS | 1]
+        values = torch.view_as_real(values).flatten() if values.is_complex() else values
+        weighted = values.double().nan_to_num(0, 1, 2).abs() * torch.linspace(1, 2, len(values), device=values.device)
+        return f"{tuple(constant.shape)} {weighted.sum().item():.3g}"
+    return ""
+
+
+def first_values(update: SealedUpdate) -> dict[str, str]:
+    """The numbers that the job's own optimizer holds outside its groups, by labels such as `optimizer.warmup`.
+
+    Positions are left out of the labels, since they depend on how many parameters the optimizer was given.
+    """
+    found: dict[str, set[str]] = {}
+    shapes = {parameter.shape for parameter in update.own.values()}
+    for key, thing in update.graph.saved.items() if update.graph else ():
+        if ".param_groups" in (label := _PLACE.sub("[]", update.reach.labels[key])):
+            continue
+        values = [(f"{label}.{name}", value) for name, value in attributes_of(thing).items()]
+        if isinstance(thing, dict):
+            values += [(f"{label}[{name if isinstance(name, str) else ''}]", value) for name, value in thing.items()]
+        elif isinstance(thing, list | deque):
+            values += [(f"{label}[]", value) for value in thing]
+        elif isinstance(thing, numpy.ndarray) or (type(thing) is Tensor and not thing.is_meta):
+            values += [(label, numbers) for numbers in _settings_in(thing, is_like_a_weight=thing.shape in shapes)]
+        for name, value in values:
+            if is_value(value) or (isinstance(value, tuple) and all(map(is_value, value))):
+                found.setdefault(name.removesuffix(".cell_contents"), set()).add(repr(value))
+    return {label: " or ".join(sorted(texts)) for label, texts in found.items()}
+
+
+def _settings_in(array: Any, is_like_a_weight: bool) -> Iterator[object]:
+    """The number that an array is filled with, or its few numbers unless they may be a copy of a weight."""
+    flat = array.flatten()
+    if len(flat) and bool((flat == flat[0]).all()):
+        yield flat[0].item()
+    elif len(flat) <= _FEW_NUMBERS and not is_like_a_weight:
+        yield tuple(flat.tolist())
