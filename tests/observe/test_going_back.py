@@ -12,7 +12,7 @@ from tests.support.checkpoint_runs import run
 from tests.support.harness import JOBS, unbroken
 from unbroken import events
 from unbroken.checkpoint.catalog import saved_steps
-from unbroken.checkpoint.records.logs import history_log
+from unbroken.checkpoint.records.logs import history_log, read_terms
 from unbroken.checkpoint.store import Store, open_store
 from unbroken.comm.messages import first_generation, first_term
 from unbroken.observe import tensorboard
@@ -64,6 +64,13 @@ def test_retracted_steps_give_way_to_the_recomputed_ones(tmp_path: Path) -> None
     assert points["train/loss"] == losses and [step for step, _ in points["checkpoint/step"]] == [2, 4, 6]
     assert [(point.step, point.value) for point in running.Reload().Scalars("train/loss")] == losses
     assert [(point.step, point.loss) for point in shown(dashboard).recent] == losses
+
+
+def test_an_evaluation_is_retracted_with_the_step_that_it_was_computed_in(tmp_path: Path) -> None:
+    test_timelines.save(store := open_store(str(tmp_path)), 0, 2)
+    train(store, 0, range(1, 9), 1.0)
+    go_back(store, 2, retracts_from=3)
+    assert [event.step for term in read_terms(store) for event in term if isinstance(event, events.Evaluated)] == [1]
 
 
 def test_the_steps_of_a_finding_that_is_marked_late_give_way_too(tmp_path: Path) -> None:

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger.state import Retraction
-from unbroken.checkpoint.records.results import RecordedResults, binding_results
+from unbroken.checkpoint.records.results import RecordedResults, binding_results, computed_in
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import first_generation, first_term, term_of, timeline_of
 from unbroken.errors import Damaged
@@ -123,7 +123,7 @@ class _History:
     def unretracted(self, path: str, events: Iterable[Event]) -> list[Event]:
         """The `events` of the segment at `path`, without those about steps that were retracted since."""
         first = _first_retracted(self._retractions, _generation_of_log(path))
-        return [event for event in events if not (isinstance(event, _ABOUT_A_STEP) and event.step >= first)]
+        return [event for event in events if not (isinstance(event, _ABOUT_A_STEP) and computed_in(event) >= first)]
 
     def standing(self, path: str, events: Iterable[Event]) -> list[Event]:
         """Also without the reports of checkpoints that the run has gone back from."""

@@ -4,7 +4,19 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from unbroken.errors import JobFailed, Refused
-from unbroken.events import Claim, Evaluated, Event, Failed, LaidOut, Saved, Started, Stepped, Warned
+from unbroken.events import (
+    Claim,
+    Evaluated,
+    Event,
+    Failed,
+    Finished,
+    LaidOut,
+    Restored,
+    Saved,
+    Started,
+    Stepped,
+    Warned,
+)
 from unbroken.numerics.digests import Digests, model_hash
 from unbroken.numerics.step_result import StepResult
 
@@ -46,13 +58,18 @@ class RecordedResults:
             _compare(evaluated, recorded, "loss", "count", prefix="held-out ")
 
 
+def computed_in(event: Stepped | Evaluated | Saved | Restored | Finished) -> int:
+    """The step with which an event is retracted. An evaluation is computed in the step after the one it is about."""
+    return event.step + 1 if isinstance(event, Evaluated) else event.step
+
+
 def binding_results(history: Iterable[Event], first_in_doubt: int | None = None) -> RecordedResults:
     """The results that the run must reproduce. `history` is in the order it was written, without retracted steps."""
     history = list(history)
     found = RecordedResults(claims=_open_claims(history))
     for event in history:
         match event:
-            case Stepped() | Evaluated() if first_in_doubt and event.step >= first_in_doubt:
+            case Stepped() | Evaluated() if first_in_doubt and computed_in(event) >= first_in_doubt:
                 found.held_out = 0  # These steps may be wrong, so their results may change.
             case Stepped():
                 found.steps[event.step], found.held_out = event, event.held_out
