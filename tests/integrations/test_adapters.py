@@ -4,6 +4,7 @@ import copy
 import os
 import shutil
 import sys
+import zlib
 from pathlib import Path
 from typing import Any
 
@@ -16,8 +17,9 @@ from tests.integrations import tiny_models
 from tests.integrations.tiny_models import agree, examples, job_of, own_results, results, save_model, tiny_config
 from tests.support.harness import ROOT, sets, unbroken
 from tests.support.inprocess import train
-from unbroken.errors import Refused
+from unbroken.errors import Damaged, Refused
 from unbroken.huggingface import CausalLM, export
+from unbroken.integrations.huggingface.record import ModelRecord
 from unbroken.job import load_job
 from unbroken.numerics.model import empty_model
 from unbroken.numerics.reference import build_whole
@@ -66,6 +68,25 @@ def test_an_adapter_loads_in_peft(pretrained: bool, tmp_path: Path) -> None:
     loaded = (peft.AutoPeftModelForCausalLM if pretrained else AutoModelForCausalLM).from_pretrained(out)
     trained = nn.Sequential(*train(tiny_models.job(**given))[1].layers.values())
     torch.testing.assert_close(loaded(TOKENS).logits, trained(TOKENS))
+
+
+def test_a_whole_export_has_the_experts_that_adapters_wrap_twice(tmp_path: Path) -> None:
+    save_model("mixtral", folder := tmp_path / "model", depth=2)
+    lora = {"target_modules": ["q_proj"], "target_parameters": ["experts.gate_up_proj", "experts.down_proj"]}
+    given = {"source": str(folder), "lora": lora, "pretrained": False}
+    unbroken("reference", JOB, *sets(**given), "--dir", run := tmp_path / "run")
+    export(str(run), str(out := tmp_path / "out"))
+    passed = (TOKENS,)
+    for layer in train(tiny_models.job(**given))[1].layers.values():
+        passed = output if isinstance(output := layer(*passed), tuple) else (output,)
+    torch.testing.assert_close(AutoModelForCausalLM.from_pretrained(out)(TOKENS).logits, passed[0])
+
+    stored = run / "library/model.record"
+    record = ModelRecord.decode(zlib.decompress(stored.read_bytes()))
+    record.names.popitem()
+    stored.write_bytes(zlib.compress(record.encode()))
+    with pytest.raises(Damaged, match="no name for the weight"):
+        export(str(run), str(tmp_path / "incomplete"))
 
 
 def test_an_adapter_s_export_keeps_the_overrides_of_the_configuration(tmp_path: Path) -> None:

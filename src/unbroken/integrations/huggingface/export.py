@@ -83,6 +83,11 @@ class _Form(safetensors_export.Form):
         self._record, self._files = record, dict(record.files)
         types = {key.removeprefix(_WEIGHT): text for key, text in run.job.settings.items() if key.startswith(_WEIGHT)}
         _check_weights(record, types)
+        if record.names and (lacking := record.shapes.keys() - record.names.keys() - record.adapter_names.keys()):
+            raise Damaged(
+                f"The run's record of its model has no name for the weight {min(lacking)}. Delete "
+                "library/model.record, and start the run again: that records it anew."
+            )
         for name in record.files:
             if Path(name).is_absolute() or ".." in Path(name).parts:
                 raise Damaged(f"The run's record of its model names the file {name}, which is outside the export.")
