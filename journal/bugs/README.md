@@ -10,10 +10,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | bug | status |
 |---|---|
 | [A firewall that rejects connections for a moment costs the unsaved steps](brief-reject-loses-a-live-holder.md) | **open** |
-| [A run that a cut has paused is not saved if its coordinator's host is stopped first](paused-coordinator-stops-first.md) | **open** |
 | [A stop saves nothing if one optimizer update outlasts --stop-timeout](stop-in-a-long-update-saves-nothing.md) | **open** |
-| [A stop that comes during a checkpoint needs time for two](stop-during-a-checkpoint.md) | **open** |
-| [A stop that has gone back to a long load misses a mount that returns late](stop-goes-back-to-a-long-load.md) | **open** |
 | [--from-save was obeyed again at each restart, also after the run had finished](from-save-obeyed-again.md) | fixed |
 | [A --forget-run that was left on the line acted again](spent-forget-run-acts-again.md) | fixed |
 | [A `qint8` or `complex32` buffer crashed every worker at the first checkpoint](quantised-buffer-crashes-the-first-checkpoint.md) | fixed |
@@ -46,6 +43,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A resume without `--keep-saves` deletes checkpoints, and lost hosts leave no recent one but the newest](resume-forgets-keep-saves.md) | fixed |
 | [A run from before commit eed2d49 was refused by later versions](runs-of-early-commits.md) | fixed |
 | [A run that a cut between two workers has paused is stopped without a checkpoint](stop-after-a-cut-saves-nothing.md) | fixed |
+| [A run that a cut has paused is not saved if its coordinator's host is stopped first](paused-coordinator-stops-first.md) | fixed |
 | [A run that failed on a bad example could not go on, if the fingerprint had sampled that example](mended-example-is-refused.md) | fixed |
 | [A run that loses hosts more often than a checkpoint takes never saves, and never warns](steady-churn-prevents-every-checkpoint.md) | fixed |
 | [A scheduler with hidden state that added a parameter group could not be restored](replay-adds-a-group-again.md) | fixed |
@@ -58,7 +56,9 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A stop saved nothing if the coordinator was gone and etcd was away](stop-with-no-coordinator-saves-nothing.md) | fixed |
 | [A stop saved nothing if the step under way outlasted --stop-timeout](stop-in-a-long-step-saves-nothing.md) | fixed |
 | [A stop saves nothing while a layout is being loaded](stop-during-a-load-saves-nothing.md) | fixed |
+| [A stop that comes during a checkpoint needs time for two](stop-during-a-checkpoint.md) | fixed |
 | [A stop that had given up a load never handed over while the store was away](given-up-load-blocks-a-hand-over.md) | fixed |
+| [A stop that has gone back to a long load misses a mount that returns late](stop-goes-back-to-a-long-load.md) | fixed |
 | [A worker that gave its state to many newcomers over a slow link was evicted as cut off](giver-of-state-evicted-as-cut-off.md) | fixed |
 | [A worker that received frozen layers held them twice, and ran out of memory](frozen-layers-held-twice.md) | fixed |
 | [A write to S3 that arrived late took steps out of the history](late-s3-write-shortens-the-history.md) | fixed |

@@ -10,6 +10,6 @@ Severity: lost work. Status: fixed.
 
 **Fix.** It loads again as soon as the run is no longer stopping.
 
-**Test.** `tests/simulation/test_stops.py::test_a_hand_over_follows_a_load_that_was_given_up_once_enough_workers_stay`.
+**Test.** `tests/simulation/test_stops.py::test_a_hand_over_follows_an_emergency_checkpoint_that_cannot_be_written_once_enough_workers_stay`.
 
 **Cost.** None.

@@ -10,6 +10,8 @@ Severity: lost work. Status: fixed.
 
 **Fix.** In a stop, an evicted worker that holds missing state returns despite its cut. The state is then saved without a layout, and the cut evicts nobody meanwhile.
 
+**Since then.** [Emergency checkpoints](../emergency-checkpoints.md) have replaced that fix.
+
 **Test.** `tests/simulation/test_last_holders.py::test_a_stop_saves_a_run_that_a_cut_has_paused`.
 
 **Cost.** Such a stop waits for its checkpoint.

@@ -10,6 +10,8 @@ Severity: lost work. Status: fixed.
 
 **Fix.** It waits at most a fifth of `--stop-timeout`.
 
+**Since then.** [Emergency checkpoints](../emergency-checkpoints.md) have replaced that fix.
+
 **Test.** `tests/simulation/test_stops.py::test_it_does_so_sooner_if_the_stop_has_little_time`.
 
 **Cost.** Such a stop still takes longer than if the load had gone on: 13 s in place of 8.

@@ -10,6 +10,8 @@ Severity: lost work. Status: fixed.
 
 An independent audit showed that hosts which had last followed different coordinators did not find each other, and saved nothing. A host without etcd now takes a later coordinator from the status: it follows that one if it is alive, and otherwise looks for its successor (`tests/agent/test_stopping.py::test_a_stop_without_etcd_checkpoints_although_a_host_has_missed_an_election`).
 
+**Since then.** [Emergency checkpoints](../emergency-checkpoints.md) have replaced that fix.
+
 **Test.** `tests/agent/test_stopping.py::test_a_stop_checkpoints_although_the_coordinator_and_etcd_are_gone`, with one host or two, stopped together or in turn.
 
 **Cost.** Such a stop can take two deadlines longer. A host that has neither a coordinator nor etcd reads the status once a deadline. It cannot learn of a coordinator that died before it wrote a status.

@@ -123,7 +123,7 @@ def exiting(host: Host, record: Callable[[Finding, int], Failed], tick: Callable
     candidacy = Mock(settings=Mock(deadline=0.01, stop_timeout=0.0))
     marker = Marker(record, host.warnings.append, Mock())
     workers, client = Mock(children=[]), Mock(candidates=[], connections=Mock(in_use=False))
-    parts = workers, host.checkers, client, Mock(), signals, None, Mock(), marker, Mock(), Mock()
+    parts = workers, host.checkers, client, Mock(), signals, None, Mock(), marker, Mock()
     supervisor = Supervisor(candidacy, *parts)
     supervisor._tick, supervisor._step = tick, 500
     supervisor._handle_event(Failed(0.0, "Then resume with --from-save 400.", 1, (401, 501)))

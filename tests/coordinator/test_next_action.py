@@ -24,7 +24,7 @@ def test_no_action_gives_up_state_that_could_be_saved_or_delays_a_stop() -> None
         taken.add(action := next_action(now))
         if action is Action.SAVE_IN_PLACE:
             assert now.has_unsaved_state and not now.is_saving, now
-        if action in (Action.FAIL, Action.DISMISS_LEAVERS, Action.DROP_UNREACHABLE):
+        if action in (Action.FAIL, Action.DROP_UNREACHABLE):
             assert not now.has_unsaved_state, now
         if action is Action.DROP_UNSAVEABLE:
             assert now.writers_are_stuck, now

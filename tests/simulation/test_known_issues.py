@@ -301,23 +301,6 @@ def test_room_for_four_checkpoints_is_enough_after_a_late_upload(seed: int) -> N
     expect_room_for_one_more_to_do(script)
 
 
-def test_a_stop_during_a_checkpoint_needs_time_for_only_one(seed: int) -> None:
-    script = Script(scenario((0, 1), _SHAPE, _ONE_STAGE, cadence=Cadence(10), steps=200), seed)
-    script.until_event(events.Stepped, step=9)
-    script.declare("stop_host", "slow_store")
-    script.run.storage.delays["h1-0-0"] = 3.0
-    script.until_event(events.Stepped, step=10)
-    began = script.world.now
-    script.until_event(events.Saved)
-    seconds = script.world.now - began
-    script.wait(0.2 * seconds)
-    script.until(lambda: script.leader.machine.checkpointing.checkpoint)
-    script.wait(2.0)
-    script.run.hosts[1].stop()
-    script.wait(1.3 * seconds)
-    expect(script.events(events.Saved)[-1].step == script.events(events.Stepped)[-1].step, "the last step is unsaved")
-
-
 def test_room_for_four_checkpoints_is_enough_while_the_store_refuses_deletes(seed: int) -> None:
     script = with_all_checkpoints_kept(seed, (1, 1))
     script.declare("refuse_deletes")

@@ -126,7 +126,6 @@ def test_a_reset_causes_no_restore_although_the_worker_s_port_is_closed_for_a_mo
         pytest.fail("the run went back")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/paused-coordinator-stops-first.md")
 def test_a_coordinator_that_is_stopped_first_saves_a_run_that_a_cut_has_paused(seed: int) -> None:
     script, _ = _unsaved(seed, (0, 1, 1))
     script.declare("cut_pair")

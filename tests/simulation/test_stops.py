@@ -18,6 +18,7 @@ from unbroken.comm.settings import Cadence
 from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.dispatcher import Dispatcher
 from unbroken.coordinator.recovery import Recovery
+from unbroken.errors import JobFailed
 from unbroken.numerics.data_order import HeldOut
 from unbroken.plan.layout import LayoutConfig
 
@@ -96,30 +97,6 @@ def test_a_stop_saves_before_a_long_last_evaluation_and_the_run_is_not_finished(
     assert events.Saved in harness.events() and not harness.machine.ended
 
 
-@pytest.mark.parametrize("held", ["whole", "half", "rejected", "in doubt"])
-def test_a_paused_run_that_stops_saves_only_a_whole_and_trusted_state(held: str) -> None:
-    harness = CoordinatorHarness()
-    machine, state = harness.machine, _state(3, "0") if held == "half" else _state(3, "0", "1")
-    harness.arrive("a", state)
-    assert machine.commit.paused and not machine.checkpointing.checkpoint
-    if held == "rejected":
-        report = machine.membership.live["a"]  # Its replica may have disputed that update under the last coordinator.
-        machine.membership.live["a"] = replace(report, answer=replace(report.answer, unconfirmed_in=1, witness="b"))
-        machine.commit.state = m.StateHashes()
-    elif held == "in doubt":
-        machine.ending.finding = Mock()
-    machine.membership.leaving.add("a")
-    machine.commit.advance()
-    assert machine.command.writers == ({"0": ("a",), "1": ("a",)} if held == "whole" else {})
-    assert bool(machine.checkpointing.checkpoint) == (held == "whole")
-    if held == "whole":
-        harness.writing = m.Writing(machine.command.seq)
-        harness.arrive("a", state)
-        assert "a" in machine.membership.live
-        machine.checkpoint_committed(_checkpoint(3), 3)
-        assert "a" not in machine.membership.live
-
-
 @pytest.mark.parametrize("dismissed", [False, True])
 def test_a_dismissed_worker_s_exit_is_no_sign_of_a_rival(dismissed: bool) -> None:
     """etcd has come back empty. A coordinator that resigned now would never record that the run has stopped."""
@@ -133,14 +110,14 @@ def test_a_dismissed_worker_s_exit_is_no_sign_of_a_rival(dismissed: bool) -> Non
     assert dispatcher.take_closed(0, unsure=True) == (0 if dismissed else 2)
 
 
-def test_a_worker_at_an_older_step_writes_no_frozen_layer_for_a_paused_run(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_worker_at_an_older_step_writes_no_frozen_layer_for_a_failed_run(monkeypatch: pytest.MonkeyPatch) -> None:
     """Its shards would go to the folder of its own step, and a manifest that names them is damaged."""
     harness, state = CoordinatorHarness(), _state(3, "0", "1")
     machine = harness.machine
     monkeypatch.setattr(Balancer, "usable", lambda *_: [])
     harness.arrive("a", state)
     harness.arrive("b", m.StateHashes(2, {"0": state.digests["0"]}))
-    machine.membership.leaving.add("a")
+    machine.commit.fail_after_saving(JobFailed("a layer keeps raising"))
     machine.commit.advance()
     assert machine.command.writers == {"0": ("a",), "1": ("a",)}
 
@@ -196,7 +173,6 @@ def test_a_stop_does_not_wait_for_a_long_load(
 def test_nor_does_it_wait_for_a_learner_s_load(
     seed: int, closing: bool, newcomers: int, seconds: float, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """A simulated worker has no thread that answers during a builder, so the stop waits for one of each newcomer's."""
     script = _unsaved(seed, (0, 1), 1)
     build_slowly(monkeypatch, 25.0)
     script.run.add_host(newcomers)
@@ -238,7 +214,7 @@ def test_it_does_so_sooner_if_the_stop_has_little_time(seed: int, monkeypatch: p
 
 
 @pytest.mark.parametrize("seed", JITTERS)
-def test_a_hand_over_follows_a_load_that_was_given_up_once_enough_workers_stay(
+def test_a_hand_over_follows_an_emergency_checkpoint_that_cannot_be_written_once_enough_workers_stay(
     seed: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     script = _unsaved(seed, (0, 1, 1, 1), 2)
@@ -249,7 +225,8 @@ def test_a_hand_over_follows_a_load_that_was_given_up_once_enough_workers_stay(
     lone.leave()
     script.until_command(m.Assign)
     first.leave()
-    script.until(lambda: script.leader.machine.stop.lacks_time_for_layout)
+    script.leader.machine.stop.timeout = 12.0  # So that the emergency begins during the load.
+    script.until(lambda: script.leader.machine.stop.is_emergency)
     script.wait(1.0)
     script.run.add_host(1)
     script.until(lambda: lone.dismissed and first.dismissed, within=30.0)
@@ -257,7 +234,6 @@ def test_a_hand_over_follows_a_load_that_was_given_up_once_enough_workers_stay(
     assert not script.events(events.Restored)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/stop-goes-back-to-a-long-load.md")
 @pytest.mark.parametrize("seed", JITTERS)
 def test_a_stop_that_went_back_to_its_load_saves_once_the_holder_can_write(
     seed: int, monkeypatch: pytest.MonkeyPatch
@@ -274,3 +250,47 @@ def test_a_stop_that_went_back_to_its_load_saves_once_the_holder_can_write(
     script.wait(15.0)
     if not _last_step_is_saved(script):
         pytest.fail("the stop has run out of time")
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_a_stop_during_a_checkpoint_needs_time_for_only_one(seed: int) -> None:
+    script = Script(scenario((0, 1), Shape(4, False, 6), LayoutConfig(1, 1), cadence=Cadence(10), steps=200), seed)
+    script.until_event(events.Stepped, step=9)
+    script.declare("stop_host", "slow_store")
+    script.run.storage.delays["h1-0-0"] = 3.0
+    script.until_event(events.Stepped, step=10)
+    began = script.world.now
+    script.until_event(events.Saved)
+    seconds = script.world.now - began
+    script.wait(0.2 * seconds)
+    script.until(lambda: script.leader.machine.checkpointing.checkpoint)
+    script.wait(2.0)
+    script.run.hosts[1].stop()
+    script.wait(1.3 * seconds)
+    assert script.events(events.Saved)[-1].step == script.events(events.Stepped)[-1].step, "the last step is unsaved"
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_but_it_lets_a_checkpoint_finish_if_no_other_would_end_in_time(seed: int) -> None:
+    script = Script(scenario((0, 1), Shape(4, False, 6), LayoutConfig(1, 1), cadence=Cadence(10), steps=200), seed)
+    script.declare("stop_host", "slow_store")
+    script.run.storage.delays["h1-0-0"] = 3.0
+    script.until_event(events.Saved)
+    machine = script.leader.machine
+    script.until(lambda: machine.checkpointing.checkpoint and machine.checkpointing.checkpoint.opened_at)
+    step, machine.stop.timeout = machine.checkpointing.checkpoint.step, 4.0
+    script.run.hosts[1].stop()
+    script.wait(machine.stop.timeout)
+    assert script.events(events.Saved)[-1].step == step
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_the_first_host_to_get_the_signal_does_not_leave_the_state_to_one_without_the_store(seed: int) -> None:
+    script = Script(scenario((0, 1, 1), Shape(4, False, 6), LayoutConfig(1, 1), 0.02, cadence=Cadence(100)), seed)
+    script.until_event(events.Stepped, step=5)
+    script.declare("stop_host", "partition")
+    script.cut(["h2"], ["store"])
+    script.run.hosts[1].stop()
+    script.wait(0.25)
+    script.run.hosts[2].stop()
+    script.until(lambda: _last_step_is_saved(script), within=40.0)

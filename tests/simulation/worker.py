@@ -7,14 +7,19 @@ from msgspec.structs import replace
 
 from tests.simulation.instrumented import InstrumentedTrainer
 from tests.simulation.scenario import WITNESSED
+from tests.simulation.store import WorkerClient
+from tests.simulation.system import SimulatedSystem
 from tests.simulation.transcript import describe
 from tests.simulation.transport import Transport
 from tests.simulation.world import DEADLINE, Process, Thread
+from unbroken.checkpoint import emergency
 from unbroken.checkpoint.held_shards import Part
 from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.timings import Stopwatch
+from unbroken.worker.emergency import EmergencyWriter
 from unbroken.worker.protocol import Task, WorkerProtocol
+from unbroken.worker.state_access import StateAccess
 
 if TYPE_CHECKING:
     from tests.simulation.coordinator import Leader
@@ -47,6 +52,10 @@ class Worker(Process):
         self.hung_since: float | None = None
         self.trainer = InstrumentedTrainer(self)
         self.trainer.misbuilds = run.scenario.kinds is WITNESSED and name == "h0-0-0" and self.world.chance(0.3)
+        self._access = StateAccess()
+        identity = emergency.Run("", None, frozenset(run.profile.layer_states()), run.profile.aliases)
+        store, system = WorkerClient(run.storage, self), SimulatedSystem(self)
+        self._emergency = EmergencyWriter(store, identity, self.trainer, self._access, self._found_decision, system)
         self.training = Thread(self, self._train)
         self._tasks: deque[Task] = deque()
         self._stuck = ""
@@ -93,6 +102,8 @@ class Worker(Process):
                 self.report()
         elif sender is self.line and isinstance(message, m.Resend):
             self.report()
+        elif isinstance(message, m.EmergencySave):
+            self._emergency.ask(self.protocol, message)
         elif isinstance(message, m.TryStore):
             self.trainer.writer.try_store(message.seq)
         elif isinstance(message, m.Permit):
@@ -144,11 +155,17 @@ class Worker(Process):
             while not self._tasks:
                 self.training.wait()
             task = self._tasks.popleft()
-            outcome = self.trainer.perform(task)
+            with self._access.running(task):
+                outcome = self.trainer.perform(task)
             if self.world.verbose:
                 self.world.say(self.name, f"{describe(task)}: {describe(outcome)}")
             self.protocol.finished(task, outcome)
             self.report()
+
+    def _found_decision(self, decision: m.Decision) -> None:
+        self.world.note(self.name, "decision taken from the store")
+        self._tasks += self.protocol.take_decision(decision)
+        self.training.wake()
 
     def wrote(self, writing: m.Writing) -> None:
         # As in the real worker, the writer's thread posts this to the network thread.
@@ -174,6 +191,7 @@ class Worker(Process):
         if peer := self.transport.lost:
             problem = m.Problem("broken", "a message was lost", self.transport.generation, sender=peer)
             self.protocol.report_problem(problem)
+        self._emergency.tend(self.protocol, now - self._heard)
         self.report()
 
     def _report(self) -> m.Report:

@@ -176,8 +176,8 @@ class CoordinatorClient:
         """Leaves the coming elections to the other hosts, for longer with more `turns`."""
         self._stand_at = self._now + 2 * turns * self._doubt_timeout
 
-    def follow_for_a_stop(self, claim: Claim) -> None:
-        """See stop_election.py. Any thread may call this."""
+    def follow_without_etcd(self, claim: Claim) -> None:
+        """For a coordinator that only the store names. Any thread may call this."""
 
         def follow() -> None:
             if self.lacks_etcd:
@@ -185,18 +185,6 @@ class CoordinatorClient:
                 self._connect(claim.address)
 
         self._inbox.post(follow)
-
-    def stand_for_a_stop(self, predecessor: int) -> None:
-        """Likewise. The other hosts look for the winner only now, so their workers get a whole deadline."""
-
-        def stand() -> None:
-            if self.lacks_etcd and self.may_stand and all(child.frozen for child in self.candidates):
-                term = max(self._candidacy.term, m.term_of(predecessor))
-                candidacy = msgspec.structs.replace(self._candidacy, term=term, made=time.monotonic())
-                candidacy = msgspec.structs.replace(candidacy, stops_after=predecessor, relays=self.connections.relays)
-                self.candidates.append(self._fork_client.start(CandidateRole(candidacy)))
-
-        self._inbox.post(stand)
 
     def _take(self, address: str, message: m.EventBatch | m.Refusal) -> tuple[Event, ...]:
         """Returns a batch's unseen events. A batch that does not follow on from the last one is ignored."""

@@ -18,9 +18,13 @@ from unbroken.agent.host import Host
 from unbroken.agent.last_entry import LastEntry, Memory
 from unbroken.agent.launching import Membership
 from unbroken.agent.mounts import mount_of
+from unbroken.checkpoint.ledger.changes import Save
+from unbroken.checkpoint.records.run import read_status
 from unbroken.comm.etcd import EtcdAway
+from unbroken.comm.knocking import Knock, knock
 from unbroken.comm.system import REAL_SYSTEM
 from unbroken.comm.timings import timeout_scale
+from unbroken.coordinator.election import Claim
 from unbroken.errors import MustStartAgain, Refused, UnbrokenError
 
 _LOOKS, _LONGEST_PAUSE = 5, 1.0  # Per deadline, and in seconds.
@@ -37,7 +41,7 @@ class LaunchWatch:
         """Set this when the ledger is known to have a new entry."""
         self._host, self._memory, self._client, self._finish = host, memory, client, finish
         self._run, self._mount = membership.credentials.run, mount_of(host.settings.directory)
-        self._ledger = membership.ledger
+        self._ledger, self._launch = membership.ledger, membership.credentials.launch
         self._beacon = membership.beacon
         self._last = LastEntry.of(self._run, membership.state)
         self._noted: LastEntry | None = None
@@ -51,6 +55,7 @@ class LaunchWatch:
             if (is_due or self._client.connections.coordinating) and not self.error:
                 self.has_news, looked_at = False, time.monotonic()
                 self.look()
+                self._follow_a_missed_election()
             pause = min(deadline / _LOOKS, _LONGEST_PAUSE) * random.uniform(0.5, 1)
             if self._client.is_lost and self._client.silence > pause:
                 self._beacon.signal()
@@ -72,6 +77,28 @@ class LaunchWatch:
         """Remembers the last checkpoint, however soon after it the host ends."""
         self._has_left = True
         REAL_SYSTEM.start("leave", self._note if self.error else self.look).join(_LEAVE_SECONDS)
+
+    def newest_save(self) -> Save | None:
+        """For a host that stops without a coordinator. None also if the store does not answer soon."""
+        found: list[Save] = []
+
+        def read() -> None:
+            with suppress(UnbrokenError):
+                found.extend(self._ledger.append().checkpoints)  # Only a durable entry may be reported.
+
+        REAL_SYSTEM.start("newest-save", read).join(_LEAVE_SECONDS)
+        return found[-1] if found else None
+
+    def _follow_a_missed_election(self) -> None:
+        """Without etcd, only the status can tell a host that was away where the next coordinator is."""
+        connections, status = self._client.connections, None
+        if not (self._client.lacks_etcd and (route := connections.route)):
+            return
+        with suppress(UnbrokenError):
+            status = read_status(self._host.store)
+        is_later = status and status.generation > route.generation and status.launch == self._launch
+        if status and is_later and knock(status.coordinator, seconds=1.0) is Knock.ACCEPTED:
+            self._client.follow_without_etcd(Claim(status.generation, status.coordinator))
 
     def _read_the_ledger(self) -> bool:
         """False if the store is away or damaged, which the coordinator reports."""

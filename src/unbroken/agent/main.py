@@ -23,7 +23,6 @@ from unbroken.agent.mounts import require_configured_mounts
 from unbroken.agent.relay import RelayProcess
 from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
 from unbroken.agent.spot_checks.marking import Marker
-from unbroken.agent.stop_election import StopElection
 from unbroken.agent.supervisor import StopSignals, Supervisor
 from unbroken.agent.worker_processes import WorkerProcesses
 from unbroken.checkpoint.notes import HostNotes
@@ -180,12 +179,10 @@ def _assemble(
     if not host.is_local:
         finish.watch(lambda: client.silence)
     marker = _marker(host, candidacy, lambda: [*start.coordinators, *client.followed])
-    stop_election = StopElection(host.store, client, settings, credentials.launch)
-    REAL_SYSTEM.start("stop-election", stop_election.run, is_vital=True)
     watch = LaunchWatch(host, memory, membership, client, finish)
     REAL_SYSTEM.start("launch-watch", watch.run, is_vital=True)
     host.stack.callback(watch.leave)
-    parts = workers, checkers, client, host.feed, signals, host.etcd_server, finish, marker, stop_election, watch
+    parts = workers, checkers, client, host.feed, signals, host.etcd_server, finish, marker, watch
     return Supervisor(candidacy, *parts)
 
 

@@ -20,7 +20,6 @@ from unbroken.agent.event_feed import EventFeed, FinishWatcher
 from unbroken.agent.launch_watch import LaunchWatch
 from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
 from unbroken.agent.spot_checks.marking import Marker
-from unbroken.agent.stop_election import StopElection
 from unbroken.agent.worker_processes import WorkerProcesses
 from unbroken.comm.messages import HostChecks, HostHeartbeat, Incident
 from unbroken.comm.settings import CHECK_SECONDS, DOUBT_STEPS
@@ -88,7 +87,6 @@ class Supervisor:
     etcd: EtcdServer | None  # The private etcd of `unbroken run`.
     finish: FinishWatcher
     marker: Marker
-    stop_election: StopElection
     watch: LaunchWatch
 
     def __post_init__(self) -> None:
@@ -139,9 +137,10 @@ class Supervisor:
         self._run_until(lambda: not self.client.connections.in_use, _RELAY_DRAIN * self._deadline)
 
     def _hand_over(self) -> bool:
-        """Asks the workers to leave, and returns whether they did.
+        """Asks the workers to leave, and returns whether a coordinator has dismissed them.
 
-        The coordinator dismisses them once their state is on other hosts, or saved.
+        The coordinator dismisses them once their state is on other hosts, or saved. Without a coordinator they save it
+        themselves, and then exit.
         """
         start = self._clock.now
 
@@ -149,9 +148,8 @@ class Supervisor:
             self.workers.ask_to_leave()
             if self._clock.now - start > self._deadline:
                 self.workers.kill_frozen()
-            self.stop_election.stands = unsaved = self._step > self._saved
-            silence = min(self.client.silence, self._clock.now - start if unsaved else math.inf)
-            return bool(self._ended or self.watch.error) or not self.workers.children or silence > 2 * self._deadline
+            is_pointless = self.client.silence > 2 * self._deadline and not self.workers.may_hold_state
+            return bool(self._ended or self.watch.error) or not self.workers.children or is_pointless
 
         timeout = self.candidacy.settings.stop_timeout
         allowed = timeout - min(_WIND_UP * timeout, _MAX_WIND_UP_SECONDS)
@@ -159,13 +157,15 @@ class Supervisor:
         if not done():
             self.feed.warn("Stopping without a hand-over or a checkpoint, which took longer than --stop-timeout.")
         self._run_until(lambda: False, 0.1)  # Collect the last events.
-        return not self.workers.children
+        return not self.workers.children and not self.client.is_lost
 
     def _warn_if_unsaved(self, handed_over: bool) -> None:
         goes_on = handed_over and not (self._paused or self.candidacy.owns_etcd)
         if self._ended or goes_on or self._step <= self._saved:
             return
         self._run_until(lambda: self._step <= self._saved, 0.1)  # The coordinator's last events may be unread.
+        if self._step > self._saved and (save := self.watch.newest_save()) and save.step > self._saved:
+            self._handle_event(events.Saved(time.time(), save.step, save.manifest))
         if self._step > self._saved:
             self.feed.warn(
                 f"This host stops at step {self._step}, and knows of no checkpoint after step {self._saved}. "

@@ -84,6 +84,10 @@ class WorkerProcesses:
     def children(self) -> list[Child]:
         return [slot.child for slot in self._slots if slot.child]
 
+    @property
+    def may_hold_state(self) -> bool:
+        return any(slot.child and slot.loads for slot in self._slots)
+
     def tend(self, now: float) -> list[Incident]:
         """Restarts dead workers. Returns new crashes and call timeouts, to be reported to the coordinator."""
         incidents = []

@@ -7,6 +7,7 @@ catalog    reads the committed checkpoints
 shards     converts layer states to and from safetensors files; `large_shards` does a large tensor in pieces
 writer     a worker's background thread that uploads its shards
 held_shards a worker's own shards, and its copies of its peers'; `spill` holds them on disk
+emergency  a checkpoint that the workers commit without a coordinator
 retention  which checkpoints are kept
 notes      small entries on a host's own disk, for when the store is away or not mounted
 store/     the `Store` interface, its directory and S3 backends, and timeouts for a store that hangs

@@ -54,23 +54,35 @@ def check_shards_visible(ledger: Ledger, manifest: Manifest, seq: SequenceNumber
     """Call before `commit`, or a host with a private copy of --dir would commit incomplete checkpoints."""
     lost = catalog.missing_shard(ledger.store, manifest)
     # Checked second, because another coordinator ends the attempt in the ledger before it deletes shards.
-    if lost and _may_be_committed(ledger.read(), manifest.step, seq):
+    if lost and may_be_committed(ledger.read(), manifest.step, seq):
         raise Damaged(
             f"{lost} was written, but the coordinator's host cannot find it. Check that --dir is one directory "
             "that all hosts share, and not a copy on each. The earlier checkpoints are untouched."
         )
 
 
-def commit(ledger: Ledger, manifest: Manifest, seq: SequenceNumber, retention: Retention = Retention()) -> Committed:  # noqa: B008
-    """Writes the manifest, and appends the checkpoint to the ledger. It can be repeated after any error."""
+def commit(
+    ledger: Ledger,
+    manifest: Manifest,
+    seq: SequenceNumber,
+    retention: Retention | None = Retention(),  # noqa: B008
+) -> Committed:
+    """Writes the manifest, and appends the checkpoint to the ledger. It can be repeated after any error.
+
+    Without a `retention`, the pruning is left to the next clean-up.
+    """
+
+    def is_open(state: LedgerState) -> bool:
+        return all(may_be_committed(state, manifest.step, attempt) for attempt in {seq, *manifest.attempts})
+
     state = ledger.update(lambda _: ())  # The ledger must exist before a manifest that names it.
-    if _may_be_committed(state, manifest.step, seq):
+    if is_open(state):
         manifest, save = _write_manifest(ledger, state, manifest, seq)
 
         def decide(state: LedgerState) -> list[c.Change]:
-            if state.doubt or not _may_be_committed(state, manifest.step, seq):
+            if state.doubt or not is_open(state):
                 return []
-            return [save, *_pruning(apply(state, save), retention)]
+            return [save, *_pruning(apply(state, save), retention)] if retention else [save]
 
         state = ledger.update(decide)
     if state.doubt or state.newest_step != manifest.step:
@@ -103,7 +115,7 @@ def clean_up(ledger: Ledger, current: SequenceNumber, retention: Retention = Ret
     earlier = sorted({attempt for attempt in map(attempt_of, files) if attempt and attempt[1] < current})
 
     def decide(state: LedgerState) -> list[c.Change]:
-        aborts = [c.Abort(step, seq) for step, seq in earlier if _may_be_committed(state, step, seq)]
+        aborts = [c.Abort(step, seq) for step, seq in earlier if may_be_committed(state, step, seq)]
         return [] if state.doubt else [*aborts, *_pruning(state, retention)]
 
     try:
@@ -114,7 +126,7 @@ def clean_up(ledger: Ledger, current: SequenceNumber, retention: Retention = Ret
     _delete_unneeded(ledger, state, files)
 
 
-def _may_be_committed(state: LedgerState, step: int, seq: SequenceNumber) -> bool:
+def may_be_committed(state: LedgerState, step: int, seq: SequenceNumber) -> bool:
     """Once this is False for an attempt whose timeline has begun, it stays so."""
     is_current = timeline_of(seq.generation) == state.timeline
     return is_current and step > state.newest_step and c.Abort(step, seq) not in state.aborted
@@ -188,5 +200,5 @@ def _can_never_count(state: LedgerState, path: str) -> bool:
         return False
     if attempt := attempt_of(path):
         # A mount that caches may list the shards of a timeline before it shows that timeline's entry.
-        return timeline_of(attempt[1].generation) <= state.timeline and not _may_be_committed(state, *attempt)
+        return timeline_of(attempt[1].generation) <= state.timeline and not may_be_committed(state, *attempt)
     return step <= (state.highest_save if path == manifest_path(step) else state.newest_step)

@@ -40,6 +40,12 @@ class Manifest(msgspec.Struct, frozen=True, rename={"layer_states": "parts"}):
         match = re.search(r"/(\d{1,20})-[^/]*$", self.shards[0].path) if self.shards else None
         return timeline_of(int(match[1])) if match else 0
 
+    @property
+    def attempts(self) -> list[SequenceNumber]:
+        """The attempts that wrote the shards, latest first. Only an emergency checkpoint has several."""
+        found = (attempt_of(shard.path) for shard in self.shards)
+        return sorted({attempt[1] for attempt in found if attempt}, reverse=True)
+
     def encode(self) -> bytes:
         unsigned = msgspec.structs.replace(self, checksum="")
         signed = msgspec.structs.replace(self, checksum=digest(msgspec.json.encode(unsigned)))

@@ -16,14 +16,15 @@ import msgspec
 
 from unbroken.data.pins import DataUsed
 from unbroken.events import Evaluated, Event, Evicted, Failed, Pins, Stepped
-from unbroken.numerics.digests import Digests
+from unbroken.numerics.digests import Digests, model_hash, whole_hash
 from unbroken.numerics.step_result import Losses, StepResult, StepStats
 from unbroken.plan.layout import Layout, Quotas, Routes
 from unbroken.plan.schedule import Pass, PassKind
 
 KEPT_UPDATES = 2
 """How many steps' updates are kept for a suspected worker. Three would be as large as Adam's state."""
-_RADIX = 10**6
+_RADIX = GENERATIONS = 10**6
+"""How many generations one coordinator has room for."""
 _FIRST_TERMS, _TERMS = 10**6, 20_000
 """How many terms timeline 0 has room for, and how many each later one. See checkpoint/ledger/state.py."""
 LAST_TIMELINE = 400
@@ -33,6 +34,11 @@ LAST_TIMELINE = 400
 def first_generation(term: int, coordinator: int) -> int:
     """A generation has three digits in base `_RADIX`: the term, a random id of the coordinator, and a counter."""
     return (term * _RADIX + coordinator % _RADIX) * _RADIX
+
+
+def last_generation(generation: int) -> int:
+    """The last that the same coordinator could have."""
+    return (coordinator_of(generation) + 1) * _RADIX - 1
 
 
 def term_of(generation: int) -> int:
@@ -110,6 +116,13 @@ class Decision(msgspec.Struct, frozen=True):
     """For `Stepped.held_out`."""
     pins: Pins = {}
     """For `Stepped.pins`."""
+
+    def event(self, digests: dict[str, Digests], time: float) -> Stepped:
+        """The step's event, without its examples. `digests` are of the whole state after the update."""
+        result = self.result
+        figures = result.loss, result.grad_norm, result.count, model_hash(digests), self.seconds
+        inputs = result.data, result.rates, self.held_out, result.rates_from, whole_hash(digests)
+        return Stepped(time, result.step, *figures, None, self.evaluated, *inputs, self.pins)
 
 
 class RecentHistory(msgspec.Struct, frozen=True):
@@ -232,9 +245,7 @@ class Quiesce(_Message, frozen=True, omit_defaults=True):
     finding: Finding | None = None
     """Ends the run. Each worker passes it to its host, and to any later coordinator."""
     writers: dict[str, tuple[str, ...]] = {}
-    """Starts a checkpoint for a stop that has too few workers for a layout. By layer state, who shares its writing."""
-    for_a_stop: bool = False
-    """A host is waiting to exit, so a worker answers even from within a long pass."""
+    """Starts a checkpoint that needs no layout. By layer state, who shares its writing."""
     blame: BlameRecord = BlameRecord()
 
 
@@ -418,6 +429,33 @@ class CopyShards(_Message, frozen=True):
     opened: Opened | None
 
 
+class EmergencySave(_Message, frozen=True):
+    """Asks a worker to contribute to an emergency checkpoint, whatever else it is doing: see worker/emergency.py."""
+
+    history: RecentHistory
+
+
+class Testimony(msgspec.Struct, frozen=True):
+    """What a worker holds, and what it knows of the evidence for its last update."""
+
+    worker: str
+    state: StateHashes
+    decision: Decision | None
+    """The decision that gave it this state. None if it has loaded the state."""
+    witness: str
+    """A replica that began the update too, unless the worker has heard that their hashes match, or has no replica."""
+    is_vetted: bool
+    """The opposite of `Inventory.unvetted`."""
+
+
+class EmergencyProgress(msgspec.Struct, frozen=True):
+    """The store has all that a worker holds of `step`."""
+
+    step: int
+    manifest: str = ""
+    """The manifest's path, once a checkpoint of that step is committed."""
+
+
 class TryStore(_Message, frozen=True):
     """Asks for a small write, while the commit of the attempt `seq` is late. `Writing.tries` answers it."""
 
@@ -500,8 +538,6 @@ class Inventory(_Message, frozen=True):
     as_of: SequenceNumber = SequenceNumber(0, 0)
     """The last command for which `layout` was current."""
     open_checks: tuple[OpenChecks, ...] = ()
-    in_pass: bool = False
-    """Its pass is still running. Until it answers without this, it can only write a checkpoint."""
     blame: tuple[BlameRecord, ...] = ()
     unconfirmed_in: int = 0
     """The generation that gave it its state, unless it has heard that its peer replicas have the same. Otherwise 0."""
@@ -647,6 +683,7 @@ class Report(_Message, frozen=True):
     finding: Finding | None = None
     peer_silences: dict[str, float] = {}
     """Seconds for which it has missed each long silent peer. Unlike for `unreachable`, no new layout shortens them."""
+    emergency: EmergencyProgress | None = None
 
 
 class Heartbeat(_Message, frozen=True):
@@ -830,6 +867,6 @@ class Proof(_Message, frozen=True):
 
 
 ToCoordinator = Report | Heartbeat | Disconnect | HostHeartbeat | StoreReply | ProofRequest
-_AboutTheStore = Permit | CopyShards | Written | TryStore | StoreRequest
+_AboutTheStore = Permit | CopyShards | Written | EmergencySave | TryStore | StoreRequest
 ToWorker = Quiesce | Assign | Work | Learn | Agreed | Probe | _AboutTheStore | Ping | Resend | Shutdown
 ToHost = EventBatch | Refusal | Resend

@@ -165,6 +165,8 @@ class Checkpointing:
         """When that one fell due, and when the first did whose attempt has started since the last commit."""
         self._last_seq, self._last_start = SequenceNumber(config.generation, 0), 0.0
         self._last_committed: SequenceNumber | None = None
+        self._last_seconds = 0.0
+        """How long that attempt took."""
         self._may_adopt = True
         """Until this coordinator decides whether to finish the last one's attempt, the writers keep their shards."""
         self._wrote_at: dict[str, float] = {}
@@ -353,6 +355,7 @@ class Checkpointing:
     def committed(self, counts: bool = True) -> None:
         """The store has answered the commit. It does not count if another coordinator has aborted the attempt."""
         self._last_committed = self.checkpoint.seq if self.checkpoint else None
+        self._last_seconds = self._membership.now - self.checkpoint.started_at if self.checkpoint else 0.0
         self.checkpoint, self._wrote_at, self._replacements = None, {}, 0
         if counts:  # A lost writer's upload now adds to a checkpoint that is kept, so no attempt need wait for it.
             self._overdue_since = self._lost_upload_since = math.inf
@@ -410,10 +413,20 @@ class Checkpointing:
                 order = CopyShards(attempt.seq, source, address, shards, held.holdings, held.state, held.opened)
                 self._out.send([worker], order)
 
-    def make_way_for_a_stop(self, step: int) -> None:
-        """A stop has little time to save `step`. It does not wait while fewer writers finish an older checkpoint."""
-        if (attempt := self.checkpoint) and attempt.has_lost_holders and attempt.step < step and not attempt.committing:
+    def make_way_for_a_stop(self, step: int, seconds_left: float) -> None:
+        """Abandons an attempt of an earlier step, unless its pace shows that one of `step` would not end in time."""
+        if not (attempt := self.checkpoint) or attempt.step >= step or attempt.committing:
+            return
+        seconds, written = self._membership.now - attempt.started_at, attempt.uploads.fraction_written
+        seconds_needed = seconds / written if written else max(seconds, self._last_seconds)
+        if seconds_needed < seconds_left or attempt.has_lost_holders:  # The next attempt has all its writers.
             self.abandon()
+
+    def is_getting_on(self, patience: float) -> bool:
+        """Whether an attempt is being uploaded, or has been in its commit for less than `patience` seconds."""
+        if (attempt := self.checkpoint) and attempt.committing:
+            return self._membership.now - attempt.progress_at < patience
+        return attempt is not None and attempt.opened_at is not None
 
     def abandon_if_unagreed(self) -> None:
         if self.checkpoint is not None and self.checkpoint.digests is None:

@@ -137,7 +137,7 @@ class CommitProtocol:
         cannot_write = self.checkpointing.cannot_write(self.balancer.layout)
         writers = self.round.members - cannot_write
         # The last checkpoint waits for the last evaluation, so that a run whose last step is saved has nothing to do.
-        may_save = step > self.log.saved and phase is not Phase.EVALUATING
+        may_save = step > self.log.saved and phase is not Phase.EVALUATING and not self.stop.is_emergency
         checkpoint = may_save and self.checkpointing.start_if_due(step, is_last, seq, writers)
         if decision is None:
             self.checkpointing.agreed(self.state)
@@ -235,7 +235,7 @@ class CommitProtocol:
 
     def _layout_should_change(self) -> bool:
         members, rival_is_ahead = self.round.members, self.log.saved > self.state.step + 1
-        if rival_is_ahead or self.membership.leaving & members or self.recovery.wants_other_pairs(self.state.step + 2):
+        if rival_is_ahead or self.stop.hand_over_is_due or self.recovery.wants_other_pairs(self.state.step + 2):
             return True
         return self.admission.wants_quiesce(members)
 
@@ -282,7 +282,7 @@ class CommitProtocol:
         self._work(None)
 
     def _while_saving(self) -> None:
-        if self.checkpointing.checkpoint:
+        if self.checkpointing.checkpoint or self.stop.is_emergency:
             return
         if self.state.step > self.log.saved:
             self._work(None)  # The attempt was abandoned, or was one of an earlier step. This starts the next.
@@ -311,15 +311,19 @@ class CommitProtocol:
             departed=tuple(sorted(self.membership.departed | self.membership.leaving)),
             finding=self.ending.finding,
             writers=writers or {},
-            for_a_stop=self.stop.is_asked,
             blame=self.recovery.blame.record(self.out.wall),
         )
         self.round.start(command, Phase.QUIESCING)
 
     def hurry_stop(self) -> None:
-        """Abandons a round that keeps a stop waiting."""
-        self.stop.keep_time()
-        if not (self.out.ended or self.ending.final_checkpoint) and self.stop.interrupts_round():
+        """Abandons a round that keeps a stop waiting, and lets the leavers go after an emergency checkpoint."""
+        if self.ending.has_begun:
+            return
+        self.stop.tend(self.state.step)
+        if self.membership.leaving and self.stop.is_over():
+            self.dismiss(self.membership.leaving)
+            self.quiesce()  # Tells the others who has left, in case this coordinator leaves too.
+        elif self.stop.interrupts_round():
             self.quiesce()
 
     def _after_quiesce(self) -> None:
@@ -406,13 +410,10 @@ class CommitProtocol:
         return Situation(
             held_step=held.step if held else None,
             saved_step=self.log.saved,
-            is_saving=checkpointing.checkpoint is not None,
+            is_saving=checkpointing.checkpoint is not None or (self.stop.is_emergency and not self.stop.is_over()),
             has_failed=has_failed,
             awaits_holders=held is None and not has_failed and self._recall_holders(),
             stop_is_asked=self.stop.is_asked,
-            has_leavers=bool(membership.leaving),
-            lacks_links=not membership.unlinked.isdisjoint(members),
-            lacks_time=self.stop.lacks_time_for_layout,
             has_unreachable_holders=bool(recovery.out_of_reach(self.round.state_hashes())),
             writers_are_stuck=bool(checkpointing.blocking()) and recovery.can_do_without_writers(checkpointing.unable),
             suspects_loading=recovery.loops.suspects_loading and bool(self.balancer.usable(members)),
@@ -424,6 +425,8 @@ class CommitProtocol:
 
     def _recall_holders(self) -> bool:
         """Whether to wait for evicted workers, since a restore or a dismissal would give up steps that they hold."""
+        if self.stop.saves_with_evicted_holders():
+            return True
         if not (evicted := self.membership.recallable()):
             return False
         hashes = self.round.state_hashes() | {worker: report.state_hashes for worker, report in evicted.items()}
@@ -444,8 +447,6 @@ class CommitProtocol:
             case Action.SAVE_IN_PLACE:
                 assert held is not None
                 self._save_in_place(held)
-            case Action.DISMISS_LEAVERS:
-                self._dismiss_leavers()
             case Action.DROP_UNREACHABLE:
                 self.recovery.corrupt |= self.recovery.out_of_reach(self.round.state_hashes())
                 self.quiesce()
@@ -474,18 +475,9 @@ class CommitProtocol:
         self.ending.began_saving()
         self.quiesce(writers)
 
-    def _dismiss_leavers(self) -> None:
-        self.dismiss(self.membership.leaving)
-        self.quiesce()  # Tells the others who has left, in case this coordinator leaves too.
-
     def _pause(self, state: m.StateHashes | None) -> None:
         """There are too few workers for one pipeline."""
-        stopping = self.stop.closing or self.membership.leaving
-        if stopping and state and state.step > self.log.saved and not self.checkpointing.checkpoint:
-            self._save_in_place(state)
-            return
-        if self.membership.leaving and not self.checkpointing.checkpoint:
-            self._dismiss_leavers()
+        self.stop.lacks_a_layout()
         self._step_timer.reset()
         self.rendezvous.paused(state_is_held=state is not None)
         have = len(self.round.members - self.membership.leaving)

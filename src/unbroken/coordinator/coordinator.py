@@ -18,7 +18,7 @@ from unbroken.comm import messages as m
 from unbroken.comm.timings import Stopwatch, timeout_scale
 from unbroken.coordinator.admission import Admission
 from unbroken.coordinator.balancer import Balancer
-from unbroken.coordinator.catch_up import CatchUpTracker, up_to_date
+from unbroken.coordinator.catch_up import CatchUpTracker
 from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.commit import CommitProtocol
 from unbroken.coordinator.config import CoordinatorConfig
@@ -92,7 +92,9 @@ class Coordinator:
         self.ending = Ending(config.stop_timeout, out, self.membership, self.checkpointing, self.open_checks)
         self.evaluations = Evaluations(config.profile, self.log)
         parts = self.round, self.log, self.membership
-        self.stop = Stop(config.stop_timeout, *parts, self.balancer, self.recovery, self.checkpointing)
+        self.stop = Stop(
+            config.stop_timeout, config, out, *parts, self.balancer, self.recovery, self.checkpointing, self.evaluations
+        )
         self.referee = Referee(config.profile, out, *parts, self.recovery, self.checkpointing, self.ending)
         self.commit = CommitProtocol(
             config=config,
@@ -167,18 +169,8 @@ class Coordinator:
         """Whether a closing coordinator must stay until a checkpoint is committed."""
         if self.ending.finding:
             return False
-        stuck = self.commit.paused and not self.round.unanswered
-        done = stuck or (self.log.progress <= self.log.saved and (self._idle or self.stop.lacks_time_for_layout))
-        return self.stop.closing and bool(self.checkpointing.checkpoint or (self.round.members and not done))
-
-    def another_host_would_save(self) -> bool:
-        """Whether the run is stopping, and would be saved without this host and without etcd: see stop_election.py."""
-        state, others = self.commit.state, self._on_other_hosts()
-        writers = others.keys() - self.checkpointing.unable
-        held = {name for worker in writers for name in up_to_date(others[worker].state_hashes, state)}
-        would_stand = not self.membership.leaving.isdisjoint(writers)
-        is_unsaved = state.step > self.log.saved
-        return would_stand and held >= state.digests.keys() and is_unsaved and self.stop.ends_training()
+        done = self.stop.is_over() or (self.log.progress <= self.log.saved and (self._idle or not self.round.members))
+        return self.stop.closing and bool(self.checkpointing.checkpoint or not done)
 
     def effects(self) -> list[Effect]:
         if not (self.ended or self.ending.finding) and (seq := self.checkpointing.clean_up_if_due()):
@@ -226,9 +218,7 @@ class Coordinator:
     def _find_writers(self) -> None:
         """Changes the layout if a checkpoint waits for a stage in which no worker can write."""
         checkpointing, command = self.checkpointing, self.command
-        if self.stop.ends_training():
-            checkpointing.make_way_for_a_stop(self.commit.state.step)
-        elif isinstance(command, m.Work):
+        if isinstance(command, m.Work) and not self.stop.ends_training():
             checkpointing.reinforce(chain(self.round.members, self.catch_up.learners))
         unable = checkpointing.check_progress(self.balancer.layout, self._idle)
         if self.recovery.blame.has_unwritten and not self.recovery.can_do_without_writers(checkpointing.unable):
@@ -263,8 +253,7 @@ class Coordinator:
         if linked:
             placed = [w for w in (*self.round.members, *self.catch_up.learners) if self.round.has_reached(w, 1)]
         else:  # The workers still watch their peers of the last layout, even if that never stood.
-            watched = self.round.members - membership.unlinked if membership.leaving else self.round.members
-            placed = [worker for group in groups for worker in group if worker in watched]
+            placed = [worker for group in groups for worker in group if worker in self.round.members]
         cuts = cache(lambda: self.recovery.blame.cuts(membership.cuts))
 
         @cache
@@ -302,6 +291,7 @@ class Coordinator:
         if self.ended or left_behind:
             self.out.send([worker], m.Shutdown())
         elif membership.hear(report, needed=self.commit.paused is not None):
+            self.stop.hear(report)
             if not was_live:
                 self.rendezvous.arrived(report)
                 self._handover.forget_key(worker)
@@ -316,15 +306,9 @@ class Coordinator:
             if not waiting:
                 self.commit.advance()
         elif not was_live:
-            may_go = report.leaving and not self._may_be_needed(report)
+            self.stop.hear(report)
+            may_go = report.leaving and not self.stop.needs(worker)
             self.out.send([worker], m.Shutdown() if may_go else m.Probe(membership.to_probe(worker)))
-
-    def _may_be_needed(self, evicted: m.Report) -> bool:
-        """Whether this quiesce may yet depend on an evicted worker's unsaved state."""
-        worker, membership = evicted.peer.id, self.membership
-        is_out = membership.evicted_for(worker, Reason.LEFT) or m.host_of(worker) in membership.turned_away
-        is_unsaved = bool(evicted.state_hashes.digests) and evicted.state_hashes.step > self.log.saved
-        return self.round.is_quiesce and is_unsaved and not (is_out or evicted.hung_call)
 
     def closed(self, workers: Iterable[str]) -> None:
         """These workers' connections have closed."""
@@ -532,7 +516,7 @@ class Coordinator:
         self.ending.fail(error)
 
     def _resign_as_unfit(self) -> None:
-        if not self.stop.closing or self.another_host_would_save():
+        if not self.stop.closing:
             self.out.request(Resign(m.term_of(self.config.generation), unfit=True))
         if lender := self._next_on_another_host():
             self.out.request(BorrowStore(lender))

@@ -1,12 +1,9 @@
 """Leader election: one signed etcd entry names the coordinator. No step waits for etcd."""
 
-from contextlib import suppress
 from dataclasses import dataclass
 
 import msgspec
 
-from unbroken.checkpoint.catalog import LARGEST_RECORD
-from unbroken.checkpoint.store import Store
 from unbroken.comm.etcd import Etcd
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.sockets import Keys
@@ -41,8 +38,6 @@ class Candidacy(msgspec.Struct, frozen=True):
     """When the agent created this candidacy, by the machine's monotonic clock."""
     timeline: int = 0
     """The timeline on which the host started. It never takes part in another."""
-    stops_after: int = 0
-    """Set if etcd is away, and the candidate is only to save for a stop. The generation of the lost coordinator."""
     challenged: int = 0
     """The generation of a live coordinator that the host has set out to replace."""
     agent: str = ""
@@ -111,26 +106,6 @@ class Election:
         The claim keeps its lease. With a long deadline that expires first, and a new lease would delay the election.
         """
         self.take(msgspec.structs.replace(claim, doubted=True), revision, None)
-
-
-def claim_stop(store: Store, predecessor: int, claim: Claim) -> bool:
-    """An election without etcd, for a stop. Each coordinator can have one successor in the store."""
-    return store.create(_stop_path(predecessor), msgspec.json.encode(claim))
-
-
-def last_stop_claim(store: Store, generation: int) -> Claim | None:
-    """The last in the line of such successors."""
-    claim = None
-    with suppress(msgspec.DecodeError):
-        while data := store.get(_stop_path(generation), LARGEST_RECORD):
-            if (successor := msgspec.json.decode(data, type=Claim)).generation <= generation:
-                break
-            claim, generation = successor, successor.generation
-    return claim
-
-
-def _stop_path(predecessor: int) -> str:
-    return f"stops/{predecessor}.json"
 
 
 def has_claim(etcd: Etcd, run: str) -> bool:

@@ -129,8 +129,6 @@ class Membership:
         """The evicted workers whose state a quiesce waits for. They return despite a backoff or a cut."""
         self.recalls = Counter[str]()
         """How often each has so returned since the last step."""
-        self.unlinked: set[str] = set()
-        """The live workers that have returned for a stop, though they may still be cut off from a peer."""
 
     @property
     def is_large_run(self) -> bool:
@@ -171,8 +169,6 @@ class Membership:
             if worker in self.recalled:
                 self.recalled.remove(worker)
                 self.recalls[worker] += 1
-            if self._unreached(record):
-                self.unlinked.add(worker)
             record.eviction, record.must_reach, record.is_dead = None, frozenset(), None
             for missing in (self.awaited, self._lost_at, self.evictions.withheld):
                 missing.pop(worker, None)
@@ -201,7 +197,6 @@ class Membership:
             self._lost_at[worker] = self.now
         del self.live[worker]
         self.leaving.discard(worker)
-        self.unlinked.discard(worker)
 
     def closed_unexplained(self) -> dict[str, str]:
         """The addresses of the recalled workers that may have died. Each is returned once."""
@@ -243,7 +238,6 @@ class Membership:
     def laid_out(self, workers: Sequence[str], previous: Sequence[str]) -> None:
         self.evictions.laid_out(workers, previous)
         self.departed.clear()
-        self.unlinked.clear()
 
     # Failure detection.
 
@@ -444,16 +438,11 @@ class Membership:
         return self.awaited.keys() | {worker for worker in recent if not self.evicted_for(worker, Reason.LEFT)}
 
     def recallable(self) -> dict[str, Report]:
-        """The evicted workers that could be back at once: after a reset connection, or for a stop."""
+        """The evicted workers that could be back at once, since their connections may only have been reset."""
         recent, evicted = self.now - _RECENT * self._deadline, self.liveness.workers(Liveness.EVICTED)
         records = {w: self._records[w] for w in evicted if self.recalls[w] < _RECALLS}
         closed = {w: r for w, r in records.items() if self.evicted_for(w, Reason.CLOSED) and not r.is_dead}
-        found = {worker: record.report for worker, record in closed.items() if record.evicted_at[-1] > recent}
-        barred = Reason.LEFT, Reason.OUTVOTED, Reason.DEAF, Reason.CLOSED
-        heard = {w: r for w, r in records.items() if r.heard_at > recent and not self.evicted_for(w, *barred)}
-        in_touch = {worker: record.report for worker, record in heard.items() if not self._is_unwell(record)}
-        is_stop = self.leaving or any(report.leaving for report in (found | in_touch).values())
-        return found | in_touch if is_stop else found
+        return {worker: record.report for worker, record in closed.items() if record.evicted_at[-1] > recent}
 
     def to_probe(self, worker: str) -> dict[str, str]:
         """The peers that an evicted worker was cut off from, with their addresses."""
@@ -532,8 +521,7 @@ class Membership:
     def _may_return(self, record: _Record, needed: bool) -> bool:
         repeats = 0 if needed else min(len(record.evicted_at) - 1, 8)
         backoff = min(_FIRST_BACKOFF * 3**repeats, _MAX_BACKOFF) * self._deadline
-        is_cut_off = self._unreached(record) and not (needed and record.report.leaving)
-        is_due = self.now - record.evicted_at[-1] >= backoff and not is_cut_off
+        is_due = self.now - record.evicted_at[-1] >= backoff and not self._unreached(record)
         return (is_due or record.report.peer.id in self.recalled) and not self._is_unwell(record)
 
     def _unreached(self, record: _Record) -> Set[str]:

@@ -16,8 +16,6 @@ class Action(Enum):
     """Do nothing. The rules are applied again when time has passed, or when the store has answered."""
     SAVE_IN_PLACE = auto()
     """Have the members write a checkpoint from where they are. That takes a holder of each layer, not a pipeline."""
-    DISMISS_LEAVERS = auto()
-    """Let the workers go that were asked to stop."""
     DROP_UNREACHABLE = auto()
     """Have the holders that cannot send their state drop it, so that others restore it from a checkpoint."""
     DROP_UNSAVEABLE = auto()
@@ -44,11 +42,6 @@ class Situation:
     """Whether evicted workers hold the missing state, and may be about to return."""
 
     stop_is_asked: bool = False
-    has_leavers: bool = False
-    lacks_links: bool = False
-    """Whether some member cannot reach its peers."""
-    lacks_time: bool = False
-    """Whether a stop cannot wait for a layout: it gave up a load, or a member has answered from within a pass."""
 
     has_unreachable_holders: bool = False
     """Whether members hold state that they cannot send, since their messages get lost."""
@@ -75,11 +68,6 @@ def next_action(now: Situation) -> Action:
         return _save_and_fail(now)
     if now.awaits_holders:
         return Action.WAIT
-    # A worker that is leaving would normally hand its state to a peer. Without links, only the store can take it.
-    if now.has_unsaved_state and now.has_leavers and now.lacks_links:
-        return Action.WAIT if now.is_saving else Action.SAVE_IN_PLACE
-    if now.lacks_time:
-        return _stop_without_layout(now)
     if now.has_unreachable_holders:
         return _hand_over_through_the_store(now)
     return _resume(now)
@@ -90,15 +78,6 @@ def _save_and_fail(now: Situation) -> Action:
     if now.is_saving:
         return Action.WAIT
     return Action.SAVE_IN_PLACE if now.has_unsaved_state else Action.FAIL
-
-
-def _stop_without_layout(now: Situation) -> Action:
-    """No layout can be made in time. So the workers that are leaving save the state, and do not hand it over."""
-    if now.is_saving or not now.stop_is_asked:
-        return Action.WAIT
-    if now.has_unsaved_state:
-        return Action.SAVE_IN_PLACE
-    return Action.DISMISS_LEAVERS if now.has_leavers else Action.WAIT
 
 
 def _hand_over_through_the_store(now: Situation) -> Action:

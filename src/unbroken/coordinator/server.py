@@ -45,7 +45,7 @@ from unbroken.coordinator.effects import (
     Resign,
     Send,
 )
-from unbroken.coordinator.election import Candidacy, Claim, Election, claim_stop
+from unbroken.coordinator.election import Candidacy, Claim, Election
 from unbroken.coordinator.lease import Lease
 from unbroken.coordinator.proofs import ProofReader
 from unbroken.coordinator.status import describe
@@ -89,8 +89,7 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
     claim = candidacy.claim(generation, address)
     hasty = Election(Etcd(settings.etcd, timeout=settings.deadline / 50), credentials.run, keys)
     lease = Lease(election, claim, settings.deadline, hasty)
-    win = partial(lease.win, candidacy.revision, candidacy.challenged)
-    if claim_stop(store, candidacy.stops_after, claim) if candidacy.stops_after else win():
+    if lease.win(candidacy.revision, candidacy.challenged):
         agent.send(encode(Claim(generation, address)))
         if timings.timeout_scale(candidacy.hosts) > 1:  # A large run slows etcd and the store, and that time counts.
             candidacy = replace(candidacy, vacancy=candidacy.vacancy + time.monotonic() - candidacy.made)
@@ -156,7 +155,6 @@ class _Server:
     ) -> None:
         self._candidacy, self._lease, self._agent = candidacy, lease, agent
         self._coordinator = Coordinator(_config(candidacy, claim.generation, store))
-        self._coordinator.stop.closing = bool(candidacy.stops_after)
         self._inbox, self._listener, self._poller = Inbox(), Listener(router), zmq.Poller()
         self._store = BorrowedStore(store, self._send_request, request_seconds(candidacy.settings.deadline))
         self._storage = StorageThread(
@@ -292,9 +290,7 @@ class _Server:
                     self._storage.make_room()
                 case BorrowStore():
                     self._store.lender, self._is_borrowing = self._store.lender or effect.worker, True
-                case Resign() if (
-                    self._lease.replaceable or not effect.unfit or self._coordinator.another_host_would_save()
-                ):
+                case Resign() if self._lease.replaceable or not effect.unfit:
                     self._resign(effect.term, effect.unfit, effect.refusal)
                     break
         self._dispatcher.flush(now, at_once=self._resigned or self._leave_at is not None)

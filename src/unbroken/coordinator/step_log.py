@@ -16,7 +16,7 @@ from unbroken.data.pins import add_pins
 from unbroken.errors import Refused
 from unbroken.events import Pins, Stepped
 from unbroken.numerics.data_order import DataOrder
-from unbroken.numerics.digests import model_hash, whole_hash
+from unbroken.numerics.digests import whole_hash
 
 _MOST_EXAMPLES = 2000
 """How many examples a successor looks up in the data order at once. Each takes 22 µs, in which it answers nobody."""
@@ -127,12 +127,9 @@ class StepLog:
         """The step events that are due, now that the replicas agree on `state`."""
         events = {step: event for step, event in self._unrecorded.items() if self._agreed < step <= state.step}
         if decision := self._unagreed.pop(state.step, None):
-            result = decision.result
-            figures = result.loss, result.grad_norm, result.count, model_hash(state.digests), decision.seconds
-            inputs = result.data, result.rates, decision.held_out, result.rates_from, whole_hash(state.digests)
             # A step that is computed again adds no pins, and its first report may never reach the store.
-            pins = first.pins | decision.pins if (first := self._unrecorded.get(result.step)) else decision.pins
-            events[result.step] = Stepped(time, result.step, *figures, None, decision.evaluated, *inputs, pins)
+            pins = first.pins | decision.pins if (first := self._unrecorded.get(state.step)) else decision.pins
+            events[state.step] = replace(decision.event(state.digests, time), pins=pins)
         due = [events[step] for step in sorted(events)]
         self._unrecorded |= {event.step: event for event in due if event.step > self._recorded}
         self._unsent += due

@@ -1,49 +1,75 @@
-"""A stop that a user or a scheduler has asked for: whether it ends the run, and when it stops waiting for a step.
+"""A stop that a user or a scheduler has asked for. It must end within --stop-timeout.
 
 A worker that gets a signal reports that it is *leaving*. If the other workers can still form a pipeline, the leaver
-hands its state over to them. Otherwise the run is *stopping*: it computes no more steps, and writes a checkpoint. Both
-must end within --stop-timeout, so a step or a load that takes too long is abandoned. The step before it is whole.
+hands its state over to them. Otherwise the run computes no more steps, and writes a checkpoint as it does after its
+last step. A step that keeps either waiting is abandoned.
+
+Whatever else is in the way, such as a long pass or load, a pause or a cut, has one remedy: the coordinator asks every
+worker that it hears, evicted or not, for an emergency checkpoint (worker/emergency.py). That needs nothing more of it.
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
+from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.checkpointing import Checkpointing
+from unbroken.coordinator.config import CoordinatorConfig
+from unbroken.coordinator.effects import EffectQueue
+from unbroken.coordinator.evaluations import Evaluations
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.phases import Phase
 from unbroken.coordinator.recovery import Recovery
 from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog
 
+# Fractions of --stop-timeout. The first of each pair is for a run that stops, and the second for a hand-over.
 _STOP_PATIENCE, _HAND_OVER_PATIENCE = 0.02, 0.25
-"""The fractions of --stop-timeout for which a step may go on, if the run is stopping and if a member is leaving."""
-_WRITER_PATIENCE = 0.2
-"""The fraction of --stop-timeout for which a checkpoint without a layout waits for writers that cannot write."""
+"""For how long a step may go on."""
+_STOP_EMERGENCY, _HAND_OVER_EMERGENCY = 0.1, 0.45
+"""When the workers are asked for an emergency checkpoint, unless an ordinary one is being written."""
+_SIGNAL_SPREAD = 0.005
+"""A hand-over waits so long, in case the other hosts are being stopped too. Those may be unable to save the state."""
+# Multiples of --deadline.
+_ASK_EVERY = 0.2
+_IN_TOUCH = 0.5
+"""An evicted worker counts for so long after its last report."""
 
 
 @dataclass(slots=True)
 class Stop:
     timeout: float
     """--stop-timeout, in seconds."""
+    config: CoordinatorConfig
+    out: EffectQueue
     round: Round
     log: StepLog
     membership: Membership
     balancer: Balancer
     recovery: Recovery
     checkpointing: Checkpointing
+    evaluations: Evaluations
 
     closing: bool = False
     """Set if no coordinator can follow this one. The run then writes a checkpoint, and computes no more steps."""
+    is_emergency: bool = False
+    """Whether the workers have been asked to save by themselves. No ordinary checkpoint begins meanwhile."""
     _asked_at: float = math.inf
-    _gave_up_load: bool = False
-    """Whether this stop has abandoned an `Assign`. It then saves the state from where that is."""
+    _ask_again_at: float = 0.0
+    _evicted: dict[str, tuple[m.Report, float]] = field(default_factory=dict)
+    """The last reports of evicted workers, with their times."""
 
     @property
     def is_asked(self) -> bool:
-        """Whether the coordinator or a member is waiting to exit."""
-        return self.closing or not self.membership.leaving.isdisjoint(self.round.members)
+        """Whether the coordinator, a member, or an evicted worker whose state may be needed is waiting to exit."""
+        if self.closing or not self.membership.leaving.isdisjoint(self.round.members):
+            return True
+        return any(report.leaving for report, _ in self._evicted.values())
+
+    @property
+    def hand_over_is_due(self) -> bool:
+        return not self.membership.leaving.isdisjoint(self.round.members) and self._has_taken(_SIGNAL_SPREAD)
 
     def ends_training(self) -> bool:
         """Whether no sound pipeline will be left. Hosts that are left out for their faults may never save the state."""
@@ -53,44 +79,84 @@ class Stop:
         return not usable(live - leaving - self.recovery.blame.avoided(live, usable))
 
     def is_overdue(self) -> bool:
-        patience = _STOP_PATIENCE if self.ends_training() else _HAND_OVER_PATIENCE
-        return self.membership.now - self._asked_at > patience * self.timeout
+        return self._has_taken(_STOP_PATIENCE if self.ends_training() else _HAND_OVER_PATIENCE)
 
-    @property
-    def lacks_time_for_layout(self) -> bool:
-        """Whether the stop has given up a load, or a member has answered a quiesce from within a pass."""
-        return self._gave_up_load or any(inventory.in_pass for inventory in self.round.inventories().values())
+    def is_over(self) -> bool:
+        """Whether an emergency checkpoint has been committed, or the workers have done all that they can for one."""
+        if not self.is_emergency:
+            return False
+        able = [report for report in self._holders() if not report.hung_call]
+        if able and self.round.phase is Phase.LOADING:  # A worker reports the layers that it has got only at the end.
+            return False
+        return all(report.emergency and report.emergency.step == report.state_hashes.step for report in able)
 
-    def keep_time(self) -> None:
-        """Notes when a stop began, and forgets one that is over."""
-        is_asked = self.is_asked
-        self._asked_at = min(self._asked_at, self.membership.now) if is_asked else math.inf
-        self._gave_up_load = self._gave_up_load and is_asked and self.ends_training()
+    def hear(self, report: m.Report) -> None:
+        """Takes any worker's report, after the membership has."""
+        worker, progress = report.peer.id, report.emergency
+        if progress and progress.manifest and progress.step > self.log.saved:
+            self.evaluations.save_first(progress.step)
+            self.log.saved = progress.step
+            if self.is_emergency or report.leaving:  # Otherwise a lost worker has only found a rival's checkpoint.
+                self.out.emit(events.Saved(self.out.wall, progress.step, progress.manifest))
+        self._evicted.pop(worker, None)
+        may_be_needed = self.round.is_quiesce or self.is_emergency or not report.leaving
+        if worker not in self.membership.live and self._is_unsaved(report) and may_be_needed:
+            self._evicted[worker] = report, self.membership.now
+            if report.leaving and self.is_over():
+                del self._evicted[worker]
+
+    def needs(self, evicted: str) -> bool:
+        return evicted in self._evicted
+
+    def tend(self, step: int) -> None:
+        """Call this at every tick, with the last step that was agreed."""
+        now, live, deadline = self.membership.now, self.membership.live, self.config.deadline
+        for worker, (_, heard_at) in list(self._evicted.items()):
+            if worker in live or now - heard_at > _IN_TOUCH * deadline:
+                del self._evicted[worker]
+        if not self.is_asked:
+            self._asked_at, self.is_emergency = math.inf, False
+            return
+        self._asked_at = min(self._asked_at, now)
+        if ends_training := self.ends_training():
+            self.checkpointing.make_way_for_a_stop(step, seconds_left=self._asked_at + self.timeout - now)
+        if self._has_taken(_STOP_EMERGENCY if ends_training else _HAND_OVER_EMERGENCY):
+            self.is_emergency |= not self.checkpointing.is_getting_on(_STOP_EMERGENCY * self.timeout)
+        if self.is_emergency and now >= self._ask_again_at:
+            self._ask_again_at = now + _ASK_EVERY * deadline
+            self.out.send(live.keys() | self._evicted.keys(), m.EmergencySave(self.log.unrecorded()))
+
+    def lacks_a_layout(self) -> None:
+        """The run cannot go on. So a stop need not wait for an ordinary checkpoint, unless one has begun."""
+        self.is_emergency |= self.is_asked and self.checkpointing.checkpoint is None
+
+    def saves_with_evicted_holders(self) -> bool:
+        """The members lack some layer state. Whether a stop can save the steps that a restore would give up."""
+        holders = [report.state_hashes for report in self._holders()] if self.is_asked else []
+        latest = max((own.step for own in holders), default=0)
+        # A worker that has missed the last decision finds it in the store.
+        held = {name for own in holders if own.step >= latest - 1 for name in own.digests}
+        if self._evicted and held.issuperset(self.config.profile.layer_states()):
+            self.lacks_a_layout()
+        return self.is_emergency
 
     def interrupts_round(self) -> bool:
-        """Whether to abandon the step, the evaluation or the load that keeps a stop waiting, and to quiesce."""
-        if not self.is_asked:
-            return False
-        if self._gave_up_load and self.checkpointing.blocking(_WRITER_PATIENCE * self.timeout):
-            self._gave_up_load = False  # The load may get the state to workers that can write.
-            self.checkpointing.abandon()
-        if isinstance(command := self.round.command, m.Assign):
-            gives_up = self._load_delays_saving(command)
-            self._gave_up_load |= gives_up
-            return gives_up
-        if not (self._waits_for_passes() and self.is_overdue()):
+        """Whether to abandon the step or the evaluation that keeps a stop waiting, and to quiesce."""
+        if not (self.round.phase in (Phase.COMPUTING, Phase.EVALUATING) and self.is_asked and self.is_overdue()):
             return False
         if not self.ends_training():
             self.recovery.forbid_repair()  # A repair would keep the leaving workers in their places.
         return True
 
-    def _waits_for_passes(self) -> bool:
-        if isinstance(command := self.round.command, m.Quiesce):
-            # Only a quiesce for a stop has workers answer from within a pass.
-            return not command.for_a_stop and bool(self.round.unanswered)
-        return self.round.phase in (Phase.COMPUTING, Phase.EVALUATING)
+    def _has_taken(self, fraction: float) -> bool:
+        return self.membership.now - self._asked_at > fraction * self.timeout
 
-    def _load_delays_saving(self, command: m.Assign) -> bool:
-        seconds = self.membership.now - max(self._asked_at, self.round.started_at)
-        is_overdue = seconds > _STOP_PATIENCE * self.timeout and command.step > self.log.saved
-        return is_overdue and self.ends_training() and not self.checkpointing.unable
+    def _holders(self) -> list[m.Report]:
+        """The reports of the workers whose state is unsaved, and not outdated."""
+        reports = {worker: report for worker, (report, _) in self._evicted.items()} | self.membership.live
+        unsaved = filter(self._is_unsaved, reports.values())
+        oldest = self.log.last.step - 1 if self.log.last else 0
+        return [report for report in unsaved if report.state_hashes.step >= oldest]
+
+    def _is_unsaved(self, report: m.Report) -> bool:
+        return bool(report.state_hashes.digests) and report.state_hashes.step > self.log.saved

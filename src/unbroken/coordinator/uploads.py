@@ -64,6 +64,10 @@ class Uploads:
         return not (self._uploading or any(group.unwritten for group in self._groups.values()))
 
     @property
+    def fraction_written(self) -> float:
+        return len(self.written) / max(sum(len(group.every) for group in self._groups.values()), 1)
+
+    @property
     def writers(self) -> set[str]:
         """The holders that have a shard left to upload."""
         if any(group.orphans for group in self._groups.values()):

@@ -12,6 +12,7 @@ Start with train_step.py, which shows one step from data to commit.
     snapshots.py    cuts a layer state into pieces for the network, and loads it from them
     catch_up.py     brings a worker that is behind up to date, from a peer replica
     courier.py      carries a checkpoint's shards to a worker that has joined since it began
+    emergency.py    saves the state for a stop, with or without a coordinator; it reads through state_access.py
     protocol.py     turns the coordinator's commands into tasks, and the results into reports; it has no I/O
     trainer.py      runs those tasks, on the training thread
     process.py      the process's entry point, and its network thread

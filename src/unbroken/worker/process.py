@@ -19,6 +19,7 @@ from typing import NoReturn
 import msgspec
 import zmq
 
+from unbroken.checkpoint import emergency
 from unbroken.checkpoint.records.run import open_registered
 from unbroken.checkpoint.store import Store, borrowed
 from unbroken.checkpoint.store.timeouts import ReadThreads
@@ -30,7 +31,7 @@ from unbroken.comm.distributed.backend import TorchBackend
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.sockets import Connection, Keys, Network
 from unbroken.comm.spot_checks import SpotCheckResult
-from unbroken.comm.system import REAL_SYSTEM, Inbox, do_nothing, hurry_sockets
+from unbroken.comm.system import Inbox, do_nothing, hurry_sockets
 from unbroken.comm.timings import Stopwatch
 from unbroken.comm.transport import Transport
 from unbroken.data.watch import DataWatch
@@ -44,13 +45,14 @@ from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.worker.call_timer import CallTimer
 from unbroken.worker.coordinator_connection import CoordinatorConnection
 from unbroken.worker.courier import Courier
+from unbroken.worker.emergency import EmergencyWriter
 from unbroken.worker.loading import CheckpointReader
 from unbroken.worker.protocol import Apply, Load, Task, WorkerProtocol
 from unbroken.worker.replica import Numerics, Replica
 from unbroken.worker.spot_checks import SpotChecks
 from unbroken.worker.stall_timer import StallTimer
-from unbroken.worker.stand_in import StandIn
-from unbroken.worker.trainer import LoadGivenUp, PassSpoilt, Trainer
+from unbroken.worker.state_access import StateAccess
+from unbroken.worker.trainer import LoadGivenUp, Trainer
 from unbroken.worker.watchdog import CallWatchdog
 
 _FROM_AGENT = msgspec.msgpack.Decoder(m.Route | SpotCheckResult)
@@ -85,7 +87,7 @@ def work(
     peer = m.Peer(name, socket.gethostname(), os.getpid(), transport.address, settings.memory, _machine_id())
     protocol, inbox = WorkerProtocol(peer), Inbox()
     timer = CallTimer(deadline, settings.call_timeout, preflight.call_times, restarted)
-    training = _TrainingThread(transport, CallWatchdog(watchdog), timer, StandIn(settings.stop_timeout))
+    training = _TrainingThread(transport, CallWatchdog(watchdog), timer, StateAccess())
 
     device = default_device()
     model = Model(job, Calls(job.seed, device, training.announce_call), device)
@@ -102,68 +104,68 @@ def work(
     trainer = Trainer(settings, Replica(model, profile, Numerics()), transport, backend, reader, writer, spot_checks)
     trainer.data = data
 
-    thread = _NetworkThread(trainer, protocol, inbox, training, network, agent, CallWatchdog(watchdog), timer, store)
+    def found_decision(decision: m.Decision) -> None:
+        inbox.post(lambda: training.add(protocol.take_decision(decision)))
+
+    run = emergency.Run(credentials.run, credentials.launch, frozenset(profile.layer_states()), profile.aliases)
+    saver = EmergencyWriter(store, run, trainer, training.access, found_decision)
+    parts = network, agent, CallWatchdog(watchdog), timer, store, saver
+    thread = _NetworkThread(trainer, protocol, inbox, training, *parts)
     signal.signal(signal.SIGTERM, do_nothing)  # The job may have set another handler.
     signal.signal(_GIVE_UP_LOAD, training.give_up_load)
     signal.set_wakeup_fd(thread.signal_pipe)  # Python's handlers run on the training thread, which may be busy.
     threading.Thread(target=vital, args=(thread.run,), name="network", daemon=True).start()
-
-    def stand_in_for(task: Task) -> None:
-        inbox.post(partial(protocol.finished, task, trainer.perform_beside_a_pass(task)))
-
-    REAL_SYSTEM.start("stand-in", partial(training.stand_in.run, stand_in_for), is_vital=True)
     vital(partial(training.run, trainer, protocol, inbox))
 
 
 class _TrainingThread:
-    def __init__(self, transport: Transport, watchdog: CallWatchdog, timer: CallTimer, stand_in: StandIn) -> None:
+    def __init__(self, transport: Transport, watchdog: CallWatchdog, timer: CallTimer, access: StateAccess) -> None:
         self.tasks: queue.SimpleQueue[Task] = queue.SimpleQueue()
-        self.stand_in = stand_in
+        self.access = access
         self._transport, self._watchdog, self._timer = transport, watchdog, timer
-        self._generation, self._is_loading, self._is_reseeded = 0, False, False
+        self._generation, self._is_loading = 0, False
+
+    def add(self, tasks: list[Task]) -> None:
+        for task in tasks:
+            self.tasks.put(task)
 
     def run(self, trainer: Trainer, protocol: WorkerProtocol, inbox: Inbox) -> NoReturn:
         while True:
-            self.announce_call("")
+            self._enter("")
             try:
                 task = self.tasks.get(timeout=min(trainer.settings.deadline / _IDLE_WAKE_UPS, 1.0))
             except queue.Empty:
                 continue
             self._generation = task.seq.generation
-            self.announce_call("")
+            self._enter("")
             self._watchdog.step = trainer.replica.state_hashes.step
             if isinstance(task, Apply):
                 self._timer.begin_update()
             elif isinstance(task, Load):
                 self._watchdog.count_load()
-            if self.stand_in.begin(task):
-                inbox.post(partial(protocol.finished, task, trainer.perform(task)))
+            with self.access.running(task):
+                outcome = trainer.perform(task)
+            inbox.post(partial(protocol.finished, task, outcome))
 
     def announce_call(self, call: str) -> None:
         """Runs before each call into the user's code with the call's name, and after it with an empty name."""
-        if self.stand_in.is_this_thread:
-            self._is_reseeded = True  # All threads share the generators.
-            return
+        if not self.access.is_reader_s_call():
+            self._enter(call)
+
+    def _enter(self, call: str) -> None:
         self._is_loading = False
-        self.stand_in.announce("")
-        if self._is_reseeded:
-            self._is_reseeded = False
-            self.announce_call("")
-            raise PassSpoilt
         if call:
             self._transport.yield_to_heartbeat()
         # A new command interrupts the building of layers, but not a pass, which still counts if the step is repaired.
         if call.startswith(BUILDING):
             self._transport.check(self._generation)
         self._watchdog.write(self._generation, call, self._timer.announce(call))
-        if call:
-            self.stand_in.announce(call)
         self._is_loading = call in LOADING
 
     def give_up_load(self, *_: object) -> None:
         """A signal handler. A load changes no state, so it can be interrupted anywhere."""
         if self._is_loading and self._timer.in_long_call:
-            self.announce_call("")
+            self._enter("")
             raise LoadGivenUp
 
 
@@ -181,7 +183,9 @@ class _NetworkThread:
         watchdog: CallWatchdog,
         timer: CallTimer,
         store: Store,
+        emergency_writer: EmergencyWriter,
     ) -> None:
+        self._emergency = emergency_writer
         self._store, self._requests = store, ReadThreads()
         self._transport, self._backend = trainer.transport, trainer.backend
         self._writer, self._spot_checks = trainer.writer, trainer.spot_checks
@@ -210,6 +214,9 @@ class _NetworkThread:
             has_news = self._handle_local_events(ready) | self._handle_commands(now)
             health = transport.unreachable(), transport.reached(), self._hung_call(now), transport.lost_from
             self._collect_problems()
+            self._emergency.tend(self._protocol, now - coordinator.last_heard)
+            if self._emergency.may_exit(self._protocol, now - coordinator.last_heard):
+                self._exit()
             if now >= ping_due:
                 self._update_timeout_scale()
                 ping_due = _next_multiple(transport.ping_seconds, now)
@@ -250,6 +257,8 @@ class _NetworkThread:
                     self._transport.probe(message.peers)
                 case m.Agreed():
                     self._protocol.agreed(message)
+                case m.EmergencySave():
+                    self._emergency.ask(self._protocol, message)
                 case m.TryStore():
                     self._writer.try_store(message.seq)
                 case m.StoreRequest() if connection := self._coordinator.connection:
@@ -263,10 +272,7 @@ class _NetworkThread:
                 case m.Quiesce() | m.Assign() | m.Work() | m.Learn():
                     tasks = self._protocol.obey(message)
                     self._transport.begin(self._protocol.seq.generation)
-                    for task in tasks:
-                        self._training.tasks.put(task)
-                    if isinstance(message, m.Quiesce) and message.for_a_stop:
-                        self._training.stand_in.offer(tasks)
+                    self._training.add(tasks)
                     answered |= not tasks and message.seq == self._protocol.seq
         return answered
 

@@ -89,13 +89,24 @@ class Outcome:
     progress: m.Progress | None = None
     logged_updates: tuple[tuple[int, str], ...] = ()
     """The entries of the update log."""
-    in_pass: bool = False
+
+
+@dataclass(frozen=True)
+class HeldState:
+    """All that an emergency checkpoint needs to know of a worker's unsaved state. `Inventory` describes the fields."""
+
+    testimony: m.Testimony
+    seq: m.SequenceNumber
+    prepared: m.SequenceNumber | None
+    history: m.RecentHistory
+    layout: Layout | None
 
 
 class WorkerProtocol:
     def __init__(self, peer: m.Peer) -> None:
         self.seq = m.SequenceNumber(0, 0)
         self.leaving = False
+        self.emergency: m.EmergencyProgress | None = None
         self.slow_call: m.SlowCall | None = None
         self.finding: m.Finding | None = None
         """A failed spot check, of this worker or another. It is in every report, so every coordinator learns of it."""
@@ -134,7 +145,7 @@ class WorkerProtocol:
         if command.seq <= self.seq or not (follows or opens):
             return []
         previous, self.seq, self._quiescing = self.seq, command.seq, isinstance(command, m.Quiesce)
-        self._remember(command.history)
+        self.remember(command.history)
         if isinstance(command, m.Quiesce) and command.blame.faults:
             self._blame = (*self._blame[:1], command.blame)
             self._is_vetted &= not any(map(self._is_own_mismatch, command.blame.faults))
@@ -219,21 +230,42 @@ class WorkerProtocol:
             slow_call=self.slow_call,
             finding=self.finding,
             peer_silences=peer_silences or {},
+            emergency=self.emergency,
         )
+
+    def held(self, state: m.StateHashes) -> HeldState | None:
+        """None if nothing is worth saving. `state` is the replica's, which a running task may have changed."""
+        task = self._last_task
+        if not state.digests or state.step <= self._saved or self.finding or (isinstance(task, Stop) and task.discard):
+            return None
+        decision = self._decision if self._decision and self._decision.result.step == state.step else None
+        witness = self._witness if self._unconfirmed else ""
+        may_be_dropped = isinstance(task, Load | CatchUp) and self._answer is None  # Its witness is forgotten already.
+        testimony = m.Testimony(self._peer.id, state, decision, witness, self._is_vetted and not may_be_dropped)
+        return HeldState(testimony, self.seq, self._prepared, self._history(), self.layout)
+
+    def take_decision(self, decision: m.Decision) -> list[Task]:
+        """For a decision that another worker has left in the store. This worker then needs a quiesce to go on."""
+        if tasks := self._apply((decision,)):
+            self._last_task, self._answer = tasks[-1], None
+            self.report_problem(m.Problem("broken", "it has taken a decision from the store", self.seq.generation))
+        return tasks
+
+    def _history(self) -> m.RecentHistory:
+        return m.RecentHistory(tuple(self._steps.values()), self._recorded, self._saved)
 
     def _inventory(self, outcome: Outcome) -> m.Inventory:
         known = m.coordinator_of(self.seq.generation) == self._layout_known_to
         return m.Inventory(
             self._prepared,
             self._decision,
-            m.RecentHistory(tuple(self._steps.values()), self._recorded, self._saved),
+            self._history(),
             layout=None if known else self.layout,
             progress=outcome.progress,
             departed=self._departed,
             logged_updates=outcome.logged_updates,
             as_of=self._as_of,
             open_checks=() if known else self._open_checks,
-            in_pass=outcome.in_pass,
             blame=() if known else self._blame,
             unconfirmed_in=self._unconfirmed.generation if self._unconfirmed else 0,
             witness=self._witness if self._unconfirmed else "",
@@ -299,7 +331,7 @@ class WorkerProtocol:
         is_open = (fault.kind, fault.status) == ("wrong", m.OPEN)
         return is_open and m.machine_of(fault.worker) == m.machine_of(self._peer.id)
 
-    def _remember(self, history: m.RecentHistory) -> None:
+    def remember(self, history: m.RecentHistory) -> None:
         self._recorded, self._saved = max(self._recorded, history.recorded), max(self._saved, history.saved)
         steps = self._steps | {event.step: event for event in history.steps}
         self._steps = {step: event for step, event in steps.items() if step > self._recorded}

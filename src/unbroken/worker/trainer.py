@@ -35,16 +35,13 @@ from unbroken.worker.protocol import (
 )
 from unbroken.worker.replica import Corrupt, Replica
 from unbroken.worker.spot_checks import SpotChecks
+from unbroken.worker.state_access import TaskSpoilt
 from unbroken.worker.trace import Trace
 from unbroken.worker.train_step import train_step
 
 
 class LoadGivenUp(BaseException):
     """Interrupts the loading of a batch. Not an Exception, so that no handler in the user's code swallows it."""
-
-
-class PassSpoilt(BaseException):
-    """Ends a pass beside which stand_in.py has called the user's code, and so has changed its random numbers."""
 
 
 @dataclass
@@ -83,8 +80,9 @@ class Trainer:
             vote = self._dispatch(task)
         except Abandoned:
             pass  # A newer command has arrived.
-        except PassSpoilt:
-            replica.attempt = self._prepared = None
+        except TaskSpoilt:
+            replica.attempt = None
+            problem = m.Problem("broken", "an emergency checkpoint has disturbed its work", generation)
         except LoadGivenUp:
             replica.attempt = self._prepared = None
             problem = m.Problem("broken", "it is leaving, and has given up waiting for a batch", generation)
@@ -108,16 +106,6 @@ class Trainer:
                 )
         progress = replica.attempt.progress() if replica.attempt and isinstance(task, Stop) else None
         return Outcome(replica.state_hashes, vote, problem, progress, tuple(replica.update_log.updates))
-
-    def perform_beside_a_pass(self, task: Task) -> Outcome:
-        """For stand_in.py. It only reads the state, and leaves the rest of a `Stop` to the training thread."""
-        problem = None
-        try:
-            if isinstance(task, SnapshotWithoutLayout):
-                self._snapshot_without_layout(task)
-        except UnbrokenError as error:
-            problem = m.Problem("broken", str(error), task.seq.generation)
-        return Outcome(self.replica.state_hashes, problem=problem, in_pass=True)
 
     def _dispatch(self, task: Task) -> m.Vote | None:
         if isinstance(task, Compute) and task.disputed:  # For good, since padding that differed once will do so again.

@@ -35,6 +35,10 @@ class CapacityCheck:
         files, paths = self._run.storage.files, self._run.world.paths
         if not path.startswith("saves/") or path not in files.data or self._run.checks.damaged:
             return
+        if "-emergency-" in path or (path.endswith("manifest.json") and self._is_from_a_worker()):
+            self._late.add(path)  # An emergency checkpoint waits for no room. The next clean-up must still remove it.
+            paths["emergency checkpoint written"] += path.endswith("manifest.json")
+            return
         _, seq = attempt_of(path) or (0, None)
         if seq and seq > self._seq:
             raise Violation("capacity", f"{path} was written before room was made for it")
@@ -48,6 +52,9 @@ class CapacityCheck:
             # Nobody can delete what a listing for this attempt's clean-up has left out.
             if seq not in self.refused and not self._run.storage.faults.was_stale:
                 raise Violation("capacity", f"the store holds {', '.join(sorted(folders))}")
+
+    def _is_from_a_worker(self) -> bool:
+        return self._run.storage.client.name in self._run.workers
 
     def _folders_with_shards(self) -> set[str]:
         """The manifest of a commit that was cut short stays by itself, until the run has saved that step."""

@@ -1,0 +1,146 @@
+"""An emergency checkpoint, which the workers write and commit without a coordinator. They meet only in the store.
+
+Every holder of a layer state cuts it into the same shards. A worker uploads some of them, and then a *contribution*: a
+small file with those shards' hashes, and the hashes of all that it holds. Whoever finds that the contributions cover
+the model does what the coordinator would do: it checks the update's evidence, completes the history, and commits.
+
+Each contribution and its shards are an attempt in the sense of attempts.py, so the ledger fences and cleans them alike.
+"""
+
+import secrets
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from typing import NamedTuple
+
+import msgspec
+
+from unbroken.checkpoint import attempts, catalog
+from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
+from unbroken.checkpoint.manifest import LARGEST_MANIFEST, Manifest, attempt_of, folder, is_complete, shard_prefix
+from unbroken.checkpoint.records.logs import history_log, read_recorded_results
+from unbroken.checkpoint.records.pins import PinLog
+from unbroken.checkpoint.store import Store
+from unbroken.comm import messages as m
+from unbroken.numerics.digests import whole_hash
+
+_SUFFIX = "-contribution.json"
+
+
+class Contribution(msgspec.Struct, frozen=True):
+    launch: str | None
+    testimony: m.Testimony
+    shards: tuple[tuple[m.ShardId, m.Shard], ...]
+    """Each has tensors of only one layer state."""
+
+
+class Run(NamedTuple):
+    """What a manifest needs to know of the run."""
+
+    id: str
+    launch: str | None
+    layer_states: frozenset[str]
+    aliases: dict[str, str]
+
+
+class EmergencyCheckpoints:
+    """One worker's access to the contributions. Every method may raise what `Ledger` does."""
+
+    def __init__(self, store: Store, run: Run, timeline: int) -> None:
+        self.ledger = Ledger(store, run.launch, timeline)
+        self._store, self._run = store, run
+        self._known: dict[str, Contribution] = {}
+
+    def contribute(self, prefix: str, testimony: m.Testimony, shards: Iterable[tuple[m.ShardId, m.Shard]]) -> None:
+        contribution = Contribution(self._run.launch, testimony, tuple(shards))
+        self._store.put(prefix + _SUFFIX, msgspec.json.encode(contribution))
+        self._known[prefix + _SUFFIX] = contribution
+
+    def contributions(self, state: LedgerState, step: int) -> list[Contribution]:
+        """Those to `step` that may still count. Another launch may have computed that step with other rates."""
+        for path in self._store.list(folder(step)):
+            if path.endswith(_SUFFIX) and path not in self._known:
+                with suppress(msgspec.DecodeError):
+                    data = self._store.get(path, LARGEST_MANIFEST) or b""
+                    self._known[path] = msgspec.json.decode(data, type=Contribution)
+        found = []
+        for path, contribution in sorted(self._known.items()):
+            attempt = attempt_of(path)
+            is_open = attempt and attempt[0] == step and attempts.may_be_committed(state, *attempt)
+            if is_open and contribution.launch == self._run.launch:
+                found.append(contribution)
+        return found
+
+    def assemble(self, step: int, contributions: Sequence[Contribution]) -> Manifest | None:
+        """None unless the shards hold every layer state, with hashes that no contribution contradicts."""
+        claims = {claim for one in contributions for claim in one.testimony.state.digests.items()}
+        digests = dict(sorted(claims, key=lambda claim: claim[0]))
+        shards = dict(shard for contribution in contributions for shard in contribution.shards).values()
+        if len(claims) > len(digests) or digests.keys() != self._run.layer_states or not is_complete(digests, shards):
+            return None
+        by_path = tuple(sorted(shards, key=lambda shard: shard.path))
+        return Manifest(step, digests, by_path, self._run.aliases, run=self._run.id)
+
+    def commit(
+        self, manifest: Manifest, testimonies: Sequence[m.Testimony], history: m.RecentHistory, time: float
+    ) -> None:
+        """Commits the result of `assemble`, if its update counts. `history` is what this worker remembers."""
+        store, step, (seq, *_) = FencedStore(self.ledger), manifest.step, manifest.attempts
+        recorded = read_recorded_results(store, min(history.recorded, step), skip=lambda _: None).steps
+        events = {event.step: event for event in history.steps if event.step <= step}
+        if step not in events and step not in recorded:
+            decision = next((testimony.decision for testimony in testimonies if testimony.decision), None)
+            if decision is None or not has_evidence(testimonies, self.ledger.read()):
+                return
+            events[step] = decision.event(manifest.layer_states, time)
+        reports = (known[step] for known in (events, recorded) if step in known)
+        if any(report.state != whole_hash(manifest.layer_states) for report in reports):
+            return
+        if catalog.missing_shard(store, manifest):  # A host may have a private copy of --dir.
+            return
+
+        # A log has one writer. No coordinator gets to the later half of its generations, so those are free as names.
+        generation = m.last_generation(seq.generation) - secrets.randbelow(m.GENERATIONS // 2)
+        log, pins = history_log(store, generation), PinLog(store, generation, lambda _: None)
+        for event in (event for _, event in sorted(events.items()) if event.step not in recorded):
+            if event.evaluated:
+                log.append(event.evaluated)
+            log.append(pins.take_pins(event))
+        pins.flush()
+        log.flush()
+        attempts.commit(self.ledger, manifest, seq, retention=None)
+
+
+def new_prefix(state: LedgerState, step: int, seq: m.SequenceNumber) -> str:
+    """For a worker's files. It names the first attempt from `seq` on that no clean-up has aborted."""
+    aborted = {abort.seq for abort in state.aborted if abort.step == step}
+    while seq in aborted:
+        seq = seq._replace(number=seq.number + 1)
+    return shard_prefix(step, seq)
+
+
+def has_evidence(testimonies: Sequence[m.Testimony], state: LedgerState) -> bool:
+    """Whether an update counts although no coordinator is known to have reported it. The `testimonies` agree.
+
+    The coordinator may have seen hashes differ, and died with all who had heard so. So an update that two parties began
+    needs the hashes of both, as after a failover (coordinator/disputes.py). A dispute is left to a coordinator.
+    """
+    step = testimonies[0].state.step
+    if any(claim.step >= step for claim in state.mismatches):
+        return False
+    holders: dict[str, list[m.Testimony]] = {}
+    for testimony in testimonies:
+        for name in testimony.state.digests:
+            holders.setdefault(name, []).append(testimony)
+    return all(any(_is_confirmed(one, group) for one in group) for group in holders.values())
+
+
+def _is_confirmed(testimony: m.Testimony, replicas: Sequence[m.Testimony]) -> bool:
+    if not testimony.is_vetted:
+        return any(m.machine_of(other.worker) != m.machine_of(testimony.worker) for other in replicas)
+    needed = _independence(testimony.worker, testimony.witness or testimony.worker)
+    return any(_independence(testimony.worker, other.worker) >= needed for other in replicas)
+
+
+def _independence(worker: str, other: str) -> int:
+    """From 0 for the same worker to 3 for workers of two machines."""
+    return sum(party(worker) != party(other) for party in (m.slot_of, m.host_of, m.machine_of))

@@ -1,0 +1,52 @@
+"""Lets another thread read a worker's state while the training thread is busy, as in a pass that lasts an hour.
+
+Only an update changes a valid layer state. If a layer does touch a buffer in a pass, a copy that is made meanwhile
+lacks the agreed hash, and is never committed.
+"""
+
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from unbroken.worker.protocol import Apply, CatchUp, Task
+
+
+class TaskSpoilt(BaseException):
+    """Ends a task beside which a reader has called the user's code, and so has changed its random numbers."""
+
+
+class StateAccess:
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        """A reader holds it, which keeps the training thread from beginning or ending a call into the user's code."""
+        self._reader = 0
+        self._is_updating = self._is_reseeded = False
+
+    @contextmanager
+    def reading(self) -> Iterator[bool]:
+        """Yields whether the state may be read. No update begins meanwhile, so be brief."""
+        with self._lock:
+            self._reader = threading.get_ident()
+            try:
+                yield not self._is_updating
+            finally:
+                self._reader = 0
+
+    @contextmanager
+    def running(self, task: Task) -> Iterator[None]:
+        """Wraps each task of the training thread."""
+        with self._lock:
+            self._is_updating, self._is_reseeded = isinstance(task, Apply | CatchUp), False
+        yield
+        self._is_updating = False
+
+    def is_reader_s_call(self) -> bool:
+        """Runs before and after each call into the user's code. In a task, it may raise `TaskSpoilt`."""
+        if threading.get_ident() == self._reader:
+            self._is_reseeded = True  # All threads share the generators.
+            return True
+        with self._lock:
+            is_spoilt, self._is_reseeded = self._is_reseeded, False
+        if is_spoilt:
+            raise TaskSpoilt
+        return False

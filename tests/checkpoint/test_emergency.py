@@ -1,0 +1,57 @@
+"""The ledger fences an emergency checkpoint as it does a coordinator's. The simulation has the workers' side."""
+
+import pytest
+
+from tests.simulation.store import Files
+from unbroken.checkpoint import catalog, emergency
+from unbroken.checkpoint.ledger import Ledger
+from unbroken.checkpoint.ledger.changes import Abort, Launch
+from unbroken.checkpoint.manifest import Manifest, shard_prefix
+from unbroken.comm import messages as m
+from unbroken.errors import Superseded
+from unbroken.events import Stepped
+from unbroken.numerics.digests import Digests, digest, state_hash, whole_hash
+
+_DIGESTS = {name: Digests("", state_hash({name: digest(b"x")})) for name in "01"}
+_HISTORY = m.RecentHistory((Stepped(0.0, 1, 0.0, 0.0, 1, "", 0.0, state=whole_hash(_DIGESTS)),))
+
+
+def launched(files: Files, launch: str) -> emergency.EmergencyCheckpoints:
+    Ledger(files).append(Launch(launch, 0.0, ""))
+    return emergency.EmergencyCheckpoints(files, emergency.Run("", launch, frozenset(_DIGESTS), {}), timeline=0)
+
+
+def contribute(checkpoints: emergency.EmergencyCheckpoints, name: str) -> Manifest | None:
+    """Each layer state comes from a worker at another command. Returns the manifest, if the state is now whole."""
+    prefix = shard_prefix(1, m.SequenceNumber(1, int(name))) + name
+    checkpoints.ledger.store.put(path := f"{prefix}.safetensors", b"x")
+    shard = m.Shard(path, 1, digest(b"x"), {name: {name: digest(b"x")}})
+    testimony = m.Testimony(name, m.StateHashes(1, {name: _DIGESTS[name]}), None, "", is_vetted=True)
+    checkpoints.contribute(prefix, testimony, [((name, 0), shard)])
+    return checkpoints.assemble(1, checkpoints.contributions(checkpoints.ledger.read(), 1))
+
+
+@pytest.mark.parametrize("aborted", [None, 0, 1])
+def test_it_counts_only_if_no_contribution_has_been_aborted(aborted: int | None) -> None:
+    checkpoints = launched(files := Files(), "first")
+    assert contribute(checkpoints, "0") is None
+    manifest = contribute(checkpoints, "1")
+    if aborted is not None:
+        Ledger(files).append(Abort(1, m.SequenceNumber(1, aborted)))
+    checkpoints.commit(manifest, [], _HISTORY, 0.0)
+    assert catalog.saved_steps(files) == ([1] if aborted is None else [])
+
+
+def test_a_worker_of_a_superseded_launch_commits_nothing_and_writes_no_history() -> None:
+    checkpoints = launched(files := Files(), "first")
+    assert contribute(checkpoints, "0") is None
+    manifest = contribute(checkpoints, "1")
+    launched(files, "second")
+    with pytest.raises(Superseded):
+        checkpoints.commit(manifest, [], _HISTORY, 0.0)
+    assert not catalog.saved_steps(files) and not files.list("history")
+
+
+def test_the_stages_of_two_launches_are_never_mixed() -> None:
+    contribute(launched(files := Files(), "first"), "0")
+    assert contribute(launched(files, "second"), "1") is None

@@ -1,0 +1,159 @@
+"""Workers save a stop by themselves, but only a whole state whose update has its evidence, and only unfenced."""
+
+import pytest
+
+from tests.simulation.arithmetic import Shape
+from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.worker import Worker
+from tests.simulation.world import DEADLINE
+from unbroken import events
+from unbroken.checkpoint import attempts, catalog
+from unbroken.checkpoint.ledger import Ledger
+from unbroken.checkpoint.ledger import changes as c
+from unbroken.comm import messages as m
+from unbroken.comm.settings import Cadence
+from unbroken.coordinator.effects import Send
+from unbroken.plan.layout import LayoutConfig
+
+pytestmark = pytest.mark.parametrize("seed", JITTERS)
+
+
+def _training(seed: int, hosts: tuple[int, ...], stages: int) -> Script:
+    """A run at step 4, with no checkpoint. Its coordinator's host has no workers."""
+    layout = LayoutConfig(stages, stages, "1f1b")
+    script = Script(scenario((0, *hosts), Shape(4, False, 6), layout, cadence=Cadence(1000)), seed)
+    script.until_event(events.Stepped, step=4)
+    script.declare("kill_coordinator", "kill_host", "partition", "leave")
+    return script
+
+
+def _lose_the_coordinator(script: Script) -> None:
+    """For good, since etcd goes too."""
+    script.cut(["etcd"], [host.name for host in script.run.hosts])
+    script.leader.kill()
+
+
+def _lose_it_once_step_5_is_decided(script: Script, but: Worker | None = None) -> None:
+    """All workers `but` one apply the step. The coordinator never hears their hashes."""
+    script.until_effect(lambda e: isinstance(e, Send) and isinstance(e.message, m.Work) and e.message.decision)
+    script.cut(script.run.workers, [script.leader.name], both_ways=False)
+    if but:
+        but.misses_commands = True
+    others = [worker for worker in script.run.workers.values() if worker is not but]
+    script.until(lambda: all(worker.trainer.replica.state_hashes.step == 5 for worker in others))
+    _lose_the_coordinator(script)
+
+
+def _stop(script: Script, *workers: Worker) -> list[int]:
+    """Returns the steps that are then saved. The simulation's checks compare them with an uninterrupted run's."""
+    for worker in workers or script.run.workers.values():
+        worker.leave()
+    script.wait(4 * DEADLINE)
+    steps = catalog.saved_steps(script.run.storage.files)
+    for step in steps:
+        script.run.checks._check_history(step)
+    return steps
+
+
+@pytest.mark.parametrize("hosts", [(1, 1), (1, 1, 1, 1), (4,), (5, 5)], ids=str)
+def test_a_step_that_was_never_reported_is_saved_with_its_history(seed: int, hosts: tuple[int, ...]) -> None:
+    _lose_it_once_step_5_is_decided(script := _training(seed, hosts, 2))
+    assert _stop(script) == [5] and script.events(events.Stepped)[-1].step == 4
+
+
+def test_a_worker_that_has_missed_the_last_decision_finds_it_in_the_store(seed: int) -> None:
+    script = _training(seed, (1, 1), 2)
+    _lose_it_once_step_5_is_decided(script, but=script.dp_groups()[0][0])
+    assert _stop(script) == [5]
+
+
+def test_workers_that_stay_join_in_and_the_run_later_goes_on_from_there(seed: int) -> None:
+    script = _training(seed, (1, 1), 2)
+    (stays,), (leaves,) = script.dp_groups()
+    _lose_it_once_step_5_is_decided(script, but=stays)
+    assert _stop(script, leaves) == [5]
+    leaves.kill()
+    stays.misses_commands, script.run.network.cuts = False, []
+    script.finish()
+    assert [restored.step for restored in script.events(events.Restored)] == [5]
+
+
+def test_a_replica_writes_the_share_of_one_that_lacks_the_store(seed: int) -> None:
+    script = _training(seed, (1, 1, 1), 1)
+    script.cut(["h1"], ["store"])
+    _lose_it_once_step_5_is_decided(script)
+    assert _stop(script) == [5]
+
+
+@pytest.mark.parametrize("sound_replica", ["lives", "dies"])
+@pytest.mark.parametrize("hosts", [(1, 1), (2, 1)], ids=str)
+def test_an_update_of_two_machines_counts_only_with_the_hashes_of_both(
+    seed: int, hosts: tuple[int, ...], sound_replica: str
+) -> None:
+    script = _training(seed, hosts, 1)
+    script.declare("miscompute")
+    _, wrong, sound = script.run.hosts
+    for trainer in (worker.trainer for worker in wrong.workers):
+        trainer.after_update = lambda trainer=trainer: trainer.spoil_update(1)
+    _lose_it_once_step_5_is_decided(script)
+    if sound_replica == "dies":
+        sound.kill()
+    assert _stop(script) == [] and script.run.storage.files.list("saves")
+
+
+def test_one_machine_suffices_once_it_has_heard_that_the_hashes_matched(seed: int) -> None:
+    script = _training(seed, (1, 1), 1)
+    script.wait(0.1)
+    _lose_the_coordinator(script)
+    script.run.hosts[2].kill()
+    assert _stop(script) == [4]
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        c.Doubt(0, 2, 5, "a host is wrong.", 0.0),
+        c.GoBack(events.Started(0.0, "", 0, None, 30, True, 1)),
+        c.Mismatch((events.Claim("h1-0-0", 1, 5, "update", "0", "another hash"),)),
+    ],
+    ids=lambda change: type(change).__name__,
+)
+def test_the_ledger_has_the_last_word(seed: int, change: c.Change) -> None:
+    _lose_it_once_step_5_is_decided(script := _training(seed, (1, 1), 2))
+    script.run.storage.files.changed = lambda _: None
+    Ledger(script.run.storage.files).append(change)
+    assert _stop(script) == []
+
+
+def test_a_contribution_that_a_clean_up_has_removed_is_written_again(seed: int) -> None:
+    script = _training(seed, (1, 1), 2)
+    files, heal = script.run.storage.files, script.cut(["h2"], ["store"])
+    _lose_it_once_step_5_is_decided(script)
+    assert _stop(script) == []
+    attempts.clean_up(Ledger(files), m.SequenceNumber(m.first_generation(9, 0), 0))
+    assert not files.list("saves")
+    heal()
+    assert _stop(script) == [5]
+
+
+@pytest.mark.parametrize("held", ["whole", "half", "in doubt"])
+def test_a_paused_run_that_stops_saves_only_a_whole_and_trusted_state(seed: int, held: str) -> None:
+    layout = LayoutConfig(2, 2, "1f1b" if held == "half" else "two-way")
+    script = Script(scenario((0, 1, 1), Shape(4, False, 6), layout, cadence=Cadence(1000)), seed)
+    script.until_event(events.Stepped, step=4)
+    script.declare("kill_host", "leave")
+    script.run.hosts[2].kill()
+    script.until_event(events.Paused)
+    (worker,) = script.run.hosts[1].workers
+    if held == "in doubt":
+        _lose_the_coordinator(script)
+        worker.protocol.finding = m.Finding("a host is wrong.", 3, 4)
+    assert _stop(script, worker) == [4] * (held == "whole") == [saved.step for saved in script.events(events.Saved)]
+    assert worker.dismissed == (held != "in doubt")
+
+
+def test_one_host_that_leaves_a_live_run_writes_nothing(seed: int) -> None:
+    script = _training(seed, (1, 1, 1), 2)
+    (lone,) = min(script.dp_groups(), key=len)
+    assert _stop(script, lone) == [] and lone.dismissed and not script.run.storage.files.list("saves")
+    assert not script.events(events.Restored)
