@@ -281,7 +281,8 @@ class ForkClient:
         kill_with_descendants([p for p in psutil.Process().children() if p.pid not in known and is_orphan(p)])
 
     def _stop(self) -> None:
-        self._process.kill()
+        with suppress(psutil.NoSuchProcess):  # It may have been stopped before.
+            self._process.kill()
         self._process.wait()
         self._socket.close()
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from unbroken.errors import JobFailed
@@ -31,6 +32,12 @@ class LibraryModel:
 
     def __deepcopy__(self, memo: object) -> "LibraryModel":
         return self
+
+
+def library_of(builder: object) -> LibraryModel | None:
+    """The library whose own builder this is. That is a `partial` of one of its methods, with the layer's index."""
+    owner = getattr(builder.func, "__self__", None) if isinstance(builder, partial) else None
+    return owner if isinstance(owner, LibraryModel) else None
 
 
 def examine(model: Model) -> tuple[bytes, dict[str, str]]:

@@ -1,10 +1,12 @@
 """Runs the checks of the preflight package in short-lived processes, which isolate the user's code.
 
 runner             `preflight` profiles a job; `open_profiled` loads it in a worker and checks that it is unchanged
+layer_probes       surveys the layers in order, and probes them side by side
 plain_loop_check   compares the layers run in isolation with a plain PyTorch loop
 data_check         compares this host's data with the run's pins, reading with batch_reader
 recorded_inputs    compares its learning rates and batches with the history's
 same_data          checks that a worker has loaded the data that its host started with
 code_pages         records which library code the layers run, so that workers can map it in advance
+side_by_side       shares the cores and the memory among several subprocesses
 subprocesses       runs a generator in a forked process, with a timeout
 """

@@ -1,14 +1,13 @@
 """Runs the plain loop and the isolated layers of preflight/checks/plain_loop.py in separate processes, to compare."""
 
-import gc
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TypeVar
 
 import msgspec
 
-from unbroken.agent.preflight_runner.subprocesses import NoAnswer, in_child, limit_growth
+from unbroken.agent.preflight_runner.subprocesses import Limits, NoAnswer
 from unbroken.comm import frames
 from unbroken.errors import JobFailed
 from unbroken.numerics.model import Model
@@ -31,9 +30,7 @@ class PlainLoopCheck:
     """Makes the comparison for one window of consecutive layers at a time, since the model may not fit in memory."""
 
     model: Model  # Has no layers: only children build them. Its calls are not timed, since they differ from a step's.
-    threads: int
-    call_timeout: float  # Seconds for one call into the user's code.
-    max_growth: int  # Bytes by which a child process may grow.
+    limits: Limits
 
     def compare(self, windows: Sequence[LayerGroup]) -> list[GroupResult]:
         """Returns the plain loop's records. If the job raises, returns none, and leaves the error for training."""
@@ -79,9 +76,5 @@ class PlainLoopCheck:
                 yield [*self._chained(windows, Variant(variant.copy_inputs, rounding=2 * seed))][-1].record
 
     def _in_child(self, what: str, produce: Callable[[], Iterator[T]], layers: int, kind: type[T]) -> Iterator[T]:
-        def limited() -> Iterator[T]:
-            limit_growth(self.max_growth)
-            gc.freeze()  # So that garbage collection scans only what the layers leave behind.
-            return produce()
-
-        return in_child(lambda: what, limited, kind, self.threads, _CALLS * layers * self.call_timeout)
+        limits = replace(self.limits, call_timeout=_CALLS * layers * self.limits.call_timeout, log=None)
+        return limits.subprocess(lambda _: what, produce, kind).items()

@@ -14,7 +14,9 @@ from unbroken.numerics.input_use import InputUses
 from unbroken.numerics.names import layer_name
 from unbroken.preflight.checks.plain_loop import GroupResult
 from unbroken.preflight.checks.sketches import NOISE_FACTOR, ROUNDING_ULPS, Sketch, distance
-from unbroken.preflight.profiling.probe import FULL_PROBES, LayerProbe
+from unbroken.preflight.profiling.probe import LayerProbe
+from unbroken.preflight.profiling.signatures import FULL_PROBES
+from unbroken.preflight.profiling.survey import LayerSurvey
 
 _SMALL_MODEL_BYTES = 16 << 20
 """In a model with no more activations and gradients than this, every layer is compared, even repeats."""
@@ -26,19 +28,18 @@ _USE_OUTPUTS = (
 _USE_ONE_LAYER = "Each layer has its own autograd graph, so put all that torch.autograd.grad spans into one layer."
 
 
-def layer_groups(job: Job, probes: Sequence[LayerProbe], memory: int) -> list[list[int]]:
+def layer_groups(job: Job, surveys: Sequence[LayerSurvey], memory: int) -> list[list[int]]:
     """The layers to compare, cut into groups that each need at most `memory` bytes, or else have one layer."""
-    small = sum(probe.profile.activations + probe.profile.cost.gradient for probe in probes) <= _SMALL_MODEL_BYTES
+    small = sum(survey.activations + survey.gradient for survey in surveys) <= _SMALL_MODEL_BYTES
     tied, seen = {index for tie in job.tied for index, _ in tie}, Counter[str]()
     groups: list[list[int]] = []
     used = math.inf
-    for index, probe in enumerate(probes):
-        seen[probe.signature] += 1
-        among_equals = [p.signature for p in probes[max(index - 1, 0) : index + 2]] == [probe.signature] * 3
-        if seen[probe.signature] > FULL_PROBES and among_equals and not small and index not in tied:
+    for index, survey in enumerate(surveys):
+        seen[survey.signature] += 1
+        among_equals = [one.signature for one in surveys[max(index - 1, 0) : index + 2]] == [survey.signature] * 3
+        if seen[survey.signature] > FULL_PROBES and among_equals and not small and index not in tied:
             continue
-        weights = sum(cost.state + 2 * cost.gradient for cost in (probe.profile.cost, *probe.ties.values()))
-        needed = weights + probe.profile.activations + 6 * probe.profile.output  # Two inputs, each copied and sent.
+        needed = survey.training_bytes
         if used + needed > memory:
             groups.append([])
             used = 0
@@ -90,6 +91,13 @@ def compare_with_probes(job: Job, probes: Sequence[LayerProbe], plain: Sequence[
             if forward.same_layout:
                 raise _outputs_differ(_name(job, by_layer[index], index))
             return  # From here on the inputs differ, perhaps only by rounding.
+
+
+def compare_with_surveys(probes: Sequence[LayerProbe], surveys: Sequence[LayerSurvey]) -> None:
+    """Each layer had the same inputs in both. In its survey the earlier layers had run in the same process."""
+    for index, (probe, survey) in enumerate(zip(probes, surveys, strict=True)):
+        if probe.outputs != survey.outputs:
+            raise _outputs_differ(layer_name(index, probe.profile.kind))
 
 
 def with_reads(plain: GroupResult, isolated: GroupResult) -> GroupResult:

@@ -1,5 +1,6 @@
 """Combines the probes of all layers into the job's profile and its fingerprint."""
 
+import statistics
 import sys
 from collections.abc import Sequence
 from pathlib import Path
@@ -15,7 +16,8 @@ from unbroken.numerics.names import layer_name
 from unbroken.preflight.checks.lr_schedules import check_one_rate, summed_rates
 from unbroken.preflight.fingerprint import FORMAT, BitsIdentity, JobIdentity, PreflightResult
 from unbroken.preflight.profile import JobProfile, LayerProfile, Tie
-from unbroken.preflight.profiling.probe import LayerProbe, builder_signature
+from unbroken.preflight.profiling.probe import LayerProbe
+from unbroken.preflight.profiling.signatures import builder_signature
 
 _TIMING_NOISE = 1.6
 """Layers of one class and size whose times are within this factor of each other are taken to be equally fast."""
@@ -40,11 +42,16 @@ def assemble(
     aliases = {alias: name for probe in probes for alias, name in probe.aliases.items()}
     layers, ties, held = layer_profiles(probes, job.layers), _ties(job, probes), held_out(job)
     profile = JobProfile(layers, ties, data_order(job), job.steps, job.clip_norm, aliases, footprint, held)
-    profile = msgspec.structs.replace(profile, sparse_dims=probes[-1].sparse_dims)
+    profile = msgspec.structs.replace(profile, sparse_dims=sparse_dims(probes))
     identity = JobIdentity(FORMAT, file.arithmetic, profile.order, _settings(job, probes), rates, held)
     bits = BitsIdentity(*model.device.describe(), kernels, examples, {name: p.digest for name, p in by_name.items()})
     record, defined = probes[0].model_record, tuple(probe.definition for probe in probes)
     return PreflightResult(profile, identity, bits, _sources(file), file=file, model_record=record, definitions=defined)
+
+
+def sparse_dims(probes: Sequence[LayerProbe]) -> dict[str, int]:
+    """`JobProfile.sparse_dims`. For a tied weight the largest counts."""
+    return dict(sorted(item for probe in probes for item in probe.sparse_dims.items()))
 
 
 def _settings(job: Job, probes: Sequence[LayerProbe]) -> dict[str, str]:
@@ -94,8 +101,24 @@ def layer_profiles(probes: Sequence[LayerProbe], builders: Sequence[object]) -> 
     never_split = {probe.signature for probe in probes if probe.split_differs}
     return tuple(
         msgspec.structs.replace(profile, deferrable=0.0) if probe.signature in never_split else profile
-        for probe, profile in zip(probes, denoise_times([probe.profile for probe in probes], builders), strict=True)
+        for probe, profile in zip(probes, denoise_times(_timed_profiles(probes), builders), strict=True)
     )
+
+
+def _timed_profiles(probes: Sequence[LayerProbe]) -> list[LayerProfile]:
+    """A layer that was not probed in full gets the median times of those with its signature."""
+    timed, profiles = dict[str, list[LayerProfile]](), []
+    for probe in probes:
+        profile, alike = probe.profile, timed.setdefault(probe.signature, [])
+        if probe.is_full:
+            alike.append(profile)
+        elif alike:
+            typical = sorted(alike, key=lambda other: other.seconds)[len(alike) // 2]
+            times = {"forward": typical.forward, "backward": typical.backward}
+            times["deferrable"] = statistics.median(other.deferrable for other in alike)
+            profile = msgspec.structs.replace(profile, **times)
+        profiles.append(profile)
+    return profiles
 
 
 def denoise_times(layers: Sequence[LayerProfile], builders: Sequence[object]) -> tuple[LayerProfile, ...]:

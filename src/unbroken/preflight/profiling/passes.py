@@ -14,7 +14,7 @@ from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.batches import data_order
 from unbroken.numerics.model import Model
 from unbroken.numerics.step import Step
-from unbroken.numerics.step_result import StepResult
+from unbroken.numerics.step_result import Losses, StepResult
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight.checks.single_graph import copies, first_uses, ties_of
 from unbroken.preflight.checks.sketches import outputs_digest
@@ -23,6 +23,9 @@ _NO_DERIVATIVE = re.compile(r"derivative for .* is not implemented|NotImplemente
 _MIN_SECONDS = 1e-6
 """No pass counts as quicker than this, since times are divided by each other."""
 _UNCLIPPED = StepResult(step=1, loss=0.0, count=1, grad_norm=0.0, factor=1.0, examples=())
+
+Activations = tuple[Tensors, Tensors]
+"""What passes between two layers for the first two micro-batches of step 1."""
 
 
 class PassMeasurement(NamedTuple):
@@ -135,9 +138,7 @@ class LayerRunner:
         step.backward_weights(layers, 0)
         end = self._clock()
         times = [max(seconds, _MIN_SECONDS) for seconds in (forward, end - start, end - middle)]
-        for parameter in model.layers[self._index].parameters():
-            saved.pop(parameter.untyped_storage().data_ptr(), None)
-        activation_bytes = sum(one.size for one in saved.values()) + sum(t.nbytes for t in kept if t is not None)
+        activation_bytes = _activation_bytes(model.layers[self._index], saved, kept)
         largest = max((one.size for one in saved.values() if one.has_gradient), default=0)
         return PassMeasurement(step, kept, outputs_digest(results, step.losses), activation_bytes, largest, *times)
 
@@ -151,6 +152,13 @@ def build_layer(model: Model, index: int) -> None:
         model.build(index, at_start=True)
     except JobFailed as error:
         raise Refused(str(error)) from None
+
+
+def forward_first_micro_batch(model: Model, index: int, inputs: Tensors) -> tuple[Tensors, Losses, int]:
+    """The layer's outputs or its loss, as in `LayerRunner.first`, and the bytes that the pass keeps."""
+    step = Step(model, [], 1)
+    outputs, saved = _forward_with_saved_bytes(step, range(index, index + 1), inputs)
+    return copies(outputs), step.losses, _activation_bytes(model.layers[index], saved, outputs)
 
 
 def forward_second_micro_batch(model: Model, index: int, inputs: Tensors) -> tuple[Tensors, str]:
@@ -179,6 +187,13 @@ def _forward_with_saved_bytes(step: Step, layers: range, inputs: Tensors) -> tup
         if "saved tensor hooks" not in str(error):
             raise
     return step.forward(layers, 0, inputs), saved  # torch.func does not allow these hooks.
+
+
+def _activation_bytes(layer: torch.nn.Module, saved: dict[int, _Saved], outputs: Tensors) -> int:
+    """It first takes the layer's weights out of `saved`."""
+    for parameter in layer.parameters():
+        saved.pop(parameter.untyped_storage().data_ptr(), None)
+    return sum(one.size for one in saved.values()) + sum(t.nbytes for t in outputs if t is not None)
 
 
 def _noise(like: Tensor) -> Tensor:

@@ -1,24 +1,20 @@
 """Probes one layer by itself: measures it, hashes what it computes, and runs the checks that need only that layer."""
 
-import statistics
 from collections.abc import Sequence
 from contextlib import suppress
-from functools import partial
-from types import FunctionType
 
 import msgspec
-from torch import Tensor, nn
+from torch import Tensor
 
 from unbroken.errors import JobFailed
 from unbroken.numerics.accumulator import UnexpectedlySparse
-from unbroken.numerics.digests import combine, digest
+from unbroken.numerics.digests import combine
 from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.miniatures import corner_values
 from unbroken.numerics.model import Model
 from unbroken.numerics.optimizer_plan import ParameterSpec
 from unbroken.numerics.planned_optimizer import plan_of
 from unbroken.numerics.process_settings import process_settings
-from unbroken.numerics.state import SCALARS
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight import definitions, model_library
 from unbroken.preflight.checks import counters
@@ -37,19 +33,22 @@ from unbroken.preflight.checks.optimizer_settings import (
 from unbroken.preflight.checks.sketches import outputs_digest
 from unbroken.preflight.fingerprint import Definition
 from unbroken.preflight.profile import Cost, LayerProfile
-from unbroken.preflight.profiling.passes import LayerRunner, PassMeasurement, build_layer, forward_second_micro_batch
+from unbroken.preflight.profiling.passes import (
+    Activations,
+    LayerRunner,
+    PassMeasurement,
+    build_layer,
+    forward_second_micro_batch,
+)
+from unbroken.preflight.profiling.signatures import is_repeat, keeps_second_input, layer_signature, type_of, types_of
+from unbroken.preflight.profiling.survey import LayerSurvey
 
-FULL_PROBES = 3
-"""This many layers with one signature are timed and checked for exactness. Further ones are only hashed."""
 _LONG_PASS_SECONDS = 0.05
 """A layer that takes longer than this is timed with two passes instead of three."""
 _RING_SIZE = 8
 """A layer that counts may take turns among several buffers, so this many micro-batches are put in flight after one."""
 _MIN_DEFERRED_SHARE = 0.1
 """The share of a backward pass that a split must defer. The split itself costs 0.03 to 0.1 of that pass."""
-
-Activations = tuple[Tensors, Tensors]
-"""What passes between two layers for the first two micro-batches of step 1."""
 
 
 class LayerProbe(msgspec.Struct, frozen=True):
@@ -58,6 +57,8 @@ class LayerProbe(msgspec.Struct, frozen=True):
     profile: LayerProfile
     signature: str
     """Equal for layers with the same builder, modules and settings, types of inputs and weights, and optimizer."""
+    is_full: bool
+    """Whether it was timed and checked. If not, `layer_profiles` gives it the times of the layers like it."""
     digest: str
     """The hash of the initial state, the first pass, and the state after an update."""
     outputs: str
@@ -85,7 +86,7 @@ class LayerProbe(msgspec.Struct, frozen=True):
     model_record: bytes = b""
     definition: Definition = Definition()
     sparse_dims: dict[str, int] = {}
-    """`JobProfile.sparse_dims`, for this layer and all earlier ones."""
+    """`JobProfile.sparse_dims`, at least for this layer."""
     counts: bool = False
     """Whether a pass changes a number that it can reach, or it keeps a time. If so, `check_counters` must be run."""
     runs_job_code: bool = False
@@ -93,7 +94,7 @@ class LayerProbe(msgspec.Struct, frozen=True):
 
 
 def probe_layer(
-    model: Model, index: int, inputs: Activations, earlier: Sequence[LayerProbe] = ()
+    model: Model, index: int, inputs: Activations, earlier: Sequence[LayerSurvey | LayerProbe] = ()
 ) -> tuple[LayerProbe, Activations]:
     """Builds a layer into the empty `model` and probes it. Also returns the layer's outputs.
 
@@ -110,21 +111,21 @@ def probe_layer(
                 raise
             model.sparse_dims = {**model.sparse_dims, found.parameter: found.sparse_dim}
         model.keep(())
-    if model.job.eval_dataset is not None and sum(p.signature == probe.signature for p in earlier) < FULL_PROBES:
+    if model.job.eval_dataset is not None and probe.is_full:
         check_evaluation(model, index, *inputs)
     return probe, outputs
 
 
 def _probe(
-    model: Model, index: int, inputs: Tensors, second_inputs: Tensors, earlier: Sequence[LayerProbe]
+    model: Model, index: int, inputs: Tensors, second_inputs: Tensors, earlier: Sequence[LayerSurvey | LayerProbe]
 ) -> tuple[LayerProbe, Activations]:
     settings = process_settings()
     build_layer(model, index)
     model_record, configuration = model_library.examine(model) if index == 0 else (b"", {})
-    signature, definition = _signature(model, index, inputs), definitions.define(model, index)
-    alike = sorted((probe.profile for probe in earlier if probe.signature == signature), key=lambda p: p.seconds)
-    typical = alike[len(alike) // 2] if len(alike) >= FULL_PROBES else None
-    if not typical:
+    signature, definition = layer_signature(model, index, inputs), definitions.define(model, index)
+    signatures = [other.signature for other in earlier]
+    is_full = not is_repeat(signature, signatures)
+    if is_full:
         fresh_digest = checks.check_rebuild(model, index, second_inputs)
     states = list(model.layer_states.values())
     optimizer, parameters = describe_optimizer(states), parameter_specs(model, index)
@@ -137,12 +138,11 @@ def _probe(
     runner = LayerRunner(model, index, inputs)
     passes = [first := runner.first()]
     checks.check_state_unchanged(model, index, before)
-    # Later layers can take any second input, and this one's is already the output of a layer with the same signature.
-    if typical and earlier[-1].signature == signature and _types(first.outputs) == _types(inputs):
+    if keeps_second_input(signature, signatures) and types_of(first.outputs) == types_of(inputs):
         second_outputs, second_digest = second_inputs, ""
     else:
         second_outputs, second_digest = forward_second_micro_batch(model, index, second_inputs)
-    if not typical:
+    if is_full:
         repeats = 1 if first.forward + first.backward > _LONG_PASS_SECONDS else 2
         split = runner.split(repeats)
         passes += [runner.again() for _ in range(repeats)]
@@ -159,9 +159,9 @@ def _probe(
         cost=_cost(model.layer_states[str(index)]),
         activations=first.activation_bytes,
         output=sum(t.nbytes for t in first.outputs if t is not None),
-        forward=typical.forward if typical else min(p.forward for p in passes),
-        backward=typical.backward if typical else min(p.backward for p in passes),
-        deferrable=statistics.median(p.deferrable for p in alike) if typical else _deferrable(split, passes),
+        forward=min(p.forward for p in passes),
+        backward=min(p.backward for p in passes),
+        deferrable=_deferrable(split, passes) if is_full else 0.0,
         largest=first.largest_bytes,
     )
     updated = checks.tensor_hashes([fingerprint(True) for fingerprint in fingerprints])
@@ -171,10 +171,11 @@ def _probe(
     probe = LayerProbe(
         profile=profile,
         signature=signature,
+        is_full=is_full,
         digest=combine(hashes),
         outputs=outputs_digest(first.outputs, first.step.losses),
-        split_differs=not typical and (split is None or split.digest != first.digest),
-        weights={name: _type(t) for state in states for name, t in (state.parameters | state.buffers()).items()},
+        split_differs=is_full and (split is None or split.digest != first.digest),
+        weights={name: type_of(t) for state in states for name, t in (state.parameters | state.buffers()).items()},
         ties={state.name: _cost(state) for state in states if state.name != str(index)},
         aliases=_aliases(model, index),
         optimizer=optimizer,
@@ -191,7 +192,7 @@ def _probe(
         sparse_dims=dict(model.sparse_dims),
         runs_job_code=any(state.update and state.update.runs_job_code for state in states),
     )
-    if not typical:
+    if is_full:
         probe = msgspec.structs.replace(probe, counts=_check_updated(model, index, runner, (inputs, second_inputs)))
     return probe, (first.outputs, second_outputs)
 
@@ -216,33 +217,6 @@ def _deferrable(split: PassMeasurement | None, unsplit: list[PassMeasurement]) -
     share, times = min(split.deferred / split.backward, 1.0), [measurement.backward for measurement in unsplit]
     # A disturbed measurement must not rule the split out, so it is compared with the slowest unsplit pass.
     return share * min(times) if share > _MIN_DEFERRED_SHARE and split.backward - split.deferred < max(times) else 0.0
-
-
-def builder_signature(builder: object) -> str:
-    """Equal for builders that run the same code on the same arguments."""
-    if isinstance(builder, FunctionType):
-        return repr((builder.__code__, builder.__defaults__, builder.__kwdefaults__, builder.__closure__))
-    return repr(builder) if isinstance(builder, partial) else str(id(builder))
-
-
-def _signature(model: Model, index: int, inputs: Tensors) -> str:
-    builder, at_ends = builder_signature(model.job.layers[index]), (index == 0, index == len(model.job.layers) - 1)
-    states = list(model.layer_states.values())
-    weights = [[_type(t) for t in (state.parameters | state.buffers()).values()] for state in states]
-    modules = [  # One builder may make different layers, by a random draw for example.
-        (type(module), [item for item in vars(module).items() if type(item[1]) in SCALARS])
-        for module in model.layers[index].modules()
-    ]
-    return digest(repr((builder, modules, at_ends, _types(inputs), weights, describe_optimizer(states))).encode())
-
-
-def _types(tensors: Tensors) -> list[tuple[str, bool] | None]:
-    return [None if t is None else (_type(t), t.requires_grad) for t in tensors]
-
-
-def _type(tensor: Tensor) -> str:
-    frozen = " frozen" if isinstance(tensor, nn.Parameter) and not tensor.requires_grad else ""
-    return f"{str(tensor.dtype).removeprefix('torch.')}{list(tensor.shape)}{frozen}"
 
 
 def _cost(state: LayerState) -> Cost:

@@ -1,0 +1,56 @@
+"""Builds one layer and runs it forward, which is all that the checks of the next layer have to wait for."""
+
+import msgspec
+
+from unbroken.numerics.model import Model
+from unbroken.numerics.planned_optimizer import plan_of
+from unbroken.preflight.checks.all_rates import scheduled_kinds
+from unbroken.preflight.checks.sketches import outputs_digest
+from unbroken.preflight.profiling.passes import (
+    Activations,
+    build_layer,
+    forward_first_micro_batch,
+    forward_second_micro_batch,
+)
+from unbroken.preflight.profiling.signatures import keeps_second_input, layer_signature, types_of
+
+
+class LayerSurvey(msgspec.Struct, frozen=True):
+    """Sizes are in bytes. The fields that `LayerProbe` has too mean the same."""
+
+    signature: str
+    outputs: str
+    schedules: tuple[str, ...]
+    weights: int
+    """With the tied weights and the buffers."""
+    gradient: int
+    activations: int
+    output: int
+    sparse_dims: dict[str, int] = {}
+
+    @property
+    def training_bytes(self) -> int:
+        """Roughly what a plain loop needs for this layer. That has two inputs, each copied and sent."""
+        return self.weights + 4 * self.gradient + self.activations + 6 * self.output
+
+
+def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[str]) -> tuple[LayerSurvey, Activations]:
+    """Takes an empty model, and the signatures of the `earlier` layers. Also returns the layer's outputs."""
+    model.is_planning = not plan_of(model.job).whole_model
+    build_layer(model, index)
+    signature, states = layer_signature(model, index, inputs[0]), model.layer_states.values()
+    first, losses, activation_bytes = forward_first_micro_batch(model, index, inputs[0])
+    if keeps_second_input(signature, earlier) and types_of(first) == types_of(inputs[0]):
+        second = inputs[1]
+    else:
+        second = forward_second_micro_batch(model, index, inputs[1])[0]
+    survey = LayerSurvey(
+        signature=signature,
+        outputs=outputs_digest(first, losses),
+        schedules=tuple(scheduled_kinds(model, states, known=())),
+        weights=sum(t.nbytes for state in states for t in (state.parameters | state.buffers()).values()),
+        gradient=sum(trainable.parameter.nbytes for state in states for trainable in state.trainables),
+        activations=activation_bytes,
+        output=sum(t.nbytes for t in first if t is not None),
+    )
+    return survey, (first, second)
