@@ -20,8 +20,10 @@ import torch
 from torch import Tensor, nn
 
 from unbroken.data.modules import is_own_module
+from unbroken.job import Job
 from unbroken.numerics.digests import digest
 from unbroken.numerics.model import Model
+from unbroken.numerics.planned_optimizer import optimizer_function
 from unbroken.numerics.update.code_names import names_in
 from unbroken.numerics.update.contents import attributes_of, by_class, is_value
 from unbroken.numerics.update.libraries import is_standard, package_of
@@ -44,7 +46,15 @@ def define(model: Model, index: int) -> Definition:
     """Call it when `model` holds only this layer, just as it was built."""
     modules = describe_layer(layer := model.layers[index])
     values = {name: first_values(state.update) for name, state in model.layer_states.items() if state.update}
-    return Definition(modules, values, is_library_s=vars(layer).get(AS_BUILT) == modules)
+    functions = {} if index else describe_functions(model.job)
+    return Definition(modules, values, vars(layer).get(AS_BUILT) == modules, functions)
+
+
+def describe_functions(job: Job) -> dict[str, str]:
+    """The hash of the code and the settings of all but the layers. The pins cover what else a data set holds."""
+    numbers = [item for item in attributes_of(job.dataset).items() if isinstance(item[1], float | bool)]
+    parts = {"the loss": job.loss, "`collate`": job.collate, "`optimizer`": optimizer_function(job)}
+    return {name: _FunctionText(part).hash() for name, part in (parts | {"the data set": numbers}).items()}
 
 
 def describe_layer(layer: nn.Module, with_patches: bool = True) -> dict[str, str]:
@@ -139,6 +149,19 @@ class _ModuleText:
         yield from (_instructions(function.__code__), function.__defaults__, function.__kwdefaults__)
         yield from (attributes_of(cell).get("cell_contents") for cell in function.__closure__ or ())
         yield from (function.__globals__.get(name) for name in sorted(found.globals))
+
+
+class _FunctionText(_ModuleText):
+    """Turns a function into text, with any module that it holds, such as a criterion with weights for the classes."""
+
+    def __init__(self, function: object) -> None:
+        super().__init__(nn.Module(), with_patches=True)
+        vars(self._module)["forward"] = function
+
+    def _text(self, value: Any, depth: int) -> str:
+        if isinstance(value, nn.Module):
+            return f"{describe_layer(value)} {[_rounded(buffer) for buffer in value.buffers()]}"
+        return super()._text(value, depth)
 
 
 @cache

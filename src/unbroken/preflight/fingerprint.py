@@ -70,6 +70,8 @@ class Definition(msgspec.Struct, frozen=True):
     """By the names of its layer states."""
     is_library_s: bool = False
     """Whether it is just as a library such as `unbroken.huggingface` has built it."""
+    functions: dict[str, str] = {}
+    """Only for the first layer: see `describe_functions`."""
 
 
 class Samples(msgspec.Struct, frozen=True):

@@ -1,7 +1,6 @@
 """The small JSON files that say which run a store holds, and how the run is doing."""
 
 import secrets
-import sys
 from collections.abc import Callable
 from typing import Literal, TypeVar
 
@@ -13,6 +12,7 @@ from unbroken.checkpoint.ledger import older_hosts
 from unbroken.checkpoint.ledger.changes import End
 from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records import checked_json
+from unbroken.checkpoint.records.arguments import changed_arguments, record_arguments
 from unbroken.checkpoint.records.model_record import record_definitions, record_model
 from unbroken.checkpoint.store import Owner, Store, open_store
 from unbroken.comm.messages import timeline_of
@@ -110,7 +110,8 @@ def register_run(
             _refuse(_explained(list(bits_differences(bits, here)), preflight))
         if changed_inputs and (difference := changed_inputs()):
             _refuse([difference])
-        _warn_of_other_arguments(run.file, preflight.file)
+        _refuse_other_arguments(store, run, preflight)
+        record_arguments(store, preflight)
         record_model(store, preflight.model_record)
         record_definitions(store, preflight.definitions)
     return run
@@ -224,18 +225,12 @@ def _write_once(store: Store, path: str, proposed: T, first_step: int = 0) -> T:
     return found
 
 
-def _warn_of_other_arguments(in_run: JobFile | None, here: JobFile | None) -> None:
-    """Nothing can tell an argument that acts in a later step from one that moves a folder or mends a crash."""
-    was, now = (dict(one.partition("=")[::2] for one in file.arguments) if file else {} for file in (in_run, here))
-    changed = [name for name in was | now if name != "steps" and was.get(name) != now.get(name)]
-    if changed and in_run and here:
-        print(
-            f"Warning: --set gives {' and '.join(changed)} another value than when the run began. The checks found no "
-            "difference, but they try only step 1. If a later step differs, no reference will have this run's bits. "
-            "To change the recipe, use --init-from.",
-            file=sys.stderr,
-            flush=True,
-        )
+def _refuse_other_arguments(store: Store, run: RunRecord, preflight: PreflightResult) -> None:
+    """After a failure, an argument may be what mends the job."""
+    status = _read_status_file(store)
+    changes = changed_arguments(store, run.file, preflight, status.steps if status else 0)
+    if changes and not standing_failure(store):
+        _refuse(changes)
 
 
 def _explained(differences: list[str], preflight: PreflightResult) -> list[str]:
