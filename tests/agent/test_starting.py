@@ -43,9 +43,34 @@ def test_only_like_layers_share_a_process_and_workers_inherit_the_compiler(tmp_p
     built: dict[str, set[str]] = {}
     for _, pid, kind, _ in (line for line in lines if line[0] == "ub-preflight"):
         built.setdefault(pid, set()).add(kind)
-    # Two processes probe, and two more compare the layers with the plain loop.
-    assert list(built.values()) == [{"alike"}, {last}, {"alike", last}, {"alike", last}]
+    # Two processes probe, one surveys, and two compare the layers with the plain loop.
+    assert Counter(tuple(sorted(kinds)) for kinds in built.values()) == {("alike",): 1, (last,): 1, ("alike", last): 3}
     assert {compiler for role, *_, compiler in lines if role == "ub-worker"} == {"True"}
+
+
+_SLOW_JOB = """
+import pathlib, sys, time
+from unbroken.job import load_job
+
+def job(fails=False):
+    role, diary = pathlib.Path("/proc/self/comm").read_text().strip(), pathlib.Path(__file__).with_name("diary")
+    is_first = not diary.exists() or role not in diary.read_text()
+    with diary.open("a") as file:
+        print(role, time.time(), file=file)
+    time.sleep(1)
+    assert not (fails and is_first and role != "ub-preflight" and role != "ub-checker")
+    return load_job(pathlib.Path({job!r}))
+"""
+
+
+@pytest.mark.parametrize("fails", [False, True])
+def test_a_worker_loads_a_slow_job_beside_the_checks_and_again_if_that_fails(tmp_path: Path, fails: bool) -> None:
+    (job := tmp_path / "slow.py").write_text(_SLOW_JOB.format(job=str(path("recipes"))))
+    run = unbroken("run", job, *sets(fails=fails), "--dir", tmp_path / "run", "--workers", 1, "--json")
+    lines = [line.split() for line in (tmp_path / "diary").read_text().splitlines()]
+    are_early = [float(time) < run.all("started")[0]["time"] for role, time in lines if role == "ub-worker"]
+    assert are_early == ([True, False] if fails else [True])
+    assert run.bits() == reference(path("recipes"))
 
 
 @pytest.mark.parametrize("readers", [1, 2, 4, 125, 200])

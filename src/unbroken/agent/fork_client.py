@@ -13,6 +13,7 @@ import sys
 import time
 from contextlib import suppress
 from functools import partial
+from multiprocessing.connection import wait
 from typing import Generic, Literal, TypeVar, cast
 
 import msgspec
@@ -27,6 +28,7 @@ from unbroken.coordinator.election import Candidacy
 from unbroken.data.pins import DataPlan
 from unbroken.device.arithmetic import Arithmetic, environment
 from unbroken.errors import Refused, UnbrokenError, error_for
+from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.preflight.fingerprint import PreflightResult, Samples
 
@@ -35,6 +37,7 @@ T = TypeVar("T")
 _FORK_TIMEOUT = 10.0  # Seconds. A warmed-up fork server that takes longer is assumed frozen, and replaced.
 _EXPLAIN_SECONDS, _LONGEST_SILENCE = 30.0, 300.0  # When `run` first says what it waits for, and how often at least.
 _POLL_SECONDS = 0.01
+_SLOW_LOAD_SECONDS = 0.5  # A job that takes this long to load is loaded early.
 _STARTED_BY = "UNBROKEN_STARTED_BY"
 """An environment variable that all descendants of a fork server inherit, with a mark of its client."""
 _NO_MALLOC_CACHES = "glibc.malloc.tcache_count=0:glibc.malloc.mxfast=0"
@@ -48,6 +51,7 @@ class PreflightRole(msgspec.Struct, frozen=True, tag="ub-preflight"):
     """Profiles and checks the job, and answers with an `Answer[PreflightResult]`."""
 
     settings: Settings
+    loads_early: bool = False  # Whether the host goes on to train. The process then says how long the job took to load.
     saved_step: int = 0  # The rates are hashed at least as far as this.
 
 
@@ -111,8 +115,15 @@ class RelayRole(msgspec.Struct, frozen=True, tag="ub-relayer"):
     credentials: Credentials
 
 
-Role = PreflightRole | InitFromRole | DataCheckRole | WorkerRole | CheckerRole | CandidateRole | RelayRole
-JOB_ROLES = (PreflightRole, InitFromRole, DataCheckRole, WorkerRole, CheckerRole)
+class EarlyRole(msgspec.Struct, frozen=True, tag="ub-early"):
+    """Loads the job while the preflight checks it, says so, and then waits to be given a role that needs the job."""
+
+    job: JobFile
+    later: str  # That role's tag.
+
+
+Role = PreflightRole | InitFromRole | DataCheckRole | WorkerRole | CheckerRole | CandidateRole | RelayRole | EarlyRole
+JOB_ROLES = (PreflightRole, InitFromRole, DataCheckRole, WorkerRole, CheckerRole, EarlyRole)
 """The roles that run the job's code."""
 
 
@@ -224,6 +235,8 @@ class ForkClient:
         self._environment[_STARTED_BY] = self._mark = secrets.token_hex(8)
         self._process: subprocess.Popen[bytes] | psutil.Process
         self._children: list[Child] = []
+        self._early: list[tuple[str, Child]] = []  # Each with `EarlyRole.later`.
+        self._early_due = 0.0
         self._socket: socket.socket
         self._warm = self._has_started_workers = False
         self._start()
@@ -233,12 +246,17 @@ class ForkClient:
         if isinstance(role, WorkerRole) and (role.restarted or not self._has_started_workers):
             self._has_started_workers = True
             self._kill_orphans(programs_too=False)
+        with open(os.memfd_create("unbroken-role"), "wb", buffering=0) as request:
+            request.write(msgspec.msgpack.encode(role))
+            early = self._hand_to_early(role, [request.fileno(), *descriptors])
+            return early or self._fork(request.fileno(), descriptors)
+
+    def _fork(self, request: int, descriptors: tuple[int, ...]) -> Child:
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         last_words = os.memfd_create("unbroken-error")
-        with theirs, open(os.memfd_create("unbroken-role"), "wb", buffering=0) as request:
-            request.write(msgspec.msgpack.encode(role))
+        with theirs:
             for _ in range(2):
-                if pid := self._request_fork([request.fileno(), last_words, theirs.fileno(), *descriptors]):
+                if pid := self._request_fork([request, last_words, theirs.fileno(), *descriptors]):
                     self._children = [c for c in self._children if c.status is None] + [Child(pid, ours, last_words)]
                     return self._children[-1]
                 self._stop()
@@ -247,11 +265,15 @@ class ForkClient:
 
     def run(self, role: PreflightRole | InitFromRole | DataCheckRole) -> bytes:
         """Runs a process to its end, and returns the answer that it wrote."""
+        for _, early in self._early if isinstance(role, DataCheckRole) else ():
+            wait([early.link], max(self._early_due - time.monotonic(), 0))
         with open(os.memfd_create("unbroken-answer"), "rb") as answer, open(os.memfd_create("unbroken-place")) as place:
             child, began = self.start(role, answer.fileno(), place.fileno()), time.monotonic()
             due = _EXPLAIN_SECONDS
             while child.poll() is None:
                 time.sleep(_POLL_SECONDS)
+                if seconds := child.listen():
+                    self._load_early(role.settings, float(seconds))
                 if (waited := time.monotonic() - began) > due:
                     explain_wait(place.fileno(), child.pid, waited)
                     due = waited + min(waited, _LONGEST_SILENCE)
@@ -264,6 +286,29 @@ class ForkClient:
             child.kill()
             child.wait()
         self._kill_orphans(programs_too=True)
+
+    def _load_early(self, settings: Settings, seconds: float) -> None:
+        """Call it once the job has been loaded in `seconds`, so that only one process has had to fill its caches."""
+        if seconds > _SLOW_LOAD_SECONDS and settings.workers:
+            tags = [str(role.__struct_config__.tag) for role in (DataCheckRole, *[WorkerRole] * settings.workers)]
+            self._early += [(tag, self.start(EarlyRole(settings.job, tag))) for tag in tags]
+            self._early_due = time.monotonic() + 2 * len(tags) * seconds  # They may all share one core.
+
+    def _hand_to_early(self, role: msgspec.Struct, descriptors: list[int]) -> Child | None:
+        """None unless a process has loaded the job for this role. If that has failed, a new process will say why."""
+        found = next((one for one in self._early if one[0] == role.__struct_config__.tag), None)
+        if found is None:
+            return None
+        self._early.remove(found)
+        child = found[1]
+        needs_own_load = isinstance(role, WorkerRole) and (role.restarted or role.preflight.older_run)
+        if child.listen() and not needs_own_load:
+            with suppress(OSError):
+                socket.send_fds(child.link, [b"?"], descriptors)
+                return child
+        child.kill()
+        child.wait()
+        return None
 
     def _kill_orphans(self, programs_too: bool) -> None:
         """Kills what the job started in processes that have ended, such as the preflight's or a dead worker.

@@ -5,6 +5,7 @@ layer_probes       surveys the layers in order, and probes them side by side
 plain_loop_check   compares the layers run in isolation with a plain PyTorch loop
 data_check         compares this host's data with the run's pins, reading with batch_reader
 recorded_inputs    compares its learning rates and batches with the history's
+loaded_job         loads a job, and notes what it reads meanwhile
 same_data          checks that a worker has loaded the data that its host started with
 code_pages         records which library code the layers run, so that workers can map it in advance
 side_by_side       shares the cores and the memory among several subprocesses

@@ -5,17 +5,18 @@ It does only what is quick, so that a wrong copy is turned away at once. The ste
 
 import math
 import os
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import chain, islice
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
 from unbroken.agent.fork_client import DataCheckRole, DataFinding, DataNotReproducible
 from unbroken.agent.preflight_runner.batch_reader import BatchReader, Unreadable
+from unbroken.agent.preflight_runner.loaded_job import LoadedJob, load_noting_inputs
 from unbroken.agent.preflight_runner.recorded_inputs import InputCheck
 from unbroken.agent.preflight_runner.subprocesses import NoAnswer, in_child
 from unbroken.checkpoint.records import pins
@@ -25,7 +26,7 @@ from unbroken.checkpoint.records.run import read_bits
 from unbroken.checkpoint.store import StoreError, open_store
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.data.data_paths import DataPaths
-from unbroken.data.job_reads import hash_reads, noting_reads
+from unbroken.data.job_reads import hash_reads
 from unbroken.data.memory import DataInMemory
 from unbroken.data.modules import imported_code
 from unbroken.data.names import translation
@@ -36,7 +37,6 @@ from unbroken.data.watch import DataWatch, anchors_of
 from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.events import Failed, Pins
 from unbroken.job import Job
-from unbroken.numerics.calls import open_job
 from unbroken.numerics.digests import digest
 from unbroken.preflight.fingerprint import Samples, example_of
 
@@ -53,20 +53,20 @@ _TRIAL_SECONDS = 0.5
 _DROP_IT = "If that is a rank, a folder, a time or an id of the process, drop it in `collate`"
 
 
-def check_inputs(role: DataCheckRole, timeout: float, answer: int) -> None:
+def check_inputs(role: DataCheckRole, timeout: float, answer: int, early: LoadedJob | None = None) -> None:
     """Writes its findings to the descriptor `answer`. A call of the job that takes `timeout` s kills the process."""
 
     def report(finding: DataFinding) -> None:
         os.write(answer, msgspec.json.encode(finding) + b"\n")
 
-    settings = role.settings
+    settings, connected = role.settings, connections()
     try:
         store = for_host(open_store(settings.directory), settings.deadline)
         recorded = InputCheck(store, settings.from_save, lambda text: report(DataFinding("warning", text)))
         recorded.check_rates(role.rates, role.live)
-        own_connections = connections()
-        with noting_reads() as read:
-            loaded = LoadedJob(open_job(settings.job), read, own_connections)
+        to_the_store = connections() - connected
+        loaded = early or load_noting_inputs(settings.job)
+        loaded = loaded._replace(own_connections={*loaded.own_connections, *to_the_store})
         check = DataCheck(recorded, loaded, role.samples, timeout, role.is_brief, settings.directory)
         plan = check.run(settings.job.arguments)
         recorded.record_rates(role.rates, role.live)
@@ -80,14 +80,6 @@ def check_inputs(role: DataCheckRole, timeout: float, answer: int) -> None:
         report(DataFinding("differs", str(error)))
     else:
         report(DataFinding("passed", plan=plan))
-
-
-class LoadedJob(NamedTuple):
-    job: Job
-    read: Collection[str]
-    """The files that were read while it was loaded."""
-    own_connections: Collection[str]
-    """The `connections` from before that."""
 
 
 class DataCheck:
