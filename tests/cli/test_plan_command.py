@@ -36,6 +36,37 @@ def test_a_run_starts_on_the_planned_layout(tmp_path: Path) -> None:
     assert 0 < plan["goodput"] <= plan["ideal_step"] / plan["step"] < 1
 
 
+_LARGE_JOB = """
+import functools, torch, unbroken
+
+class Block(torch.nn.Sequential):
+    def __init__(self, index):
+        inner = 512 if index == 7 else 1024
+        super().__init__(torch.nn.Linear(1024, inner), torch.nn.Linear(inner, 1024))
+
+    def forward(self, x):
+        print("a pass")
+        return super().forward(x)
+
+def job():
+    return unbroken.Job(
+        layers=[functools.partial(Block, index) for index in range(500)],
+        dataset=[(torch.ones(1024), torch.ones(1024))] * 8,
+        loss=lambda output, target: ((output - target).square().sum(), len(target)),
+        optimizer=lambda named: torch.optim.SGD(named),
+        global_batch=4, micro_batch=2, steps=1,
+    )
+"""
+
+
+def test_a_large_job_is_planned_from_one_pass_of_each_kind_of_layer(tmp_path: Path) -> None:
+    (job := tmp_path / "large.py").write_text(_LARGE_JOB)
+    done = unbroken("plan", job, "--memory", "64GiB", "--json")
+    assert done.errors.count("a pass") == 4 and "leaves most checks of the job to the run" in done.errors
+    parameters = 499 * (2 * 1024 * 1024 + 2048) + 1024 * 1024 + 1536
+    assert json.loads(done.output)["stages"][0]["state"] == pytest.approx(4 * parameters, rel=1e-4)
+
+
 def test_faults_and_checkpoints_cost_goodput() -> None:
     def goodput(*flags: object) -> float:
         return json.loads(unbroken("plan", DESCRIPTION, "--workers", 64, "--json", *flags).output)["goodput"]

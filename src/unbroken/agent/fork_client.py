@@ -51,7 +51,7 @@ class PreflightRole(msgspec.Struct, frozen=True, tag="ub-preflight"):
     """Profiles and checks the job, and answers with an `Answer[PreflightResult]`."""
 
     settings: Settings
-    loads_early: bool = False  # Whether the host goes on to train. The process then says how long the job took to load.
+    only_plans: bool = False  # If not, the process tells the agent how long the job took to load.
     saved_step: int = 0  # The rates are hashed at least as far as this.
 
 
@@ -289,7 +289,7 @@ class ForkClient:
 
     def _load_early(self, settings: Settings, seconds: float) -> None:
         """Call it once the job has been loaded in `seconds`, so that only one process has had to fill its caches."""
-        if seconds > _SLOW_LOAD_SECONDS and settings.workers:
+        if seconds > _SLOW_LOAD_SECONDS and settings.workers and not self._early:
             tags = [str(role.__struct_config__.tag) for role in (DataCheckRole, *[WorkerRole] * settings.workers)]
             self._early += [(tag, self.start(EarlyRole(settings.job, tag))) for tag in tags]
             self._early_due = time.monotonic() + 2 * len(tags) * seconds  # They may all share one core.

@@ -58,7 +58,7 @@ def check_job(host: Host) -> CheckedJob:
     with suppress(StoreError):
         flag, directory = host.settings.init_from, host.settings.directory
         saved = saved or init_from.expected_step(flag, host.store, directory, host.stack, refuses=host.is_local)
-    preflight = preflight_job(host.fork_client, host.settings, saved, loads_early=True)
+    preflight = preflight_job(host.fork_client, host.settings, saved)
     checker = CheckerRole(host.settings, preflight, read_sources(preflight))
     _fitting_profile(preflight, like_footprint(footprints, preflight.profile.footprint), host.settings)
     return CheckedJob(preflight, saved, checker)
@@ -108,10 +108,10 @@ def with_data_plan(checker: CheckerRole, host: Host) -> CheckerRole:
 
 
 def preflight_job(
-    fork_client: ForkClient, settings: Settings, saved_step: int = 0, loads_early: bool = False
+    fork_client: ForkClient, settings: Settings, saved_step: int = 0, only_plans: bool = False
 ) -> PreflightResult:
     """Runs the preflight in a child process, and raises the error that stopped it, if any."""
-    if not (data := fork_client.run(PreflightRole(settings, loads_early, saved_step))):
+    if not (data := fork_client.run(PreflightRole(settings, only_plans, saved_step))):
         raise Refused(f"The job file {settings.job.path} ended its process while it was loaded.")
     return msgspec.msgpack.decode(data, type=Answer[PreflightResult]).result()
 

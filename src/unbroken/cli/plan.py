@@ -68,7 +68,7 @@ def _profile_job(settings: Settings) -> JobProfile:
 
     adopt_orphans()
     with closing(ForkClient(settings.job.arithmetic)) as fork_client:
-        return preflight_job(fork_client, settings).profile
+        return preflight_job(fork_client, settings, only_plans=True).profile
 
 
 def _table(plan: "Forecast") -> Iterator[str]:

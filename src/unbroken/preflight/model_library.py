@@ -5,6 +5,8 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
+from torch import nn
+
 from unbroken.errors import JobFailed
 from unbroken.numerics.batches import load_batch, load_held_out
 from unbroken.numerics.model import Model
@@ -28,6 +30,10 @@ class LibraryModel:
 
     def settings(self) -> dict[str, str]:
         """All of its configuration that can change what it computes. Every host of a run must have the same."""
+        raise NotImplementedError
+
+    def skeleton_of(self, index: int) -> nn.Module:
+        """The part of the model on the meta device that an inner layer is built from."""
         raise NotImplementedError
 
     def __deepcopy__(self, memo: object) -> "LibraryModel":

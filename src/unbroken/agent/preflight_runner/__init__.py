@@ -3,6 +3,8 @@
 runner             `preflight` profiles a job; `open_profiled` loads it in a worker and checks that it is unchanged
 layer_probes       surveys the layers in order, and probes them side by side
 plain_loop_check   compares the layers run in isolation with a plain PyTorch loop
+estimate           profiles a large model for `unbroken plan`, with few checks
+footprint          predicts the memory of a worker without layers
 data_check         compares this host's data with the run's pins, reading with batch_reader
 recorded_inputs    compares its learning rates and batches with the history's
 loaded_job         loads a job, and notes what it reads meanwhile

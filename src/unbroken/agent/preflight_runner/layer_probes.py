@@ -110,7 +110,7 @@ class LayerProbes:
         shared_bytes = sent_bytes = 0
         for index in range(len(signatures), len(builders)):
             survey, inputs = survey_layer(model, index, inputs, signatures)
-            _drop_layers(model)
+            drop_layers(model)
             signatures.append(survey.signature)
             if self._before:
                 survey = msgspec.structs.replace(survey, sparse_dims=self._before[index].sparse_dims)
@@ -130,7 +130,7 @@ class LayerProbes:
         model, inputs = self._model, unpack(packed, self._model)
         earlier: list[LayerSurvey | LayerProbe] = list(self.surveys[: layers.start])
         for index in layers:
-            _drop_layers(model)
+            drop_layers(model)
             probe, outputs = probe_layer(model, index, inputs, earlier)
             known = any(other.signature == probe.signature for other in earlier)
             code = frozenset() if known else resident_code()
@@ -154,7 +154,7 @@ def _name(first: int, done: int) -> str:
     return f"layer {first + done}"
 
 
-def _drop_layers(model: Model) -> None:
+def drop_layers(model: Model) -> None:
     model.keep(())
     gc.collect()
     gc.freeze()  # So that the next collection scans only what the next layer leaves behind.

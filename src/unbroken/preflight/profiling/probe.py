@@ -94,17 +94,22 @@ class LayerProbe(msgspec.Struct, frozen=True):
 
 
 def probe_layer(
-    model: Model, index: int, inputs: Activations, earlier: Sequence[LayerSurvey | LayerProbe] = ()
+    model: Model,
+    index: int,
+    inputs: Activations,
+    earlier: Sequence[LayerSurvey | LayerProbe] = (),
+    only_measures: bool = False,
 ) -> tuple[LayerProbe, Activations]:
     """Builds a layer into the empty `model` and probes it. Also returns the layer's outputs.
 
     If enough `earlier` layers had the same signature, this layer gets only the pass and the update that its hash needs.
+    So it does if the caller `only_measures` it.
     """
     model.is_planning = not plan_of(model.job).whole_model
     model.sparse_dims = earlier[-1].sparse_dims if earlier else {}
     while True:
         try:
-            probe, outputs = _probe(model, index, *inputs, earlier)
+            probe, outputs = _probe(model, index, *inputs, earlier, only_measures)
             break
         except UnexpectedlySparse as found:
             if model.sparse_dims.get(found.parameter, 0) >= found.sparse_dim:
@@ -117,14 +122,19 @@ def probe_layer(
 
 
 def _probe(
-    model: Model, index: int, inputs: Tensors, second_inputs: Tensors, earlier: Sequence[LayerSurvey | LayerProbe]
+    model: Model,
+    index: int,
+    inputs: Tensors,
+    second_inputs: Tensors,
+    earlier: Sequence[LayerSurvey | LayerProbe],
+    only_measures: bool,
 ) -> tuple[LayerProbe, Activations]:
     settings = process_settings()
     build_layer(model, index)
     model_record, configuration = model_library.examine(model) if index == 0 else (b"", {})
     signature, definition = layer_signature(model, index, inputs), definitions.define(model, index)
     signatures = [other.signature for other in earlier]
-    is_full = not is_repeat(signature, signatures)
+    is_full = not (only_measures or is_repeat(signature, signatures))
     if is_full:
         fresh_digest = checks.check_rebuild(model, index, second_inputs)
     states = list(model.layer_states.values())
@@ -138,7 +148,7 @@ def _probe(
     runner = LayerRunner(model, index, inputs)
     passes = [first := runner.first()]
     checks.check_state_unchanged(model, index, before)
-    if keeps_second_input(signature, signatures) and types_of(first.outputs) == types_of(inputs):
+    if only_measures or (keeps_second_input(signature, signatures) and types_of(first.outputs) == types_of(inputs)):
         second_outputs, second_digest = second_inputs, ""
     else:
         second_outputs, second_digest = forward_second_micro_batch(model, index, second_inputs)
@@ -148,7 +158,7 @@ def _probe(
         passes += [runner.again() for _ in range(repeats)]
         # A running maximum, or a scale taken from the first input, shows only between different inputs.
         checks.check_repeatable(model, index, {fresh_digest, second_digest}, {p.digest for p in passes})
-    if index == len(model.job.layers) - 1:
+    if is_full and index == len(model.job.layers) - 1:
         checks.check_loss(model, index, inputs)
         check_loss_is_a_sum(model, index, inputs)
     runner.update(passes[-1].step)

@@ -1,0 +1,33 @@
+"""Predicts how much memory a worker needs before it holds any layer."""
+
+import resource
+from collections.abc import Sequence
+from typing import Any
+
+from unbroken.agent.preflight_runner.code_pages import BLOCK, Block
+from unbroken.agent.preflight_runner.layer_probes import Probed
+from unbroken.agent.preflight_runner.subprocesses import RESERVED_BYTES
+
+_RUNTIME_BYTES = 40 << 20  # What a worker's sockets, threads and kernels add to a process that has loaded the job.
+
+
+def worker_footprint(loaded: Any, found: Sequence[Probed], memory: int) -> int:
+    """`JobProfile.footprint`. `loaded` is the `memory_info` of a process that has just loaded the job."""
+    libraries = max(loaded.shared, *(probed.libraries for probed in found))
+    further_blocks = len(code_blocks(found)) - max(len(probed.code) for probed in found)
+    resident = loaded.rss - loaded.shared + _RUNTIME_BYTES + libraries + further_blocks * BLOCK
+    return int(max(resident, reserved_bytes(memory, loaded.data, loaded.vms)))
+
+
+def code_blocks(found: Sequence[Probed]) -> frozenset[Block]:
+    return frozenset[Block]().union(*(probed.code for probed in found))
+
+
+def reserved_bytes(memory: int, data: int, addresses: int) -> int:
+    """How many bytes of `memory` the process's rlimits put out of reach. Rlimits also count untouched mappings."""
+    limits = (
+        (resource.getrlimit(resource.RLIMIT_DATA)[0], data),
+        (resource.getrlimit(resource.RLIMIT_AS)[0], addresses),
+    )
+    rooms = [limit - mapped - RESERVED_BYTES for limit, mapped in limits if limit != resource.RLIM_INFINITY]
+    return memory - min([memory, *rooms])
