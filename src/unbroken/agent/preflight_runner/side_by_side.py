@@ -4,6 +4,7 @@ A piece's error is raised only when its result is asked for. So the caller decid
 sees, and not the order in which the processes happen to end.
 """
 
+import os
 import sys
 import time
 from collections import deque
@@ -16,7 +17,9 @@ from typing import Any
 from unbroken.agent.preflight_runner.subprocesses import Subprocess
 from unbroken.errors import UnbrokenError
 
-_POLL_SECONDS, _REPORT_SECONDS = 0.1, 15.0
+_POLL_SECONDS = 0.1
+_REPORT_SECONDS, _LOG_SECONDS = 5.0, 60.0
+"""How often the progress is shown on a terminal, and how often in a file."""
 _MOST_URGENT = 3
 
 
@@ -88,7 +91,8 @@ class SideBySide:
         self._report_progress()
 
     def _report_progress(self) -> None:
-        if self._running and (now := time.monotonic()) > self._reported + _REPORT_SECONDS:
+        interval = _REPORT_SECONDS if os.isatty(2) else _LOG_SECONDS
+        if self._running and (now := time.monotonic()) > self._reported + interval:
             self._reported = now
             busy = ", ".join(dict.fromkeys(piece.process.activity() for piece in self._running))
             with suppress(OSError):
