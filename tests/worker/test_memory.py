@@ -61,9 +61,11 @@ def test_a_model_twice_the_limit_of_each_process(tmp_path: Path) -> None:
         assert alive <= len(built[pid])
         most_alive[pid] = max(most_alive[pid], alive)
     assert [built.pop(worker["pid"]) for worker in workers] == [set(worker["layers"]) for worker in workers]
-    assert list(built.values())[:layers] == [{index} for index in range(layers)], "one process measures one layer"
+    survey = next(iter(built))
+    assert most_alive[survey] == 1, "the survey holds one layer at a time"
+    assert all({index} in built.values() for index in range(layers)), "one process measures one layer"
     # The others compare the layers with the plain loop, a few at a time.
-    assert max(most_alive[pid] for pid in list(built)[layers:]) * STATE <= limit / 3
+    assert max(most_alive[pid] for pid in built) * STATE <= limit / 3
 
 
 def test_memory_decides_the_stages_and_is_kept_to(tmp_path: Path) -> None:

@@ -6,6 +6,7 @@ open files, threads and accelerators cannot be shared.
 
 import os
 import secrets
+import select
 import signal
 import socket
 import subprocess
@@ -13,7 +14,6 @@ import sys
 import time
 from contextlib import suppress
 from functools import partial
-from multiprocessing.connection import wait
 from typing import Generic, Literal, TypeVar, cast
 
 import msgspec
@@ -190,6 +190,12 @@ class Child:
             return self.link.recv(limit)
         return b""
 
+    def wait_for_a_message(self, seconds: float) -> None:
+        """It also returns once the process has ended."""
+        poller = select.poll()
+        poller.register(self.link, select.POLLIN)
+        poller.poll(1000 * max(seconds, 0))
+
     def hang_up(self) -> None:
         """Closes our end for writing, which asks the process to finish its work and exit."""
         with suppress(OSError):
@@ -266,7 +272,7 @@ class ForkClient:
     def run(self, role: PreflightRole | InitFromRole | DataCheckRole) -> bytes:
         """Runs a process to its end, and returns the answer that it wrote."""
         for _, early in self._early if isinstance(role, DataCheckRole) else ():
-            wait([early.link], max(self._early_due - time.monotonic(), 0))
+            early.wait_for_a_message(self._early_due - time.monotonic())
         with open(os.memfd_create("unbroken-answer"), "rb") as answer, open(os.memfd_create("unbroken-place")) as place:
             child, began = self.start(role, answer.fileno(), place.fileno()), time.monotonic()
             due = _EXPLAIN_SECONDS
