@@ -153,7 +153,7 @@ class Entrance:
             self._went_back = resuming.go_back_if_due(host, self._started)  # This may still refuse.
             return None
         update_run_record(host.store, self._preflight)
-        remember_keep(host.store, host.settings.keep_saves)
+        remember_keep(host.store, host.settings.keep_saves, host.settings.keep_every)
         if outcome is Outcome.JOIN:
             return self._as_guest(state)
         Ledger(host.store).begin(replace(self._own, time=time.time()), replacing=state.launch)

@@ -6,6 +6,8 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
 
+from msgspec.structs import replace
+
 from unbroken import events
 from unbroken.agent import finding_notes, going_back, job_checks, resuming
 from unbroken.agent import startup_checks as checks
@@ -156,7 +158,7 @@ def _assemble(
     network, election = Network(keys, settings), Election(host.etcd, credentials.run, keys)
     workers = WorkerProcesses(settings, fork_client, partial(WorkerRole, settings, credentials, preflight), warn)
     candidacy = Candidacy(
-        settings,
+        replace(settings, keep_every=membership.state.keep_every),
         credentials,
         preflight.profile,
         revision=0,

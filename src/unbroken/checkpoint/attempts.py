@@ -103,10 +103,12 @@ def commit_first(store: Store, manifest: Manifest) -> None:
         ledger.update(lambda state: [] if state.highest_save else [save])
 
 
-def remember_keep(store: Store, saves: int | None) -> None:
-    """Records `--keep-saves`, if it was given. From then on it holds for all hosts, and for every resume."""
+def remember_keep(store: Store, saves: int | None, every: int | None = None) -> None:
+    """Records `--keep-saves` and `--keep-every`, if given. From then on they hold for all hosts, and every resume."""
     if saves is not None:
         Ledger(store).update(lambda state: [] if state.keep == c.Keep(saves) else [c.Keep(saves)])
+    if every is not None:
+        Ledger(store).update(lambda state: [] if state.keep_every == every else [c.KeepEvery(every)])
 
 
 def clean_up(ledger: Ledger, current: SequenceNumber, retention: Retention = Retention()) -> None:  # noqa: B008
@@ -171,8 +173,8 @@ def _pruning(state: LedgerState, retention: Retention) -> list[c.Prune]:
     """Checkpoints that were set aside count towards `keep`. The newest stays until the run has saved as far."""
     keep = state.keep.saves if state.keep else retention.keep
     reserve = retention.reserve if keep > FEWEST_KEPT else 0
-    steps = [step for step in state.saved_steps if step != state.first_step]
-    aside = [save.step for save in state.set_aside]
+    steps = [save.step for save in state.checkpoints if not (save.is_first or save.is_permanent)]
+    aside = [save.step for save in state.set_aside if not save.is_permanent]
     kept_aside = aside[-max(1, keep - len(steps)) :]
     kept = to_keep(steps, max(1, keep - len(kept_aside)), retention.open_checks, reserve)
     pruned = tuple(step for step in (*steps, *aside) if step not in (*kept, *kept_aside))
@@ -181,8 +183,10 @@ def _pruning(state: LedgerState, retention: Retention) -> list[c.Prune]:
 
 def _delete_unneeded(ledger: Ledger, state: LedgerState, files: list[str]) -> None:
     """`files` were listed before `state` was read, and `state` is durable."""
-    needed = set()
-    for save in (*state.checkpoints, *state.set_aside):
+    # Old permanent checkpoints have long been tidied, and reading all their manifests would take ever longer.
+    settled = {save.step for save in state.checkpoints[:-KEPT] if save.is_permanent}
+    needed = {path for path in files if step_of(path) in settled}
+    for save in (save for save in (*state.checkpoints, *state.set_aside) if save.step not in settled):
         needed.add(manifest_path(save.step))
         try:
             needed |= {save.manifest, *(shard.path for shard in catalog.manifest_of(ledger.store, save).shards)}

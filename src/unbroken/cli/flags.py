@@ -94,6 +94,8 @@ def add_host_flags(parser: Parser) -> None:
         "number of checkpoints to keep from now on",
         unset=f"as before, or {KEPT}",
     )
+    permanent = "also save every Nth step, and keep those checkpoints for good; 0 for no more"
+    option("--keep-every N", at_least(0), permanent, unset="as before, or 0")
     option("--max-restarts N", at_least(0), "how many times a dead worker is restarted", unset="no limit")
     # `torch` sends all tensors through torch.distributed. It gained no speed: 50.2% of the ideal on 64 hosts, against
     # ZeroMQ's 53.4%. It is off because it is not encrypted, and ZeroMQ recovers from a fault 2 to 7 times as fast. Turn

@@ -67,6 +67,7 @@ class Settings(msgspec.Struct, frozen=True):
     folder: str = ""
     """A folder that is private to this host's processes, for their Unix sockets."""
     keep_saves: int | None = None
+    keep_every: int | None = None
     fan_in: int = FAN_IN
     call_timeout: float | None = None
     """Seconds. None for the deadline, or more where the measured times need it."""

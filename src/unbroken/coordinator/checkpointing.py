@@ -159,6 +159,7 @@ class Checkpointing:
     def __init__(self, config: CoordinatorConfig, membership: Membership, out: EffectQueue) -> None:
         self.checkpoint: Checkpoint | None = None
         self._config, self._deadline, self._membership, self._out = config, config.deadline, membership, out
+        self.keep_every = config.keep_every
         self._due = False
         """Whether `--save-every` has called for a checkpoint that has not started yet."""
         self._due_since = self._overdue_since = math.inf
@@ -179,6 +180,10 @@ class Checkpointing:
         self._late_uploads_until = _LATE_UPLOADS * config.deadline
 
     # The life of an attempt.
+
+    def is_permanent(self, step: int) -> bool:
+        """Whether `--keep-every` calls for this very step. Training waits for it, since no later step would do."""
+        return self.keep_every > 0 and step % self.keep_every == 0
 
     def start_if_due(self, step: int, forced: bool, seq: SequenceNumber, writers: Collection[str]) -> bool:
         """Returns whether an attempt starts. One that falls due during another starts at the first step after that."""

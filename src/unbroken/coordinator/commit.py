@@ -133,12 +133,13 @@ class CommitProtocol:
         assert decision is None or decision.result.step == self.state.step + 1, "steps are decided one at a time"
         step, seq = decision.result.step if decision else self.state.step, self.round.next_seq()
         is_last = step >= self.config.profile.steps or self.stop.ends_training()
-        phase = self._phase_after(step, is_last)
+        must_save = is_last or (step > self.log.saved and self.checkpointing.is_permanent(step))
+        phase = self._phase_after(step, must_save)
         cannot_write = self.checkpointing.cannot_write(self.balancer.layout)
         writers = self.round.members - cannot_write
         # The last checkpoint waits for the last evaluation, so that a run whose last step is saved has nothing to do.
         may_save = step > self.log.saved and phase is not Phase.EVALUATING and not self.stop.is_emergency
-        checkpoint = may_save and self.checkpointing.start_if_due(step, is_last, seq, writers)
+        checkpoint = may_save and self.checkpointing.start_if_due(step, must_save, seq, writers)
         if decision is None:
             self.checkpointing.agreed(self.state)
         if compute := phase is Phase.COMPUTING:
@@ -158,7 +159,7 @@ class CommitProtocol:
         )
         self.round.start(command, phase)
 
-    def _phase_after(self, step: int, is_last: bool) -> Phase:
+    def _phase_after(self, step: int, must_save: bool) -> Phase:
         """What the members do once they have the state of `step`."""
         if self.evaluations.final_is_due(step):
             if not (self.stop.ends_training() and self.stop.is_overdue()):
@@ -166,7 +167,7 @@ class CommitProtocol:
             self.evaluations.save_first(step)
         if self.admission.learners_joining:
             return Phase.ADMITTING
-        return Phase.SAVING if is_last else Phase.COMPUTING
+        return Phase.SAVING if must_save else Phase.COMPUTING
 
     def _after_votes(self) -> None:
         """Checks that the votes are consistent, and decides the step."""
@@ -288,6 +289,8 @@ class CommitProtocol:
             self._work(None)  # The attempt was abandoned, or was one of an earlier step. This starts the next.
         elif self.log.saved >= self.config.profile.steps and not self.evaluations.final_is_owed:
             self.recovery.restore.request(needed=True)  # Another coordinator saved the last step. Ask for its manifest.
+        elif self.checkpointing.is_permanent(self.state.step) and not self.stop.is_asked:
+            self._work(None)
         elif not self.stop.closing or self.membership.leaving:
             self.quiesce()  # The stop's checkpoint is committed, so the workers that are leaving may go.
 

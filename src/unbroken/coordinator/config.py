@@ -27,6 +27,8 @@ class CoordinatorConfig:
     """By host, the workers' relative speeds from before the run lost all its processes. They are only a hint."""
     run: str = ""
     """The run's id, for its manifests."""
+    keep_every: int = 0
+    """As the ledger had it when this host started."""
     stop_timeout: float = 60.0
     """That of the coordinator's own host, in seconds."""
     agent: str = ""

@@ -23,7 +23,7 @@ class Phase(Enum):
     EVALUATING = auto()
     """`Work`: the members evaluate the last step. An earlier step's evaluation is part of computing the next step."""
     SAVING = auto()
-    """`Work` with nothing to compute: the run is at its end or is stopping, and waits for a checkpoint."""
+    """`Work` with nothing to compute: the run waits for a checkpoint, at its end, for a stop or for --keep-every."""
     ADMITTING = auto()
     """`Work` with nothing to compute: the learners apply their last updates, so that they can join."""
     AWAITING_KILLS = auto()

@@ -142,6 +142,7 @@ def _config(candidacy: Candidacy, generation: int, store: Store) -> CoordinatorC
         vacancy=candidacy.vacancy,
         speeds=last.speeds if last and last.live else {},
         run=candidacy.credentials.run,
+        keep_every=s.keep_every or 0,
         stop_timeout=s.stop_timeout,
         agent=candidacy.agent,
     )

@@ -314,6 +314,8 @@ class StorageThread:
             self._evictions += isinstance(event, Evicted)
         self._pins.flush()
         self._log.flush()
+        if state := self._ledger.last_read:  # A host that joins may bring another --keep-every.
+            self._coordinator.checkpointing.keep_every = state.keep_every
         self._post(partial(self._coordinator.recorded, self._logged, self._evictions))
 
     def _run_clean_ups(self) -> None:

@@ -41,6 +41,8 @@ class Save(_Change, frozen=True, tag="save"):
     """Of the manifest's bytes. Empty if it was unreadable when a run of an older format was converted."""
     is_first: bool = False
     """Whether a fork begins with this checkpoint. It is then kept for good, and the run never goes back beyond it."""
+    is_permanent: bool = False
+    """Whether `--keep-every` keeps this checkpoint for good. The ledger's state sets that, and no entry does."""
 
 
 class Prune(_Change, frozen=True, tag="prune"):
@@ -60,6 +62,12 @@ class Keep(_Change, frozen=True, tag="keep"):
     """The run remembers `--keep-saves`."""
 
     saves: int
+
+
+class KeepEvery(_Change, frozen=True, tag="keep every"):
+    """The run remembers `--keep-every`. 0 ends that, but the checkpoints that it has made permanent stay so."""
+
+    steps: int
 
 
 class GoBack(_Change, frozen=True, tag="go back"):
@@ -121,4 +129,6 @@ class End(_Change, frozen=True, tag="end"):
     """Not set for a failed spot check, which is a `Doubt`."""
 
 
-Change = Launch | Save | Prune | Abort | Keep | GoBack | Reinstate | Doubt | AcceptDoubt | Mismatch | Bar | End
+Change = (
+    Launch | Save | Prune | Abort | Keep | KeepEvery | GoBack | Reinstate | Doubt | AcceptDoubt | Mismatch | Bar | End
+)

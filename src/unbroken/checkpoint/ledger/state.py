@@ -71,6 +71,7 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
     aborted: tuple[c.Abort, ...] = ()
     """Only those beyond the newest checkpoint, since no other attempt can be committed anyway."""
     keep: c.Keep | None = None
+    keep_every: int = 0
     doubt: c.Doubt | None = None
     """The finding that the run's present state may depend on. While there is one, nothing is saved or pruned."""
     accepted: tuple[c.Doubt, ...] = ()
@@ -144,13 +145,15 @@ def apply(state: LedgerState, change: c.Change) -> LedgerState:
         case c.Launch():
             return replace(state, launch=change, failure=None)
         case c.Save():
-            return _save(state, change)
+            return _mark_permanent(_save(state, change))
         case c.Prune():
             return _prune(state, change)
         case c.Abort():
             return replace(state, aborted=(*state.aborted, change))
         case c.Keep():
             return replace(state, keep=change)
+        case c.KeepEvery():
+            return _mark_permanent(replace(state, keep_every=change.steps))
         case c.GoBack():
             return _go_back(state, change)
         case c.Reinstate():
@@ -189,9 +192,18 @@ def _save(state: LedgerState, save: c.Save) -> LedgerState:
     )
 
 
+def _mark_permanent(state: LedgerState) -> LedgerState:
+    if not (every := state.keep_every):
+        return state
+    marked = (replace(save, is_permanent=True) if save.step % every == 0 else save for save in state.checkpoints)
+    return replace(state, checkpoints=tuple(marked))
+
+
 def _prune(state: LedgerState, prune: c.Prune) -> LedgerState:
     _require(state.newest_step not in prune.steps, "the newest checkpoint is never pruned")
     _require(state.first_step not in prune.steps, "a fork's first checkpoint is never pruned")
+    permanent = (save.step for save in state.checkpoints if save.is_permanent)
+    _require(set(prune.steps).isdisjoint(permanent), "a permanent checkpoint is never pruned")
     _require(state.doubt is None, "nothing is pruned while steps are in doubt")
     return replace(
         state,

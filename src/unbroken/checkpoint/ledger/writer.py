@@ -49,6 +49,11 @@ class Ledger:
         other.store = store
         return other
 
+    @property
+    def last_read(self) -> LedgerState | None:
+        """The latest state that this process has seen, without a request."""
+        return self._seen.state
+
     def read(self) -> LedgerState:
         """The present state. That takes two small requests if nothing has changed since the last call."""
         known, state = self._seen.head, self._seen.state
