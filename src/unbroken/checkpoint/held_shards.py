@@ -1,8 +1,9 @@
 """The shards of one checkpoint attempt that a worker holds: its own share, and copies of its peer replicas' shares.
 
-The next update changes the tensors in place, so training waits while the worker copies its own share. The peers'
-shares are needed only if a peer is lost. A background thread copies those to the local disk while the next step is
-computed, which leaves the state alone. Training never waits for that thread: the next update ends its work.
+The state stays as it is until the next update, so nothing is copied when an attempt begins. Each shard of the own share
+is copied just before its upload. In case the store is slower than a step, a background thread copies the rest of that
+share, and then the peers' shares, which are needed only if a peer is lost. The next update ends that thread's work, and
+waits only for what is then neither uploaded nor copied of the own share.
 
 A worker that has joined since the attempt began has never had that state. It gets its copies from another holder.
 """
@@ -52,9 +53,14 @@ class HeldShards:
     """Safe to share between threads. The lock is never held while the disk is used."""
 
     def __init__(self, groups: Sequence[Group] = (), room: int = 0, spiller: spill.Spiller | None = None) -> None:
-        """Copies this worker's own share. What exceeds `room` bytes goes to the `spiller`, if there is one."""
+        """Copies of the own share that exceed `room` bytes go to the `spiller`, if there is one."""
         self._lock = threading.RLock()
         self._shards: dict[ShardId, tuple[spill.Payload, Contents]] = {}
+        self._live: dict[ShardId, LayerStates] = {}
+        """The shards of the own share that have no copy yet."""
+        self._charged: dict[ShardId, int] = {}
+        """How much of the room each copy takes."""
+        self._spiller = spiller
         self._own: dict[str, range] = {}
         self._marks: dict[str, bytearray] = {}
         """By group, for `Holding.held`."""
@@ -62,7 +68,7 @@ class HeldShards:
         self._room, self._copies_take_memory = room, False
         self.is_full = False
         """Whether there was no room for a copy from a peer."""
-        others = [self._take_own_share(group, spiller) for group in groups]
+        others = [self._take_own_share(group) for group in groups]
         self._uncopied = [shard for shard in chain(*zip_longest(*others)) if shard][::-1]
         """The peers' shards as live tensors. The last is copied next, and the groups take turns."""
 
@@ -75,9 +81,10 @@ class HeldShards:
     def has_own_left(self) -> bool:
         """Whether some of this worker's own share is still to be uploaded."""
         with self._lock:
-            return any((group, index) in self._shards for group, share in self._own.items() for index in share)
+            return any(self._marks[group][index] for group, share in self._own.items() for index in share)
 
     def get(self, shard: ShardId) -> tuple[spill.Payload, Contents] | None:
+        self._copy_own(shard, is_for_upload=True)
         return self._shards.get(shard)
 
     def read_part(self, shard: ShardId, start: int) -> Part | None:
@@ -91,6 +98,7 @@ class HeldShards:
         with self._lock:
             if held := self._shards.pop(shard, None):
                 self._marks[shard[0]][shard[1]] = False
+                self._room += self._charged.pop(shard, 0)
         if held:
             spill.free(held[0])
 
@@ -98,6 +106,7 @@ class HeldShards:
         """Frees everything."""
         with self._lock:
             shards, self._shards, self._own, self._marks, self._uncopied = self._shards, {}, {}, {}, []
+            self._live = {}
         spill.free(*(payload for payload, _ in shards.values()))
 
     def make_room(self, spiller: spill.Spiller) -> int:
@@ -105,12 +114,13 @@ class HeldShards:
         if self._copies_take_memory:
             self._drop_copies()
         with self._lock:
+            self._room, self._charged = 0, {}
             last_first = sorted(self._shards, reverse=True)
         return sum(self._spill(shard, spiller) for shard in last_first)
 
     # This worker's own share.
 
-    def _take_own_share(self, group: Group, spiller: spill.Spiller | None) -> list[tuple[ShardId, LayerStates]]:
+    def _take_own_share(self, group: Group) -> list[tuple[ShardId, LayerStates]]:
         """Returns the group's other shards, in the order in which to copy them."""
         name, shares = min(group.states), cut(group.states, group.writers)
         shards = [shard for share in shares for shard in share]
@@ -118,19 +128,43 @@ class HeldShards:
         own = self._own[name] = range(first, first + len(shares[group.place]))
         self._marks[name] = bytearray(index in own for index in range(len(shards)))
         for index in own:
-            parts, contents = encode(shards[index])
-            self._room -= 2 * sum(map(len, parts))  # Doubled, for the heap fragmentation that waiting shards cause.
-            payload = spiller.spill(parts) if spiller and self._room < 0 else join(parts)
-            self._shards[name, index] = payload, contents
+            self._live[name, index] = shards[index]
+            if _needs_a_large_temporary(shards[index]):  # The next step's passes will need that memory.
+                self._copy_own((name, index))
 
         # Neighbouring replicas often share a host. So each begins its copies with those of the replica opposite.
         opposite = (group.place + group.writers // 2) % group.writers * len(shards) // group.writers
         circle = chain(range(opposite, len(shards)), range(opposite))
         return [((name, index), shards[index]) for index in circle if index not in own]
 
+    def _copy_own(self, shard: ShardId, is_for_upload: bool = False) -> None:
+        """Several threads may copy one shard. The first to finish counts, so no update can have touched that copy."""
+        with self._lock:
+            if (states := self._live.get(shard)) is None:
+                return
+            # Doubled, for the heap fragmentation that waiting shards cause. Every plan has room for one small upload.
+            charge = 0 if is_for_upload and _size(states) <= SHARD_BYTES else 2 * _size(states)
+            spiller = self._spiller if charge > max(self._room, 0) else None
+            charge = 0 if spiller else charge
+            self._room -= charge
+        parts, contents = encode(states)
+        payload = spiller.spill(parts) if spiller else join(parts)
+        with self._lock:
+            if is_first := self._live.pop(shard, None) is not None:
+                self._shards[shard], self._charged[shard] = (payload, contents), charge
+        if not is_first:
+            spill.free(payload)
+
+    def copy_own_share(self) -> None:
+        """Begins at the end, since the uploads begin at the start."""
+        with self._lock:
+            last_first = list(reversed(self._live))
+        for shard in last_first:
+            self._copy_own(shard)
+
     def _spill(self, shard: ShardId, spiller: spill.Spiller) -> int:
         """Moves a shard from memory to the disk, unless it is uploaded by now. Returns its size."""
-        if not (held := self.get(shard)) or not isinstance(data := held[0], Data):
+        if not (held := self._shards.get(shard)) or not isinstance(data := held[0], Data):
             return 0
         spilled = spiller.spill([data])
         with self._lock:
@@ -144,11 +178,12 @@ class HeldShards:
 
     @property
     def reads_the_state(self) -> bool:
-        return bool(self._uncopied)
+        return bool(self._uncopied or self._live)
 
     def copy_from_state(self) -> None:
         """Runs in the background, until all shards are copied, the disk has no room, or the state is to change."""
         with suppress(OSError, MemoryError, RuntimeError):  # PyTorch reports a lack of memory as the last.
+            self.copy_own_share()
             while waiting := self._uncopied[-1:]:
                 shard, states = waiting[0]
                 if _needs_a_large_temporary(states) or not self._has_room_for(_size(states)):
@@ -161,12 +196,13 @@ class HeldShards:
                         self._uncopied.pop()
                 if not is_intact:
                     spill.free(payload)
-        self.leave_the_state()
+        self._uncopied = []
 
     def leave_the_state(self) -> None:
-        """Call this before the state changes. A copy that is under way is discarded."""
+        """Call this before the state changes. It copies the rest of the own share, and discards any other copy."""
         with self._lock:
             self._uncopied = []
+        self.copy_own_share()
 
     # Copies from another worker.
 

@@ -22,8 +22,8 @@ Payload = Data | IO[bytes]
 MIN_BYTES = 64 << 10  # A smaller shard is not worth a file.
 
 
-class Spiller:
-    """Moves shards to the local disk. Training waits at most `timeout` seconds for a disk that hangs."""
+class Spiller(threading.local):
+    """Moves shards to the local disk. Each calling thread waits at most `timeout` seconds for a disk that hangs."""
 
     def __init__(self, timeout: float) -> None:
         self._timeout = timeout

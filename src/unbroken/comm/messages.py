@@ -330,6 +330,8 @@ class Work(_Message, frozen=True):
     history: RecentHistory
     decision: Decision | None = None
     checkpoint: bool = False
+    copy_first: bool = False
+    """Copy the shards and check the state before computing on, since an earlier attempt's shards were wrong."""
     cannot_write: tuple[str, ...] = ()
     """Workers that cannot write to the store. Their peer replicas write their shards of this checkpoint."""
     learners: tuple[Learner, ...] = ()

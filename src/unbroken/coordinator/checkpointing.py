@@ -160,6 +160,8 @@ class Checkpointing:
         self.checkpoint: Checkpoint | None = None
         self._config, self._deadline, self._membership, self._out = config, config.deadline, membership, out
         self.keep_every = config.keep_every
+        self.had_wrong_shards = False
+        """A bit has flipped, or a layer changes its weights during a pass and then changes them back."""
         self._due = False
         """Whether `--save-every` has called for a checkpoint that has not started yet."""
         self._due_since = self._overdue_since = math.inf
@@ -347,6 +349,7 @@ class Checkpointing:
         else:
             message = f"The shards of step {attempt.step} do not hold the agreed state, and were dropped."
             self._out.warn("shards", message)
+            self.had_wrong_shards = True
             self.abandon()
 
     def try_if_due(self) -> SequenceNumber | None:

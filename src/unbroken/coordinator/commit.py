@@ -149,6 +149,7 @@ class CommitProtocol:
             self.log.history(),
             decision,
             checkpoint=checkpoint,
+            copy_first=checkpoint and self.checkpointing.had_wrong_shards,
             cannot_write=tuple(sorted(cannot_write)) if checkpoint else (),
             learners=self.admission.learners_to_feed(step) if decision else (),
             compute=compute,

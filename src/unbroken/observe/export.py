@@ -3,12 +3,16 @@
 import errno
 import itertools
 import json
+import math
 import os
 import tempfile
 import warnings
-from collections.abc import Callable, Iterable, Mapping
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from typing import Generic, TypeVar
 
 import safetensors
 import safetensors.torch
@@ -21,13 +25,18 @@ from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
 from unbroken.checkpoint.records.logs import read_steps_backwards
 from unbroken.checkpoint.records.run import RunRecord
 from unbroken.checkpoint.store import Store
+from unbroken.comm.messages import Shard
 from unbroken.errors import Damaged, Refused, UnbrokenError
 from unbroken.numerics import extra_state
 from unbroken.numerics.state import EXTRA, State
 from unbroken.observe.checked_tensors import read_checked
 from unbroken.observe.history import open_run
 
-FILE_BYTES = 64 << 20  # Limit per file, unless one tensor is larger. One file and one shard are in memory at a time.
+T = TypeVar("T")
+
+FILE_BYTES = 64 << 20  # Limit per file, unless one tensor is larger.
+_THREADS, _BYTES_IN_FLIGHT = 4, 256 << 20
+"""For reading shards, and again for writing files. A larger tensor goes by itself."""
 _TRIES = 5
 SINGLE, INDEX = "model.safetensors", "model.safetensors.index.json"
 EXTRA_STATE, ADAPTERS = "extra_state.safetensors", "adapter_model.safetensors"
@@ -57,7 +66,7 @@ def export(
     step: int | None = None,
     dtype: torch.dtype | None = None,
 ) -> int:
-    """Returns the exported step. An earlier export in `out` is replaced only after the checkpoint was read in full."""
+    """Returns the exported step. An earlier export in `out` is replaced only after all weights were read."""
     store, run = open_run(directory)
     if "://" in out:
         raise Refused(f"OUT must be a folder on this machine, not {out}.")
@@ -162,12 +171,11 @@ def _write(store: Store, run: RunRecord, manifest: Manifest, out: Path, form: Fo
     sync(*(folder.parent for folder in created))
     other_files = form.other_files()
     _refuse_another_run_s(earlier_export(out, other_files), store, manifest)  # Before all the reading.
-    with tempfile.TemporaryDirectory(dir=out, prefix=".export-") as staging:
-        drafts = _Drafts(Path(staging), manifest, out.stat().st_mode & 0o666)
+    with tempfile.TemporaryDirectory(dir=out, prefix=".export-") as staging, ThreadPoolExecutor(_THREADS) as writers:
+        drafts = _Drafts(Path(staging), manifest, out.stat().st_mode & 0o666, writers)
         small_files: dict[str, State] = {ADAPTERS: {}, EXTRA_STATE: {}}
         flattened = tuple(EXTRA + name for name in _flattened(manifest))
-        for shard in manifest.shards:
-            tensors = read_checked(store, shard, run)
+        for tensors in _read_ahead(store, run, [shard for shard in manifest.shards if _is_needed(shard, flattened)]):
             weights = _weights(tensors, manifest, dtype)
             drafts.add_weights(form.weights(weights))
             small_files[ADAPTERS] |= form.adapters(weights)
@@ -176,7 +184,41 @@ def _write(store: Store, run: RunRecord, manifest: Manifest, out: Path, form: Fo
         files = drafts.finish_weights(even_if_empty=not small_files[ADAPTERS])
         files |= {name: drafts.save(tensors) for name, tensors in small_files.items() if tensors}
         files |= {name: drafts.write(data) for name, data in other_files.items()}
+        drafts.wait()
         _replace(out, {out / name: draft for name, draft in files.items()})
+
+
+def _is_needed(shard: Shard, flattened: tuple[str, ...]) -> bool:
+    """False if the shard has only the optimizer's state."""
+    names = (name for tensors in shard.tensors.values() for name in tensors)
+    return any(not name.startswith(EXTRA) or name.startswith(flattened) for name in names)
+
+
+def _read_ahead(store: Store, run: RunRecord, shards: Iterable[Shard]) -> Iterator[State]:
+    reads = _Window[State]()
+    with ThreadPoolExecutor(_THREADS) as readers:
+        for shard in shards:
+            yield from reads.make_room(shard.size)
+            reads.add(readers.submit(read_checked, store, shard, run), shard.size)
+        yield from reads.make_room(math.inf)
+
+
+class _Window(Generic[T]):
+    """Limits the memory of work that runs on other threads."""
+
+    def __init__(self) -> None:
+        self._running: deque[tuple[Future[T], int]] = deque()
+
+    def add(self, future: Future[T], size: int) -> None:
+        self._running.append((future, size))
+
+    def make_room(self, size: float) -> Iterator[T]:
+        """Yields the oldest results, until there is room for `size` bytes more."""
+        while len(self._running) > _THREADS or (self._running and self._bytes() + size > _BYTES_IN_FLIGHT):
+            yield self._running.popleft()[0].result()
+
+    def _bytes(self) -> int:
+        return sum(size for _, size in self._running)
 
 
 def _weights(tensors: State, manifest: Manifest, dtype: torch.dtype | None) -> State:
@@ -192,9 +234,10 @@ def _weights(tensors: State, manifest: Manifest, dtype: torch.dtype | None) -> S
 
 
 class _Drafts:
-    """Writes an export's files into a staging folder."""
+    """Writes an export's files into a staging folder. They are durable after `wait`."""
 
-    def __init__(self, folder: Path, manifest: Manifest, mode: int) -> None:
+    def __init__(self, folder: Path, manifest: Manifest, mode: int, writers: ThreadPoolExecutor) -> None:
+        self._writers, self._writes = writers, _Window[None]()
         self._paths = (folder / str(number) for number in itertools.count())
         self._metadata = {"format": "pt", "step": str(manifest.step), "hash": manifest.hash}
         self._mode = mode
@@ -223,13 +266,24 @@ class _Drafts:
         return files | {INDEX: self.write(json.dumps(index, indent=1, sort_keys=True).encode() + b"\n")}
 
     def save(self, tensors: State) -> Path:
-        safetensors.torch.save_file(tensors, path := next(self._paths), self._metadata)
-        path.chmod(self._mode)  # safetensors makes files readable only by their owner.
+        path, size = next(self._paths), sum(tensor.nbytes for tensor in tensors.values())
+        self.wait(size)
+        self._writes.add(self._writers.submit(self._save_at, path, tensors), size)
         return path
 
     def write(self, data: bytes) -> Path:
         (path := next(self._paths)).write_bytes(data)
+        sync(path)
         return path
+
+    def wait(self, room: float = math.inf) -> None:
+        """Waits until so many more bytes may be in flight, or by default for all files. Raises their errors."""
+        list(self._writes.make_room(room))
+
+    def _save_at(self, path: Path, tensors: State) -> None:
+        safetensors.torch.save_file(tensors, path, self._metadata)
+        path.chmod(self._mode)  # safetensors makes files readable only by their owner.
+        sync(path)
 
     def _save_pending(self) -> None:
         self._saved[self.save(self._pending)] = list(self._pending)
@@ -238,7 +292,6 @@ class _Drafts:
 
 def _replace(out: Path, drafts: Mapping[Path, Path]) -> None:
     """Puts each draft in its place, in order. A crash may leave files missing, but never those of two steps."""
-    sync(*drafts.values())
     earlier = earlier_export(out)
     (out / INDEX).unlink(missing_ok=True)
     for old in earlier:

@@ -5,7 +5,7 @@ report. `Apply`, `Stop` and `Snapshot` always run to their end, so an update is 
 abandoned when their generation ends.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from unbroken.comm import messages as m
 from unbroken.comm import timings
@@ -44,9 +44,10 @@ class Load(Task):
 
 @dataclass(frozen=True, eq=False)
 class Snapshot(Task):
-    """Copy this worker's shards of a checkpoint, to be written in the background."""
+    """Have this worker's shards of a checkpoint written in the background. `Work` describes the fields."""
 
     cannot_write: tuple[str, ...]
+    copy_first: bool = field(default=False, kw_only=True)
 
 
 @dataclass(frozen=True, eq=False)
@@ -295,7 +296,7 @@ class WorkerProtocol:
                 tasks = self._apply((command.decision,) if command.decision else ())
                 self._prepared, self._layout_known_to = None, m.coordinator_of(seq.generation)
                 if command.checkpoint and self._peer.id not in command.cannot_write:
-                    tasks.append(Snapshot(seq, command.cannot_write))
+                    tasks.append(Snapshot(seq, command.cannot_write, copy_first=command.copy_first))
                 if command.learners:
                     tasks.append(SendToLearners(seq, command.learners))
                 if (train := command.compute) or command.evaluate:

@@ -1,7 +1,7 @@
 """The training thread: it runs the tasks that protocol.py derives from the coordinator's commands, one at a time."""
 
 from collections.abc import Generator, Mapping, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 
 from unbroken.checkpoint.held_shards import groups_of
@@ -156,7 +156,8 @@ class Trainer:
         step, self._prepared = self._prepared, None
         if step is None:
             return
-        self.writer.stop_copying()
+        with self.trace("save") if self.writer.reads_the_state else nullcontext():
+            self.writer.stop_copying()
         with suppress(StopIteration):
             step.send(decision)
         number, intervals = decision.result.step, self.trace.take()
@@ -184,7 +185,8 @@ class Trainer:
         self._save(task, writers, memory)
         if len(stage.layout.dp_groups[stage.index]) == 1:  # No replica can outvote it, and a stop has no next step.
             self.spot_checks.settle_updates(kept=True)
-        replica.verify()
+        if task.copy_first:  # Otherwise the next vote does that, and the coordinator checks the shards' hashes.
+            replica.verify()
 
     def _snapshot_without_layout(self, task: SnapshotWithoutLayout) -> None:
         """No plan says how much memory is free, so the copies wait on disk."""
@@ -199,7 +201,7 @@ class Trainer:
         held = self.replica.state_hashes
         states = {name: self.replica.model.layer_states[name].state() for name in writers}
         saved = m.StateHashes(held.step, {name: held.digests[name] for name in writers})
-        self.writer.save(task.seq, saved, groups_of(states, writers, self.transport.me), room)
+        self.writer.save(task.seq, saved, groups_of(states, writers, self.transport.me), room, task.copy_first)
 
     def _load(self, command: m.Assign) -> None:
         """Takes this worker's place in a new layout: fetches its layer states, and connects to its peers."""
