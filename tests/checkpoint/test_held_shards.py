@@ -17,19 +17,20 @@ import torch
 
 from tests.support.checkpoint_runs import assert_exact, start
 from tests.support.fault_trial import Trial, boss, pids, settled
-from tests.support.harness import PATIENCE
+from tests.support.harness import JOBS, PATIENCE
 from tests.support.loopback import network_of
 from tests.support.servers import eventually
 from unbroken.checkpoint import spill
 from unbroken.checkpoint.held_shards import Group, HeldShards
 from unbroken.checkpoint.manifest import attempt_of
-from unbroken.checkpoint.shards import SHARD_BYTES, read_tensors
+from unbroken.checkpoint.shards import SHARD_BYTES, encode, read_tensors
 from unbroken.checkpoint.store import StoreError, open_store
 from unbroken.checkpoint.writer import Writer
 from unbroken.comm.messages import CopyShards, Permit, SequenceNumber, StateHashes, Writing
 from unbroken.comm.sockets import Keys
 from unbroken.comm.transport import Transport
 from unbroken.numerics.state import State
+from unbroken.observe.verify import verify
 from unbroken.worker.courier import Courier
 
 MIB, SEQ = 1 << 20, SequenceNumber(1, 1)
@@ -57,7 +58,7 @@ def next_report(told: "queue.SimpleQueue[Writing]", condition: Callable[[Writing
 
 def test_each_replica_has_the_same_bytes_for_a_shard_as_its_owner() -> None:
     replicas = [HeldShards([Group(states(), place, 3)], room=1 << 30) for place in range(3)]
-    assert [count(held) for held in replicas] == [1, 1, 1], "training waits only for a replica's own share"
+    assert [count(held) for held in replicas] == [1, 1, 1], "a replica begins with its own share"
     for held in replicas:
         held.copy_from_state()
     for index in range(3):
@@ -81,6 +82,36 @@ def test_an_update_does_not_wait_for_a_copy_and_that_copy_is_dropped(monkeypatch
     thawed.set()
     copier.join()
     assert count(held) == 1
+
+
+@pytest.mark.parametrize("room", [0, 1 << 30])
+def test_an_update_waits_for_the_own_share_and_a_copy_that_it_overtakes_is_dropped(
+    room: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def encode_slowly(shard: dict[str, State]) -> object:
+        if threading.current_thread() is copier:
+            copying.set()
+            assert updated.wait(PATIENCE)
+        return encode(shard)
+
+    copying, updated, live = threading.Event(), threading.Event(), states()
+    held = HeldShards([Group(live, 0, 3)], room, spill.Spiller(PATIENCE))
+    monkeypatch.setattr("unbroken.checkpoint.held_shards.encode", encode_slowly)
+    (copier := threading.Thread(target=held.copy_from_state)).start()
+    assert copying.wait(PATIENCE)
+    held.leave_the_state()
+    live["0"]["0.weight"] += 1
+    updated.set()
+    copier.join()
+    payload = held.get(("0", 0))[0]
+    assert (payload if room else spill.read(payload)).endswith(bytes(4 * MIB))
+
+
+def test_a_job_that_changes_its_weights_for_a_moment_still_gets_its_checkpoints(tmp_path: Path) -> None:
+    with start(tmp_path, "--save-every", 2, job=JOBS / "borrowed_weights.py") as run:
+        run.wait_for("saved")
+    assert sum("do not hold the agreed state" in warning["message"] for warning in run.all("warning")) <= 1
+    assert verify(str(tmp_path)).ok
 
 
 def test_copies_leave_room_on_the_disk(monkeypatch: pytest.MonkeyPatch) -> None:

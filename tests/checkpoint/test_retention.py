@@ -9,12 +9,16 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from tests.checkpoint.test_in_doubt import Storage
-from tests.checkpoint.test_timelines import save, seq
+from tests.checkpoint.test_timelines import clean, go_back, save, seq
+from tests.checkpoint.test_timelines import start as timeline_start
 from tests.simulation.store import Files
 from tests.simulation.test_findings import CoordinatorHarness
+from tests.support.checkpoint_runs import assert_exact
 from tests.support.checkpoint_runs import run as run_job
 from tests.support.harness import PATIENCE
-from unbroken.checkpoint.catalog import saved_steps
+from unbroken.checkpoint import ledger
+from unbroken.checkpoint.attempts import remember_keep
+from unbroken.checkpoint.catalog import read_checkpoint, saved_steps
 from unbroken.checkpoint.retention import reserve_for, safe_for, to_keep
 from unbroken.checkpoint.store import open_store
 from unbroken.comm.messages import HostChecks, OpenChecks
@@ -147,3 +151,25 @@ def test_a_store_that_stays_full_keeps_one_fewer_unless_the_run_was_told_how_man
     storage.thread.make_room()
     storage.thread.close(PATIENCE)
     assert saved_steps(files) == ([1, 2, 3, 4] if told else [2, 3, 4])
+
+
+def test_keep_every_saves_each_nth_step_for_good_and_is_remembered(tmp_path: Path) -> None:
+    store = open_store(str(tmp_path))
+    run_job(tmp_path, "--save-every", 1, "--keep-every", 7, "--workers", 2, steps=30)
+    assert {7, 14, 21, 28} <= set(saved_steps(store)) and len(saved_steps(store)) == 4 + KEPT
+    run_job(tmp_path, "--save-every", "1h", steps=45)
+    assert saved_steps(store)[-3:] == [35, 42, 45]
+    run_job(tmp_path, "--save-every", 5, "--keep-every", 0, steps=62)
+    assert [save.step for save in ledger.read(store).checkpoints if save.is_permanent] == [7, 14, 21, 28, 35, 42]
+    assert_exact(tmp_path, tmp_path)
+
+
+def test_a_permanent_checkpoint_that_is_set_aside_stays_until_the_run_has_saved_as_far() -> None:
+    remember_keep(files := Files(), None, every=2)
+    save(files, 0, *range(1, 14))
+    go_back(files, timeline_start(1, 2))
+    save(files, 1, 3, 4)
+    clean(files)
+    state = ledger.read(files)
+    assert state.saved_steps == [1, 2, 3, 4] and [one.step for one in state.set_aside] == [6, 8, 10, 11, 12, 13]
+    assert all(read_checkpoint(files, one) for one in (*state.checkpoints, *state.set_aside))

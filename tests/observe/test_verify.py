@@ -285,7 +285,7 @@ def export_refuses_a_changed_type_and_an_empty_manifest(honest: Path, tmp_path: 
 def export_gives_up_on_a_run_that_outpaces_it(honest: Path, out: Path) -> None:
     warnings: list[str] = []
     with pytest.MonkeyPatch.context() as patch, pytest.raises(Refused, match="--keep-saves"):
-        patch.setattr(export, "read_checked", Mock(side_effect=[Damaged("The shard is missing.")] * 20))
+        patch.setattr(export, "read_checked", Mock(side_effect=[Damaged("The shard is missing.")] * 100))
         patch.setattr(export, "is_kept", lambda *_: False)
         export.export(str(honest / "run"), str(out), warn=warnings.append)
     assert len(warnings) == 4

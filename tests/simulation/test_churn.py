@@ -1,6 +1,7 @@
 """A checkpoint outlives its writers and its coordinator. In these simulated runs, each worker's uploads are slow."""
 
 from collections.abc import Callable
+from functools import partial
 from itertools import pairwise
 from typing import Any
 
@@ -16,6 +17,7 @@ from unbroken.checkpoint import catalog, shards
 from unbroken.checkpoint.held_shards import HeldShards
 from unbroken.comm.settings import KEPT, Cadence
 from unbroken.coordinator.checkpointing import Checkpointing
+from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.effects import Send
 from unbroken.plan.layout import LayoutConfig
 
@@ -148,3 +150,17 @@ def test_a_spared_writer_counts_as_able_again_before_the_checkpoint_ends(seed: i
     heal()
     run.wait(DEADLINE)
     assert not checkpointing.unable and not run.events(events.Saved) and run.first_manifest_paths()
+
+
+def test_every_nth_step_is_saved_although_a_writer_or_the_coordinator_dies_each_time(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("tests.simulation.coordinator.CoordinatorConfig", partial(CoordinatorConfig, keep_every=5))
+    script = Script(scenario((0, 1, 1, 1), Shape(4, False, 6), LayoutConfig(2, 2), cadence=Cadence(2)), seed)
+    script.declare("kill_worker", "kill_coordinator", "slow_store")
+    script.run.storage.latency = 0.3
+    for step in range(5, 30, 5):
+        script.until_event(events.Stepped, step=step)
+        (script.leader if step % 10 else script.world.random.choice(script.dp_groups())[0]).kill()
+    script.finish()
+    assert {saved.step for saved in script.events(events.Saved)} >= set(range(5, 31, 5))

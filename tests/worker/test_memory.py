@@ -91,7 +91,7 @@ def test_a_new_cut_is_made_within_the_memory(tmp_path: Path) -> None:
 
 def save(writer: Writer, states: dict[str, State], room: int, number: int = 1) -> None:
     """Starts a checkpoint of step 1, which this writer has to itself."""
-    writer.save(SequenceNumber(1, number), StateHashes(1), [Group(states)], room)
+    writer.save(SequenceNumber(1, number), StateHashes(1), [Group(states)], room, copy_first=True)
 
 
 def permit_next(writer: Writer, writing: Writing) -> bool:

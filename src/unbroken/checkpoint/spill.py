@@ -22,26 +22,27 @@ Payload = Data | IO[bytes]
 MIN_BYTES = 64 << 10  # A smaller shard is not worth a file.
 
 
-class Spiller(threading.local):
-    """Moves shards to the local disk. Each calling thread waits at most `timeout` seconds for a disk that hangs."""
+class Spiller:
+    """Moves shards to the local disk. A caller waits at most `timeout` seconds for a disk that hangs."""
 
     def __init__(self, timeout: float) -> None:
         self._timeout = timeout
-        self._writing = threading.Thread()
+        self._hung = threading.Thread()
 
     def spill(self, parts: Sequence[Any]) -> Payload:
         """Returns a file, or the bytes if the disk is full or hangs: exceeding --memory beats losing a checkpoint."""
-        if sum(map(len, parts)) < MIN_BYTES or self._writing.is_alive():
+        if sum(map(len, parts)) < MIN_BYTES or self._hung.is_alive():
             return join(parts)
         news = queue.SimpleQueue[IO[bytes] | bool]()
-        self._writing = threading.Thread(target=_write_and_report, args=(parts, news), name="spill", daemon=True)
-        self._writing.start()
+        writing = threading.Thread(target=_write_and_report, args=(parts, news), name="spill", daemon=True)
+        writing.start()
         with suppress(queue.Empty):
             while (latest := news.get(timeout=self._timeout)) is True:
                 pass
-            self._writing.join()
+            writing.join()
             if latest is not False:
                 return latest
+        self._hung = writing
         return join(parts)
 
 

@@ -127,6 +127,8 @@ def _verify(args: Namespace) -> int:
 
 
 def _export(args: Namespace) -> int:
+    if os.path.isdir("/sys/kernel/mm/transparent_hugepage"):  # Page faults would be a third of an export's time.
+        os.environ.setdefault("THP_MEM_ALLOC_ENABLE", "1")
     import torch
 
     dtype = None if args.dtype == "same" else getattr(torch, args.dtype)
