@@ -78,6 +78,11 @@ class HeldShards:
             return tuple(Holding(group, share.start, len(share), bytes(self._marks[group])) for group, share in own)
 
     @property
+    def is_large(self) -> bool:
+        """Whether copies cost enough to be worth avoiding."""
+        return self._state_bytes > SHARD_BYTES
+
+    @property
     def has_own_left(self) -> bool:
         """Whether some of this worker's own share is still to be uploaded."""
         with self._lock:
