@@ -185,6 +185,11 @@ class HeldShards:
     def reads_the_state(self) -> bool:
         return bool(self._uncopied or self._live)
 
+    @property
+    def may_hold_more(self) -> bool:
+        """The own share counts as held from the start."""
+        return bool(self._uncopied)
+
     def copy_from_state(self) -> None:
         """Runs in the background, until all shards are copied, the disk has no room, or the state is to change."""
         with suppress(OSError, MemoryError, RuntimeError):  # PyTorch reports a lack of memory as the last.
