@@ -248,7 +248,7 @@ def test_a_seed_gives_one_transcript_whatever_the_order_of_sets() -> None:
 
 
 _TRIED_FIRST = {
-    "uploads to an aborted checkpoint are not awaited": 1204,
+    "uploads to an aborted checkpoint are not awaited": 108,
     "new quotas ignore the memory for repairs": 13235,
     "keepers of two generations mixed": 253,
     "a quiesce cuts an offload short": 4343,
