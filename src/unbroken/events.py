@@ -55,6 +55,17 @@ class Forked(_Event, frozen=True, tag="forked"):
     run: str  # The parent's id.
     step: int
     hash: str
+    position: int = 0  # How many examples the parent had used.
+    skipped_examples: int = 0  # Those at the positions that follow.
+    weights_only: bool = False
+
+    def describe(self) -> str:
+        text = f"{'the weights of ' * self.weights_only}{self.parent}@{self.step} (run {self.run})"
+        if self.skipped_examples:
+            text += (
+                f", skipping the examples at positions {self.position} to {self.position + self.skipped_examples - 1}"
+            )
+        return text
 
 
 class LaidOut(_Event, frozen=True, tag="layout", omit_defaults=False):

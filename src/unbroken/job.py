@@ -7,10 +7,12 @@ import os
 import sys
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from numbers import Integral, Real
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from unbroken.batch_sizes import batch_sizes
 from unbroken.errors import Refused, user_traceback
 from unbroken.job_arguments import arguments_for, split_settings
 
@@ -46,8 +48,10 @@ class Job:
         called for each layer and each tied weight, and cannot read the values of the others' parameters. A parameter
         that got no gradient is skipped, as in PyTorch.
         Example: `lambda named: torch.optim.AdamW([p for _, p in named], lr=1e-3)`
-    global_batch: int
+    global_batch: int, or `(step) -> int`
         Examples per optimizer step, over all workers together. It does not change when workers join or fail.
+        A function gets the number of steps applied so far (0 at first), and must not depend on `steps`.
+        Example: `lambda step: min(32 * (1 + step // 100), 256)`
     micro_batch: int
         Examples per forward and backward pass. A step's last micro-batch may be shorter. Changing it changes rounding.
     steps: int
@@ -96,7 +100,7 @@ class Job:
     dataset: Any
     loss: Callable[[Any, Any], tuple[Tensor, Tensor | int | float]]
     optimizer: Callable[[list[tuple[str, nn.Parameter]]], Optimizer | list[Optimizer]]
-    global_batch: int
+    global_batch: int | Callable[[int], int]
     micro_batch: int
     steps: int
     learning_rate: Callable[[int], float] | None = None
@@ -118,11 +122,19 @@ class Job:
             raise _invalid("eval_dataset and eval_every go together, so set both or neither")
         self._check_numbers()
         self._check_functions()
+        _ = self.batch_sizes  # So that a function's errors are those of loading the job.
         self._check_ties()
         self._check_paths()
         _check_dataset(self.dataset, "dataset", "the data set")
         if self.eval_dataset is not None:
             _check_dataset(self.eval_dataset, "eval_dataset", "the held-out set")
+
+    @cached_property
+    def batch_sizes(self) -> list[tuple[int, int]]:
+        """Each size that `global_batch` takes, with its number of steps."""
+        if callable(self.global_batch):
+            return batch_sizes(self.global_batch, self.steps)
+        return [(self.global_batch, self.steps)]
 
     def _check_numbers(self) -> None:
         for name in ("global_batch", "micro_batch", "steps", "seed", "clip_norm", "eval_every"):
@@ -130,6 +142,8 @@ class Job:
             if isinstance(value, Real) and not isinstance(value, bool):  # Messages cannot carry NumPy's scalars.
                 object.__setattr__(self, name, int(value) if isinstance(value, Integral) else float(value))
         for name in ("global_batch", "micro_batch", "steps", *["eval_every"] * (self.eval_every is not None)):
+            if name == "global_batch" and callable(self.global_batch):
+                continue
             if type(value := getattr(self, name)) is not int or value <= 0:
                 raise _invalid(f"{name} must be a positive integer, not {value!r}")
         if type(self.seed) is not int or not -(2**63) <= self.seed < 2**64:

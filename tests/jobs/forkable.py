@@ -89,6 +89,8 @@ def job(
     first_changed: int = 64,
     size: int = 64,
     eval_every: int | None = None,
+    batches: tuple[int, ...] = (),
+    left_out: int = 0,
     fields: dict[str, Any] | None = None,
 ) -> Job:
     first_rate, first_decay = (RATE, DECAY) if schedule in ("switch", "lambda") else (rate, decay)
@@ -118,11 +120,12 @@ def job(
         "halving": lambda made: lr_scheduler.StepLR(made, 2, 0.5),
         "cycle": lambda made: lr_scheduler.OneCycleLR(made, rate, total_steps=8),
     }
-    usual = {"global_batch": BATCH, "micro_batch": 2, "shuffle": False}
+    batch = (lambda step: batches[min(step, len(batches) - 1)]) if batches else BATCH
+    usual = {"global_batch": batch, "micro_batch": 2, "shuffle": False}
     return Job(
         layers=[partial(nn.Linear, 4, 4), partial(block, width, frozen, dropout), partial(nn.Linear, 4, 4)],
         tied=[[(0, "weight"), (2, "weight")]],
-        dataset=examples(first_changed, size),
+        dataset=[*(data := examples(first_changed, size))[:16], *data[16 + left_out :]],
         loss=lambda output, target: ((output - target).square().clamp(max=cap).sum(), len(target)),
         optimizer=make,
         lr_scheduler=schedulers.get(schedule),

@@ -1,5 +1,6 @@
 """The stages of an agent's start that concern the job: the preflight, and the comparison with the run in --dir."""
 
+import dataclasses
 import time
 from contextlib import suppress
 from dataclasses import dataclass
@@ -20,6 +21,7 @@ from unbroken.agent.fork_client import (
 )
 from unbroken.agent.host import Host
 from unbroken.agent.init_from import start as init_from
+from unbroken.agent.init_from.forked_job import for_run, has_own_optimizer
 from unbroken.agent.spot_checks.source_snapshot import read_sources
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.origin import Origin
@@ -86,6 +88,15 @@ def match_run(host: Host, preflight: PreflightResult) -> RunRecord:
     )
     host.use_only_run(run.id)
     return run
+
+
+def for_the_run(job: CheckedJob, run: RunRecord, directory: str) -> CheckedJob:
+    """With what a fork takes from its parent."""
+    of_checker = for_run(job.checker.preflight, run, directory)
+    if not has_own_optimizer(of_checker):  # Its samples then have all that it needs.
+        of_checker = replace(of_checker, initial_weights=None)
+    checker = replace(job.checker, preflight=of_checker)
+    return dataclasses.replace(job, preflight=for_run(job.preflight, run, directory), checker=checker)
 
 
 def _copy_parent_s_checkpoint(host: Host, preflight: PreflightResult, flag: InitFrom) -> Origin | None:

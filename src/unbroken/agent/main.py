@@ -71,6 +71,7 @@ def run_agent(
         host.retry(partial(_deliver_findings_unless_etcd_is_away, host))
         host.retry(partial(resuming.check_from_save, host))
         run = host.retry(partial(job_checks.match_run, host, job.preflight))
+        job = job_checks.for_the_run(job, run, settings.directory)
         preflight = host.retry(partial(job_checks.agree_with_other_hosts, host, job.preflight))
         announcer = resuming.Announcer(host, preflight.profile.steps, dashboard, settings.from_save)
 

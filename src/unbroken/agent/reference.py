@@ -12,6 +12,7 @@ from unbroken.agent import older_runs
 from unbroken.agent.fork_server import warm_up
 from unbroken.agent.init_from import start as init_from
 from unbroken.agent.init_from.copying import copy_checkpoint
+from unbroken.agent.init_from.forked_job import as_forked, for_run
 from unbroken.agent.memory_limit import memory_share
 from unbroken.agent.preflight_runner.runner import open_profiled, preflight
 from unbroken.agent.preflight_runner.subprocesses import NoAnswer, in_child
@@ -65,7 +66,7 @@ def reference(
         copy = partial(copy_checkpoint, job, preflight, directory, _STORE_DEADLINE)
         register = partial(register_run, store, preflight, True, None)
         run = init_from.open_or_begin(fork_of, store, directory, preflight, copy, register)
-        store = open_registered(directory, run.id)
+        store, job = open_registered(directory, run.id), as_forked(job, for_run(preflight, run, directory))
         if catalog.newest_step(store) > job.steps:
             raise Refused(f"{directory} holds a checkpoint beyond the job's {job.steps} steps. Use another --dir.")
         update_run_record(store, preflight)

@@ -16,7 +16,7 @@ class Origin(msgspec.Struct, frozen=True):
     hash: str
     """Of the weights, as in the parent's `step` event."""
     position: int
-    """How many examples the parent had used."""
+    """How many examples the parent had used. 0 if the fork takes only the weights."""
     time: float
     parts: tuple[str, ...]
     """The paths of the files that list the copy's shards: see agent/init_from/parts.py."""
@@ -24,6 +24,11 @@ class Origin(msgspec.Struct, frozen=True):
     """The parent's own origin, if that is a fork too."""
     timeline: int = 0
     """That of the parent which wrote the checkpoint."""
+    skipped: int = 0
+    """--skip-examples."""
+    offset: int = 0
+    """`DataOrder.offset`, by which the fork's first step follows the skipped examples."""
+    weights_only: bool = False
 
     def __str__(self) -> str:
         return f"{self.directory}@{self.step} (run {self.run})"

@@ -91,7 +91,7 @@ def _status_rows(report: "StatusReport") -> Iterator[tuple[str, str]]:
         yield "eval loss", f"{format_loss(evaluated.loss)} at step {evaluated.step}"
     yield "checkpoint", f"step {report.saved}" if report.saved else "none yet"
     for fork in reversed(report.lineage):
-        yield "fork of", f"{fork.parent}@{fork.step} (run {fork.run})"
+        yield "fork of", fork.describe()
     if report.live and report.etcd:
         yield "etcd", report.etcd
     if report.live and report.relays:

@@ -21,6 +21,8 @@ from unbroken.comm.settings import InitFrom
 from unbroken.errors import MustStartAgain, Refused
 from unbroken.numerics.job_file import JobFile
 
+_MOST_SKIPPED = 10**15
+
 
 def register(add_command: AddCommand) -> None:
     run = add_command("run", _run, "Train on this machine. Run the same command again to resume.")
@@ -31,6 +33,8 @@ def register(add_command: AddCommand) -> None:
         flags.add_output_flags(parser)
         about = "begin as a fork of another run's checkpoint, by default its newest; may stay on the line"
         parser.option("--init-from DIR[@STEP]", _checkpoint_of_a_run, about, unset="begin at step 0")
+        parser.option("--skip-examples N", _count_of_examples, "move a fork's position in the data on", unset="none")
+        parser.switch("--weights-only", "let a fork take only the weights, and begin at step 0")
         parser.switch("--changed-layers", "let a fork's layers have other code or settings than its parent's")
     for parser in (run, join):
         flags.add_host_flags(parser)
@@ -57,8 +61,16 @@ def _checkpoint_of_a_run(text: str) -> InitFrom:
     return InitFrom(place, at_least(0)(step) if has_step else None)
 
 
+def _count_of_examples(text: str) -> int:
+    if (count := at_least(0)(text)) > _MOST_SKIPPED:
+        raise ArgumentTypeError(f"{text} is more than {_MOST_SKIPPED}")
+    return count
+
+
 def _with_fork_flags(args: Namespace) -> InitFrom | None:
-    given = {name: value for name in ("changed_layers",) if (value := getattr(args, name))}
+    given = {
+        name: value for name in ("changed_layers", "skip_examples", "weights_only") if (value := getattr(args, name))
+    }
     if given and not args.init_from:
         raise Refused(f"--{min(given).replace('_', '-')} is for a fork. Add --init-from DIR, and give a new --dir.")
     return replace(args.init_from, **given) if args.init_from else None

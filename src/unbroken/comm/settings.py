@@ -34,6 +34,8 @@ class InitFrom(msgspec.Struct, frozen=True):
     step: int | None = None
     """None for the newest checkpoint."""
     changed_layers: bool = False
+    skip_examples: int = 0
+    weights_only: bool = False
 
     def __str__(self) -> str:
         return self.directory if self.step is None else f"{self.directory}@{self.step}"

@@ -48,7 +48,8 @@ def plan_repair(
     if both_ways and not can_run_both_ways(batches, min(map(len, dp_groups))):
         return None
     routes, done, seconds_left = [], [], dict.fromkeys(survivors, 0.0)
-    for index, (chunk, route) in enumerate(zip(layout.chunks, layout.routes(), strict=True)):
+    size = profile.order.micro_batches_of(step)
+    for index, (chunk, route) in enumerate(zip(layout.chunks, layout.routes(size), strict=True)):
         owners, passes = list(route), bytearray(len(route))  # For each micro-batch: its worker, and its passes done.
         for worker in resuming.keys() & dp_groups[chunk.stage]:
             for finished in (finished for finished in resuming[worker].done if finished.chunk == index):
@@ -69,7 +70,7 @@ def plan_repair(
         _reassign_lost(owners, opposite if both_ways else None, dp_groups[chunk.stage], seconds, seconds_left, speeds)
     total_speed = sum(speeds[worker] for worker in survivors)
     longest = max(seconds_left.values()) / _RESTART_OVERHEAD
-    if longest > batches * sum(layer.seconds for layer in profile.layers) / total_speed and longest > restart_seconds():
+    if longest > size * sum(layer.seconds for layer in profile.layers) / total_speed and longest > restart_seconds():
         return None
     ranks = {worker: rank for dp_group in dp_groups for rank, worker in enumerate(dp_group)}
     quotas = tuple(balance_quotas(batches, [speeds[w] for w in dp_group], both_ways) for dp_group in dp_groups)

@@ -72,14 +72,14 @@ class ParameterView:
         self.amax = fixed_point.NO_GRADIENT
         """The largest amax exponent among all replicas. Like `norm`, it is set by `Bucket.settle`."""
         self.norm = 0.0
-        self._contributions, self._older_bits = contributions, older_bits
+        self.contributions, self._older_bits = contributions, older_bits
         self._sampled = 0
         self._rounded_away: list[Tensor] = []
         """The places of those sampled elements that were rounded to 0."""
 
     @property
     def shift(self) -> int:
-        return fixed_point.shift(self.scale, self._contributions)
+        return fixed_point.shift(self.scale, self.contributions)
 
     def clear(self, rescale: bool) -> None:
         """Picks the scale for a step. With `rescale`, a scale that did not fit moves to the amax exponent it missed."""
@@ -120,7 +120,7 @@ class ParameterView:
         if not self._rounded_away or not fixed_point.fits(self.scale, self.amax):
             return 0.0
         totals = self.sum.total_values[torch.cat(self._rounded_away)]
-        share = int((totals.abs() <= self._contributions).sum()) / self._sampled
+        share = int((totals.abs() <= self.contributions).sum()) / self._sampled
         return share if share >= _MANY_LOST else 0.0
 
     def copy_of_totals(self) -> Tensor:
@@ -167,7 +167,12 @@ class Bucket:
             )
             for (one, uses), elements, totals in pieces
         ]
-        self._device = device
+        self._device, self._uses = device, [uses for _, uses in trainables]
+
+    def expect(self, micro_batches: int) -> None:
+        """For a step of another size. Call it before `clear`."""
+        for view, uses in zip(self.views, self._uses, strict=True):
+            view.contributions = micro_batches * uses
 
     def clear(self, rescale: bool) -> None:
         self.elements.zero_()

@@ -1,5 +1,10 @@
 """Which examples each step takes: a function of the seed and the step, so there is no loader state."""
 
+import math
+from bisect import bisect_left
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
 import msgspec
 
 from unbroken.numerics.digests import keyed
@@ -7,23 +12,53 @@ from unbroken.numerics.digests import keyed
 _ROUNDS = 6
 
 
-class DataOrder(msgspec.Struct, frozen=True):
+class Stretch(NamedTuple):
+    """Consecutive steps with one size of batch."""
+
+    last_step: int
+    batch: int
+    total: int
+    """The examples of all steps up to its last."""
+
+
+class DataOrder(msgspec.Struct, frozen=True, omit_defaults=True):
     """The order of a data set of `size` examples. A *position* counts examples from the start, across epochs."""
 
     size: int
     global_batch: int
+    """That of the largest step. Layouts are planned for it."""
     micro_batch: int
     seed: int
     shuffle: bool
+    ramp: tuple[Stretch, ...] = ()
+    """Set if the job's `global_batch` is a function."""
+    offset: int = 0
+    """What a fork adds to all positions, to go on from its parent's."""
 
     @property
     def micro_batches(self) -> int:
+        """In the largest step."""
         return -(-self.global_batch // self.micro_batch)
 
+    def micro_batches_of(self, step: int) -> int:
+        return -(-len(self.positions_of(step)) // self.micro_batch)
+
+    def position_after(self, step: int) -> int:
+        if not self.ramp:
+            return self.offset + step * self.global_batch
+        stretch = self.ramp[bisect_left(self.ramp, (step,), hi=len(self.ramp) - 1)]
+        return self.offset + stretch.total + (step - stretch.last_step) * stretch.batch
+
+    def positions_of(self, step: int) -> range:
+        """The first step is 1."""
+        return range(self.position_after(step - 1), self.position_after(step))
+
     def positions(self, step: int, micro_batch: int) -> range:
-        """The positions of a micro-batch's examples. The first step is 1."""
-        start = (step - 1) * self.global_batch + micro_batch * self.micro_batch
-        return range(start, min(start + self.micro_batch, step * self.global_batch))
+        return self.positions_of(step)[micro_batch * self.micro_batch : (micro_batch + 1) * self.micro_batch]
+
+    def all_micro_batches(self, steps: range) -> Iterator[tuple[int, int]]:
+        """Each as its step and its number within that."""
+        return ((step, number) for step in steps for number in range(self.micro_batches_of(step)))
 
     def example(self, position: int) -> int:
         """The data set's index at a position."""
@@ -31,7 +66,7 @@ class DataOrder(msgspec.Struct, frozen=True):
         return self._permute(offset, epoch) if self.shuffle else offset
 
     def examples(self, step: int) -> tuple[int, ...]:
-        return tuple(map(self.example, range((step - 1) * self.global_batch, step * self.global_batch)))
+        return tuple(map(self.example, self.positions_of(step)))
 
     def _permute(self, index: int, epoch: int) -> int:
         # A Feistel network permutes a power of four. Applied until the result is in range, it permutes the range.
@@ -44,6 +79,27 @@ class DataOrder(msgspec.Struct, frozen=True):
             index = left << half | right
             if index < self.size:
                 return index
+
+
+def ramp_of(sizes: Iterable[tuple[int, int]]) -> tuple[Stretch, ...]:
+    """`sizes` has each size of batch with its number of steps."""
+    ramp, step, total = [], 0, 0
+    for batch, steps in sizes:
+        step, total = step + steps, total + steps * batch
+        ramp.append(Stretch(step, batch, total))
+    return tuple(ramp)
+
+
+def first_step_of_another_size(one: DataOrder, other: DataOrder) -> int | None:
+    """Among the steps that both know. A ramp is known only up to its job's `steps`."""
+    known = min((order.ramp[-1].last_step for order in (one, other) if order.ramp), default=1)
+    starts = sorted({1, *(stretch.last_step + 1 for stretch in (*one.ramp, *other.ramp) if stretch.last_step < known)})
+    return next((step for step in starts if len(one.positions_of(step)) != len(other.positions_of(step))), None)
+
+
+def longer_of(one: DataOrder, other: DataOrder) -> DataOrder:
+    """The one that knows the sizes of more steps."""
+    return max(one, other, key=lambda order: order.ramp[-1].last_step if order.ramp else math.inf)
 
 
 class HeldOut(msgspec.Struct, frozen=True):

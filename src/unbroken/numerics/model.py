@@ -3,20 +3,22 @@
 from array import array
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager, nullcontext
-from functools import cached_property
+from functools import cached_property, partial
 
 import torch
 from torch import Tensor, nn
 from torch.optim import SparseAdam
 
+from unbroken.device.host import overwrite
 from unbroken.device.interface import Device, default_device
 from unbroken.errors import CallRaised, Refused
 from unbroken.job import Job
 from unbroken.numerics.batch_hashes import batch_hash
 from unbroken.numerics.calls import Calls
-from unbroken.numerics.data_order import DataOrder
+from unbroken.numerics.data_order import DataOrder, ramp_of
 from unbroken.numerics.digests import Digests
 from unbroken.numerics.extra_state import ExtraState
+from unbroken.numerics.fork_start import fork_start_of
 from unbroken.numerics.input_use import InputUses
 from unbroken.numerics.layer_state import LayerState, Trainable, hash_states
 from unbroken.numerics.names import BUILDING, describe_state, layer_name
@@ -37,7 +39,9 @@ def tie_names(job: Job) -> dict[tuple[int, str], str]:
 
 
 def data_order(job: Job) -> DataOrder:
-    return DataOrder(len(job.dataset), job.global_batch, job.micro_batch, job.seed, bool(job.shuffle))
+    largest, ramp = max(job.batch_sizes)[0], ramp_of(job.batch_sizes) if callable(job.global_batch) else ()
+    size, shuffle = len(job.dataset), bool(job.shuffle)
+    return DataOrder(size, largest, job.micro_batch, job.seed, shuffle, ramp, fork_start_of(job).offset)
 
 
 class Model:
@@ -101,7 +105,7 @@ class Model:
 
     def build(self, index: int, at_start: bool) -> None:
         """Adds a layer as it is before step 1. A tied weight that is already held is reset only if `at_start`."""
-        module = self.new_module(index)
+        module = self._initial_module(index, at_start)
         restart_variant_count()
         self.evaluated_at.pop(index, None)
         shared: set[Tensor] = set()
@@ -179,6 +183,25 @@ class Model:
                 parameter.data = parameter.data.clone()
         return module.to(self.device.torch_device)
 
+    def _initial_module(self, index: int, at_start: bool) -> nn.Module:
+        """With the weights of --weights-only. They precede the optimizer, which may copy them."""
+        module, start = self.new_module(index), fork_start_of(self.job)
+        if start.read_weights and (at_start or start.every_build):
+            ties = {module.get_parameter(name): tie for (layer, name), tie in self._ties.items() if layer == index}
+            saved = start.read_weights({str(index), *ties.values()}, partial(self._still_building, index))
+            for name, parameter in module.named_parameters(prefix=str(index)):
+                overwrite(parameter.data, saved[ties.get(parameter, name)])
+            for name, buffer in _buffers(module, index).items():
+                overwrite(buffer, saved[name])
+            extra_state = ExtraState(module, index, self.calls, self.device.torch_device)
+            extra_state.load(extra_state.state() | saved)
+        return module
+
+    def _still_building(self, index: int) -> None:
+        """Shows that this worker has not stalled, and lets a new command interrupt it."""
+        with self.calls(f"{BUILDING} layer {index}", "at set-up"):
+            pass
+
     def _share(self, module: nn.Module, index: int, name: str, tie: str, overwrite: bool) -> nn.Parameter:
         """Puts the tied weight in the place of the one that the builder made, and returns it."""
         try:
@@ -210,7 +233,7 @@ class Model:
         """An optimizer may keep the initial value as a constant, as L2-SP does, which no later load would correct."""
         first, _, name = tie.partition(".")
         if int(first) != built_in:
-            initial = dict(self.new_module(int(first)).named_parameters(remove_duplicate=False)).get(name)
+            initial = dict(self._initial_module(int(first), False).named_parameters(remove_duplicate=False)).get(name)
             if initial is not None and initial.shape == weight.shape:  # If not, the preflight refuses the job.
                 weight.data.copy_(initial.data)
                 self._add_tie(tie, weight)

@@ -4,7 +4,6 @@ from collections.abc import Iterator
 
 from unbroken.errors import JobFailed
 from unbroken.numerics.accumulator import Bucket
-from unbroken.numerics.batches import data_order
 from unbroken.numerics.digests import Digests
 from unbroken.numerics.evaluation import Evaluation
 from unbroken.numerics.model import Model
@@ -25,7 +24,7 @@ def train(
 ) -> Iterator[tuple[Step, dict[str, Digests], dict[str, Digests], StepResult]]:
     """Trains the whole model. After each update, yields the step, the hashes before and after it, and its result."""
     build_whole(model)
-    bucket = Bucket(list(model.layer_states.values()), data_order(model.job).micro_batches, model.device)
+    bucket = Bucket(list(model.layer_states.values()), model.order.micro_batches, model.device)
     after = model.digests()
     for number in range(from_step + 1, model.job.steps + 1):
         step, result = _compute(model, bucket, number)
@@ -40,7 +39,7 @@ def _compute(model: Model, bucket: Bucket, number: int) -> tuple[Step, StepResul
     layers = range(len(model.job.layers))
     for rescale in (False, True):
         step = Step(model, [bucket], number, rescale)
-        for micro_batch in range(data_order(model.job).micro_batches):
+        for micro_batch in range(model.order.micro_batches_of(number)):
             step.forward(layers, micro_batch)
             step.backward(layers, micro_batch)
         bucket.settle(bucket.local_amaxes())

@@ -81,9 +81,9 @@ class EvidenceCheck:
 
     def witnessed(self) -> int:
         """The number of steps for which the workers logged every layer state and every micro-batch."""
-        names, batches = set(self._run.layer_states), self._run.job.order.micro_batches
+        names, batches = set(self._run.layer_states), self._run.job.order.micro_batches_of
         return sum(
-            self.after[step].keys() == names and len(self._losses[step]) == len(self._loaded[step]) == batches
+            self.after[step].keys() == names and len(self._losses[step]) == len(self._loaded[step]) == batches(step)
             for step in self._steps
         )
 
@@ -144,7 +144,7 @@ class EvidenceCheck:
         after, losses = self.after[report.step], self._losses[report.step].values()
         if after.keys() >= set(self._run.layer_states) and model_hash(after) != report.hash:
             yield Promise.REPLICAS, f"the hash reported for step {report.step} does not match the workers' weights"
-        if len(losses) >= self._run.job.order.micro_batches:
+        if len(losses) >= self._run.job.order.micro_batches_of(report.step):
             loss, count = totals(losses)
             if (loss / (count or 1.0), count) != (report.loss, report.count):
                 yield Promise.EXACT, f"the loss reported for step {report.step} is not what the workers computed"

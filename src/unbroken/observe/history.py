@@ -55,7 +55,7 @@ def terms_with_examples(store: Store, run: RunRecord) -> list[list[Event]]:
 
     def completed(event: Event) -> Event:
         if isinstance(event, Stepped) and event.examples is None:
-            return msgspec.structs.replace(event, examples=run.job.order.examples(event.step))
+            return msgspec.structs.replace(event, examples=run.order.examples(event.step))
         return event
 
     return [list(map(completed, term)) for term in read_terms(store)]
@@ -64,7 +64,10 @@ def terms_with_examples(store: Store, run: RunRecord) -> list[list[Event]]:
 def lineage(run: RunRecord) -> tuple[Forked, ...]:
     """The forks that led to this run, oldest first."""
     origins = reversed(list(run.origin.lineage())) if run.origin else ()
-    return tuple(Forked(one.time, one.directory, one.run, one.step, one.hash) for one in origins)
+    return tuple(
+        Forked(one.time, one.directory, one.run, one.step, one.hash, one.position, one.skipped, one.weights_only)
+        for one in origins
+    )
 
 
 def history(directory: str, examples: bool) -> Iterator[Event]:

@@ -75,7 +75,7 @@ def check_examples(steps: Mapping[int, Stepped], order: DataOrder) -> Iterator[F
         examples = steps[step].examples or ()
         if examples != order.examples(step):
             yield Promise.EXACT, f"step {step} did not use the examples that the job's order gives it"
-        for position, index in enumerate(examples, (step - 1) * order.global_batch):
+        for position, index in enumerate(examples, order.position_after(step - 1)):
             if position // order.size != epoch:
                 epoch, used = position // order.size, set()
             if index in used or not 0 <= index < order.size:

@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 
 from unbroken.agent import older_runs
+from unbroken.agent.init_from.forked_job import as_forked, for_run
 from unbroken.agent.preflight_runner.batch_reader import BatchReader
 from unbroken.agent.preflight_runner.recorded_inputs import InputCheck
 from unbroken.agent.reference import load_checkpoint, preflight_in_child
@@ -25,7 +26,7 @@ from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.numerics.reference import build_whole, train
 from unbroken.numerics.step import Step
 from unbroken.observe import history_checks
-from unbroken.observe.history import open_run, terms_with_examples
+from unbroken.observe.history import lineage, open_run, terms_with_examples
 from unbroken.preflight.fingerprint import bits_differences, job_differences
 
 
@@ -34,7 +35,7 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sh
     store, run = open_run(directory)
     terms = terms_with_examples(store, run)
     reports = history_checks.first_reports(terms)
-    if run.origin and min(number - 1, number if from_save is None else from_save) < run.origin.step:
+    if run.origin and min(number - 1, number if from_save is None else from_save) < run.first_step:
         raise Refused(f"This run is a fork of {run.origin}. Replay the steps up to {run.origin.step} in that run.")
     if number not in reports:
         raise Refused(f"The run has not reported step {number}. Its last is step {max(reports, default=0)}.")
@@ -49,8 +50,8 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sh
             f"The run has cleaned up the checkpoint of step {start} meanwhile. Run `replay` again to use another, if "
             "there is one. To keep older checkpoints in future, give the run a larger --keep-saves."
         ) from None
-    if run.origin:
-        show(f"a fork of {run.origin}")
+    for fork in reversed(lineage(run)):
+        show(f"a fork of {fork.describe()}")
     show(f"replaying steps {start + 1} to {number} from {f'the checkpoint of step {start}' if start else 'the start'}")
     evidence, matches = defaultdict(list), True
     for record in read_evidence(store):
@@ -101,7 +102,7 @@ def _load_model(
         *(bits_differences(bits, preflight.bits) if bits else ()),
     ]:
         raise Refused(f"The run cannot be replayed with {file.path} here: {differences[0]}.")
-    model = empty_model(dataclasses.replace(job, steps=last))
+    model = empty_model(as_forked(dataclasses.replace(job, steps=last), for_run(preflight, run, directory)))
     model.sparse_dims = preflight.profile.sparse_dims
     build_whole(model)
     load_checkpoint(model, store, start)

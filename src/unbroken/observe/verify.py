@@ -7,6 +7,7 @@ from unbroken.checkpoint import catalog, ledger
 from unbroken.checkpoint.ledger import entries
 from unbroken.checkpoint.ledger.changes import Save
 from unbroken.checkpoint.manifest import Manifest
+from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records import fingerprints, in_doubt
 from unbroken.checkpoint.records.logs import changed_results, read_evidence, read_steps, retractions
 from unbroken.checkpoint.records.old_evidence import first_kept_step
@@ -14,12 +15,15 @@ from unbroken.checkpoint.records.run import RunRecord, read_bits
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Damaged
 from unbroken.events import Event, Failed, Stepped
+from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.digests import Digests
 from unbroken.observe import history_checks
 from unbroken.observe.checked_tensors import read_checked
 from unbroken.observe.evidence_checks import EvidenceCheck
-from unbroken.observe.history import open_run, terms_with_examples
+from unbroken.observe.history import lineage, open_run, terms_with_examples
 from unbroken.observe.promises import Finding, Promise, Verification
+
+_MOST_LISTED = 256
 
 
 def verify(directory: str, against: str | None = None) -> Verification:
@@ -49,7 +53,7 @@ def _verify(directory: str, against: str | None) -> Verification:
     found = [
         *((Promise.EXACT, change) for change in changed_results(store)),
         *history_checks.check_steps(terms, steps, run.first_step),
-        *history_checks.check_examples(steps, run.job.order),
+        *history_checks.check_examples(steps, run.order),
         *history_checks.check_evaluations(terms, max(steps, default=0), run.job.held_out, run.first_step),
         *history_checks.compare_evaluations(terms, other_evaluations, str(against)),
         *history_checks.check_layouts(terms, run.layer_states),
@@ -81,7 +85,8 @@ def _verify(directory: str, against: str | None) -> Verification:
     }
     if run.origin:
         found += [(Promise.EXACT, problem) for problem in objections(run.origin)]
-        checked[Promise.EXACT] += "".join(f", after {origin}" for origin in run.origin.lineage())
+        checked[Promise.EXACT] += "".join(f", after {origin.describe()}" for origin in reversed(lineage(run)))
+        checked[Promise.EXACT] += _skipped_examples(run.origin, run.order)
     if against:
         copied = f" and {shared} merely shared with it" if (shared := len(common) - len(independent)) else ""
         checked[Promise.EXACT] += f", {len(independent)} of them compared with {against}{copied}"
@@ -90,6 +95,13 @@ def _verify(directory: str, against: str | None) -> Verification:
         checked[Promise.EXACT] += f"; {len(evaluations)} evaluations{compared}"
     findings = {promise: [text for broken, text in found if broken is promise] for promise in Promise}
     return Verification(findings, checked, len(steps), evidence.witnessed(), len(independent), evidence_from)
+
+
+def _skipped_examples(origin: Origin, order: DataOrder) -> str:
+    positions = range(origin.position, origin.position + origin.skipped)
+    listed = ", ".join(str(order.example(position)) for position in positions[:_MOST_LISTED])
+    more = f" and {origin.skipped - _MOST_LISTED} more" if origin.skipped > _MOST_LISTED else ""
+    return f"; skipped the examples {listed}{more}" if listed else ""
 
 
 def _doubts(state: ledger.LedgerState, events: Sequence[Event]) -> list[str]:

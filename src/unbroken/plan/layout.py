@@ -1,6 +1,7 @@
 """A layout says which workers hold which layers, and which worker runs which micro-batch."""
 
 import heapq
+from collections import Counter
 from collections.abc import Sequence
 from functools import lru_cache
 
@@ -98,11 +99,20 @@ class Layout(msgspec.Struct, frozen=True):
         ranks = assign_micro_batches(self.quotas[stage], self.pipelines, reverse)
         return [self.dp_groups[stage][rank] for rank in ranks]
 
-    def routes(self) -> Routes:
-        owners = [self.owners(stage) for stage in range(len(self.dp_groups))]
+    def routes(self, count: int | None = None) -> Routes:
+        """A step that is smaller than the quotas has their first `count` micro-batches."""
+        owners = [self.owners(stage)[:count] for stage in range(len(self.dp_groups))]
         if self.bidirectional:
-            return [*owners, *(self.owners(chunk.stage, reverse=True) for chunk in self.chunks[len(owners) :])]
+            returning = self.chunks[len(owners) :]
+            return [*owners, *(self.owners(chunk.stage, reverse=True)[:count] for chunk in returning)]
         return [owners[chunk.stage] for chunk in self.chunks]
+
+    def as_computed(self, count: int) -> "Layout":
+        """With what each worker ran in a step of `count` micro-batches as its quota. For measuring, not for routes."""
+        if count == sum(self.quotas[0]):
+            return self
+        taken = Counter(worker for stage in range(len(self.dp_groups)) for worker in self.owners(stage)[:count])
+        return msgspec.structs.replace(self, quotas=tuple(tuple(taken[w] for w in group) for group in self.dp_groups))
 
     def neighbours(self, worker: str, routes: Routes, beside: int = 1) -> set[str]:
         """The workers that `worker` trades activations with, and those `beside` them, which new quotas may bring in."""

@@ -45,7 +45,8 @@ _PLACE = re.compile(r"\[\d[^\]]*\]")
 def define(model: Model, index: int) -> Definition:
     """Call it when `model` holds only this layer, just as it was built."""
     modules = describe_layer(layer := model.layers[index])
-    values = {name: first_values(state.update) for name, state in model.layer_states.items() if state.update}
+    updates = {name: state.update for name, state in model.layer_states.items()}
+    values = {name: first_values(update) for name, update in updates.items() if update and update.graph}
     functions = {} if index else describe_functions(model.job)
     return Definition(modules, values, vars(layer).get(AS_BUILT) == modules, functions)
 

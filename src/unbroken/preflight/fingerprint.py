@@ -10,7 +10,7 @@ import msgspec
 
 from unbroken.data.pins import DataPlan
 from unbroken.device.arithmetic import REVISION, Arithmetic
-from unbroken.numerics.data_order import DataOrder, HeldOut
+from unbroken.numerics.data_order import DataOrder, HeldOut, first_step_of_another_size
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.optimizer_plan import OptimizerPlan
 from unbroken.numerics.rate_hashes import RateHashes
@@ -67,7 +67,7 @@ class Definition(msgspec.Struct, frozen=True):
     modules: dict[str, str] = {}
     """See `describe_layer`."""
     first_values: dict[str, dict[str, str]] = {}
-    """By the names of its layer states."""
+    """By the names of those of its layer states whose updates run the job's own code."""
     is_library_s: bool = False
     """Whether it is just as a library such as `unbroken.huggingface` has built it."""
     functions: dict[str, str] = {}
@@ -80,6 +80,14 @@ class Samples(msgspec.Struct, frozen=True):
     examples: dict[int, str] = {}
     first_batch: dict[str, int] = {}
     written: frozenset[str] = frozenset()
+
+
+class InitialWeights(msgspec.Struct, frozen=True):
+    """Where a fork with --weights-only keeps its copy of the parent's weights."""
+
+    directory: str
+    run: str
+    parts: tuple[str, ...]
 
 
 class PreflightResult(msgspec.Struct, frozen=True):
@@ -109,6 +117,7 @@ class PreflightResult(msgspec.Struct, frozen=True):
     """Whoever trains the job must first pass it to `with_plan`."""
     older_run: str = ""
     """The run's directory, if it began with an older arithmetic. See agent/older_runs.py."""
+    initial_weights: InitialWeights | None = None
 
 
 def job_differences(run: JobIdentity, here: JobIdentity) -> Iterator[str]:
@@ -118,7 +127,11 @@ def job_differences(run: JobIdentity, here: JobIdentity) -> Iterator[str]:
     flags = {"mode": "--arithmetic", "threads": "--threads", "size": "the length of the data set"}
     for in_run, on_host in ((run.arithmetic, here.arithmetic), (run.order, here.order)):
         for name, was, now in _unequal(msgspec.structs.asdict(in_run), msgspec.structs.asdict(on_host)):
-            yield f"{flags.get(name, name)} is {was} in the run and {now} here"
+            if name not in ("global_batch", "ramp"):
+                yield f"{flags.get(name, name)} is {was} in the run and {now} here"
+    if step := first_step_of_another_size(run.order, here.order):
+        was, now = (len(job.order.positions_of(step)) for job in (run, here))
+        yield f"global_batch{f'({step - 1})' * (step > 1)} is {was} in the run and {now} here"
     for name, was, now in _unequal(run.settings, here.settings):
         has_more_groups = "lr_scheduler" in name and 0 < _scheduled_groups(was) < _scheduled_groups(now)
         yield f"{name} is {was} in the run and {now} here{_BY_POSITION if has_more_groups else ''}"

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import partial
+from itertools import islice
 from typing import Any
 
 from torch import nn
@@ -60,10 +61,9 @@ def examine(model: Model) -> tuple[bytes, dict[str, str]]:
 
 def _training_batches(model: Model) -> Iterator[tuple[tuple[Any, ...], Any]]:
     order = model.order
-    for number in range(min(_MOST_MICRO_BATCHES, model.job.steps * order.micro_batches)):
-        step, micro_batch = divmod(number, order.micro_batches)
+    for step, micro_batch in islice(order.all_micro_batches(range(1, model.job.steps + 1)), _MOST_MICRO_BATCHES):
         with suppress(JobFailed):  # The run reports a bad example when it gets there.
-            batch = load_batch(model, order, step + 1, micro_batch)
+            batch = load_batch(model, order, step, micro_batch)
             yield batch.inputs, batch.target
 
 

@@ -13,7 +13,7 @@ from unbroken.comm.settings import Settings
 from unbroken.comm.transport import Abandoned, Key, Transport
 from unbroken.numerics.samples import Sampler
 from unbroken.plan.costs import Costs
-from unbroken.plan.layout import Layout, Quotas
+from unbroken.plan.layout import Layout, Quotas, Routes
 from unbroken.plan.offload import Offloader, SpeedEstimator, offload_peers
 from unbroken.plan.schedule import Pass
 from unbroken.plan.scheduler import PassScheduler, pass_queues
@@ -109,7 +109,8 @@ class StageRuntime:
 
     def witnessed(self, step: int, disputed: Disputed | None) -> set[int]:
         """The micro-batches whose hashes this worker must vote, whoever computed them."""
-        pairs = witnesses(self.layout.workers, self._routes[0], self._routes[-1], step)
+        routes = self._routes_of(step)
+        pairs = witnesses(self.layout.workers, routes[0], routes[-1], step)
         own = {micro_batch for micro_batch, pair in enumerate(pairs) if self.worker in pair}
         return own.union(disputed.batches if disputed else ())
 
@@ -129,8 +130,9 @@ class StageRuntime:
         In a repair, the coordinator's routes spread the lost worker's micro-batches over its data-parallel group.
         """
         repair, self._repair = self._repair, None
-        routes = repair.routes(self.layout) if repair else self._routes
-        own_queues = pass_queues(self.layout, routes, self._chunks)[self.worker] if repair else self._queues
+        routes = repair.routes(self.layout) if repair else self._routes_of(attempt.step.number)
+        is_usual = routes is self._routes
+        own_queues = self._queues if is_usual else pass_queues(self.layout, routes, self._chunks)[self.worker]
         scheduler = PassScheduler(self.layout, own_queues, attempt.done, attempt.deferred)
         offloads = Offloader(seq.number, scheduler, self._pace, self._load_reports.names, self._allowance.offloads)
         device = self._replica.model.device
@@ -166,6 +168,10 @@ class StageRuntime:
     def close(self) -> None:
         self.spare_memory = 0  # The next layout may need all of it.
         self._backend.close()
+
+    def _routes_of(self, step: int) -> Routes:
+        count = self._replica.profile.order.micro_batches_of(step)
+        return self._routes if count == len(self._routes[0]) else self.layout.routes(count)
 
     def _run_until_done(self, scheduler: PassScheduler, attempt: Attempt, router: Router) -> None:
         """The event loop of a step. A bucket's all-reduce starts when its passes are done, and overlaps the others."""

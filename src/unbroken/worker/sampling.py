@@ -18,12 +18,12 @@ _LAST_STEP_BYTES = 64 << 20
 def step_sampler(profile: JobProfile, worker: str, step: int, layers: Sequence[int]) -> Sampler:
     """All workers send to other hosts in the same steps, so most steps stay fast."""
     order = profile.order
-    chosen = {layer: chosen_micro_batch(step, layer, order.micro_batches) for layer in layers}
+    chosen = {layer: chosen_micro_batch(step, layer, order.micro_batches_of(step)) for layer in layers}
     if step == profile.steps:
         remote = _few_layers(profile, worker, step, layers)
     else:
         remote = [layer for place, layer in enumerate(layers) if (step + place) % CHECK_PERIOD == 0]
-    short = order.global_batch // order.micro_batch
+    short = len(order.positions_of(step)) // order.micro_batch
     return Sampler(chosen, remote, partial(_rank, step // CHECK_PERIOD, short))
 
 

@@ -3,9 +3,11 @@
 import random
 import sys
 import time
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
+from typing import Any
 
 import msgspec
 
@@ -17,11 +19,13 @@ from unbroken.checkpoint import catalog
 from unbroken.checkpoint.manifest import damaged, folder
 from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records.run import read_run
-from unbroken.checkpoint.shards import read_layer_states, serialise, write_shard
+from unbroken.checkpoint.shards import LayerStates, cut, encode, join, read_layer_states, write_shard
 from unbroken.checkpoint.store import Store, open_store
 from unbroken.checkpoint.store.timeouts import for_host
+from unbroken.comm.messages import Shard
 from unbroken.comm.settings import InitFrom
 from unbroken.job import Job
+from unbroken.numerics import extra_state
 from unbroken.numerics.digests import Digests, digest
 from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.names import describe_state, layer_name
@@ -32,6 +36,8 @@ _NOT_COMPARED = (
     "An earlier version of Unbroken trained the parent, so the code of its layers and the first values in its "
     "optimizer cannot be compared with this job's. To record them, start the parent's own command once."
 )
+_THREADS = 8
+"""They read, hash and write shards. Only the calling thread runs the job's code."""
 _TRIES = 10
 """How many checkpoints of a live parent are tried, if it keeps deleting them while they are read."""
 
@@ -62,19 +68,18 @@ class _Copy:
     preflight: PreflightResult
 
     def run(self) -> Origin | None:
-        parent = self.parent
+        parent, flag = self.parent, self.parent.flag
         self._refuse_another_job()
         work = self._parts()
         missing = [path for path in work if parts.read_part(self.store, path) is None]
-        if len(missing) == len(work) > 1:  # A damaged checkpoint must be refused before anything is written.
-            with reading(parent.flag, parent.store, parent.step):
-                for shard in parent.manifest.shards:
-                    catalog.check_shard(parent.store, shard)
-        for path in random.SystemRandom().sample(missing, len(missing)):  # Each host takes another order.
-            if read_run(self.store):
-                return None
-            if parts.read_part(self.store, path) is None:
-                parts.record_part(self.store, path, self._write_part(work[path]))
+        random.SystemRandom().shuffle(missing)  # Each host takes another order.
+        with ThreadPoolExecutor(_THREADS) as threads, reading(flag, parent.store, parent.step):
+            is_new = len(missing) == len(work) > 1  # A damaged checkpoint must be refused before anything is written.
+            checks = [threads.submit(catalog.check_shard, parent.store, one) for one in parent.manifest.shards * is_new]
+            self._copy_parts(threads, {path: work[path] for path in missing}, checks)
+        if read_run(self.store):
+            return None
+        position = 0 if flag.weights_only else parent.run.order.position_after(parent.step)
         refuse_if_in_doubt(parent)
         if not (parent.definitions or parent.flag.changed_layers or parent.layers == self.preflight.bits.layers):
             print(_NOT_COMPARED, file=sys.stderr, flush=True)
@@ -83,16 +88,19 @@ class _Copy:
             run=parent.run.id,
             step=parent.step,
             hash=parent.manifest.hash,
-            position=parent.step * parent.run.job.order.global_batch,
+            position=position,
             time=time.time(),
             parts=tuple(work),
             earlier=parent.run.origin,
             timeline=parent.manifest.timeline,
+            skipped=flag.skip_examples,
+            offset=position + flag.skip_examples - self.preflight.job.order.position_after(parent.fork_s_first_step),
+            weights_only=flag.weights_only,
         )
 
     def _refuse_another_job(self) -> None:
         parent, steps = self.parent, self.preflight.profile.steps
-        for obstacle in recipe.obstacles(parent.run.job, self.preflight.job):
+        for obstacle in recipe.other_model(parent.run.job, self.preflight.job):
             raise refusal(parent.flag, obstacle)
         changed = next(recipe.changed_modules(parent.definitions, self.preflight.definitions), None)
         if changed and not parent.flag.changed_layers:
@@ -101,6 +109,10 @@ class _Copy:
                 f"that checkpoint is of another model: {changed} has other code or settings there. If you have changed "
                 "it on purpose, add --changed-layers.",
             )
+        if parent.flag.weights_only:
+            return
+        for obstacle in recipe.other_state(parent.run.job, self.preflight.job):
+            raise refusal(parent.flag, f"{obstacle} To take only the weights and begin at step 0, add --weights-only.")
         if steps < parent.step:
             raise refusal(
                 parent.flag,
@@ -113,22 +125,51 @@ class _Copy:
         preflight, manifest = self.preflight, self.parent.manifest
         code = sorted(preflight.sources.values()), preflight.file and preflight.file.arguments, preflight.bits.layers
         rates = preflight.rates.after(manifest.step + 1)
-        inputs = msgspec.json.encode((self.parent.run.id, manifest.layer_states, preflight.job, code, rates))
+        taken = self.parent.run.id, manifest.layer_states, self.parent.flag.weights_only
+        inputs = msgspec.json.encode((taken, preflight.job, code, rates))
         sizes = {name: preflight.profile.state_bytes([name]) for name in manifest.layer_states}
         return {f"fork/{digest(inputs + repr(names).encode())}.json": names for names in parts.divide(sizes)}
 
-    def _write_part(self, names: list[str]) -> parts.Part:
-        parent = self.parent
-        states, hashes = dict[str, State](), dict[str, Digests]()
-        with reading(parent.flag, parent.store, parent.step):
-            saved = dict(read_layer_states(parent.store, parent.manifest, names))
-            for name in names:
-                states[name], hashes[name] = self._adopt(name, saved.pop(name))
-        shards = [
-            write_shard(self.store, f"{folder(parent.step)}/0-0-{digest(data)}.safetensors", data, contents)
-            for data, contents in serialise(states)
-        ]
-        return parts.Part(hashes, tuple(shards))
+    def _copy_parts(self, threads: ThreadPoolExecutor, work: dict[str, list[str]], earlier: list[Future[Any]]) -> None:
+        """While one part is adopted, the next is read and the one before is written. Writes wait for the `earlier`."""
+        reads = (threads.submit(self._read_part, path, names) for path, names in work.items())
+        following = next(reads, None)
+        for path in work:
+            assert following is not None
+            saved, following = following.result(), next(reads, None)
+            if not saved:
+                continue
+            hashes, groups = self._convert(saved)
+            for future in earlier:
+                future.result()
+            shards = [threads.submit(self._write_shard, shard) for group in groups for shard in cut(group, 1)[0]]
+            earlier = [threads.submit(self._record_part, path, hashes, shards)]
+        for future in earlier:
+            future.result()
+
+    def _read_part(self, path: str, names: list[str]) -> dict[str, State]:
+        """Empty if another host has been quicker."""
+        if read_run(self.store) or parts.read_part(self.store, path):
+            return {}
+        return dict(read_layer_states(self.parent.store, self.parent.manifest, names))
+
+    def _convert(self, saved: dict[str, State]) -> tuple[dict[str, Digests], list[LayerStates]]:
+        """The fork's states, with their hashes. Those in one item of the list may share shards."""
+        if self.parent.flag.weights_only:  # Each build reads only its own layer's shards.
+            hashes = {name: self.parent.manifest.layer_states[name] for name in saved}
+            return hashes, [{name: _weights_in(state)} for name, state in saved.items()]
+        states, hashes = dict[str, State](), {}
+        for name in list(saved):
+            states[name], hashes[name] = self._adopt(name, saved.pop(name))
+        return hashes, [states]
+
+    def _write_shard(self, shard: LayerStates) -> Shard:
+        pieces, contents = encode(shard)
+        data, prefix = join(pieces), "fork/" if self.parent.flag.weights_only else f"{folder(self.parent.step)}/0-0-"
+        return write_shard(self.store, f"{prefix}{digest(data)}.safetensors", data, contents)
+
+    def _record_part(self, path: str, hashes: dict[str, Digests], shards: list[Future[Shard]]) -> None:
+        parts.record_part(self.store, path, parts.Part(hashes, tuple(shard.result() for shard in shards)))
 
     def _adopt(self, name: str, saved: State) -> tuple[State, Digests]:
         parent, layer = self.parent, int(name.partition(".")[0])  # A tied weight has the name of its first use.
@@ -147,3 +188,8 @@ class _Copy:
         if (hashes := layer_state.digests()).weights != parent.manifest.layer_states[name].weights:
             raise damaged(parent.manifest.path, f"lists a hash that {describe_state(name)} does not have")
         return layer_state.state(), hashes
+
+
+def _weights_in(state: State) -> State:
+    """What a `state_dict` has."""
+    return {name: one for name, one in state.items() if name[0].isdecimal() or f".{extra_state.KEY}" in name}

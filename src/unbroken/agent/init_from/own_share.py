@@ -84,5 +84,5 @@ def _refusal(reader: SealedUpdate, what: str) -> Refused:
     return Refused(
         f"A fork with `per_layer` cannot tell which part of {what} belongs to {describe_state(reader.name)}. It can "
         "take over only what the optimizer keeps in `state`, numbers in its attributes, and the settings of "
-        "a single group. Export the weights, and begin a new run."
+        "a single group. To take only the weights, add --weights-only."
     )

@@ -37,6 +37,10 @@ class Parent:
     def step(self) -> int:
         return self.manifest.step
 
+    @property
+    def fork_s_first_step(self) -> int:
+        return 0 if self.flag.weights_only else self.step
+
 
 def refusal(flag: InitFrom, problem: str) -> Refused:
     return Refused(f"--init-from {flag}: {problem}")

@@ -46,14 +46,19 @@ def record_part(store: Store, path: str, part: Part) -> None:
     store.create(path, checked_json.encode(part))
 
 
-def assemble(store: Store, run: RunRecord, paths: Sequence[str], aliases: dict[str, str]) -> Manifest:
-    """The manifest of the fork's first checkpoint."""
+def joined(store: Store, paths: Sequence[str]) -> Part:
     layer_states, shards = dict[str, Digests](), list[Shard]()
     for path in paths:
         if (part := read_part(store, path)) is None:
             raise Damaged(f"The fork's first checkpoint is damaged: {path} is missing. Use a new --dir.")
         layer_states |= part.layer_states
         shards += part.shards
-    if layer_states.keys() != set(run.layer_states) or not is_complete(layer_states, shards):
+    return Part(layer_states, tuple(shards))
+
+
+def assemble(store: Store, run: RunRecord, paths: Sequence[str], aliases: dict[str, str]) -> Manifest:
+    """The manifest of the fork's first checkpoint."""
+    whole = joined(store, paths)
+    if whole.layer_states.keys() != set(run.layer_states) or not is_complete(whole.layer_states, whole.shards):
         raise Damaged("The fork's first checkpoint is damaged: its parts do not list the whole state. Use a new --dir.")
-    return Manifest(run.first_step, layer_states, tuple(shards), aliases, run=run.id)
+    return Manifest(run.first_step, whole.layer_states, whole.shards, aliases, run=run.id)

@@ -76,17 +76,20 @@ def has_one_group(job: JobIdentity) -> bool:
     return len({group for text in texts for group in _GROUP.findall(text)}) == 1
 
 
-def obstacles(parent: JobIdentity, fork: JobIdentity) -> Iterator[str]:
-    """The reasons why a fork with this job cannot take over the parent's state, the most basic one first."""
+def other_model(parent: JobIdentity, fork: JobIdentity) -> Iterator[str]:
+    """The reasons why a fork with this job cannot take the parent's weights, the most basic one first."""
     if parent.format > fork.format:
         yield "a later version of Unbroken began that run. Upgrade this host."
     for name in filter(_MODEL.fullmatch, parent.settings):
         was, now = (job.settings.get(name, "missing").removesuffix(_FROZEN) for job in (parent, fork))
         if was != now:
             yield f"that checkpoint is of another model: {name} is {was or 'empty'} there and {now or 'empty'} here."
-    for name in ("global_batch", "seed"):
-        if (was := getattr(parent.order, name)) != (now := getattr(fork.order, name)):
-            yield f"a fork cannot change {name}, which is {was} there and {now} here."
+
+
+def other_state(parent: JobIdentity, fork: JobIdentity) -> Iterator[str]:
+    """The reasons why it can take no more than the weights."""
+    if parent.order.seed != fork.order.seed:
+        yield f"a fork cannot change seed, which is {parent.order.seed} there and {fork.order.seed} here."
     layers = min(int(job.settings["the number of layers"]) for job in (parent, fork))
     for layer in range(layers):
         for change in _changes_of_state(OptimizerSettings.of(parent, layer), OptimizerSettings.of(fork, layer)):

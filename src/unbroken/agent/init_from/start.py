@@ -13,6 +13,7 @@ from unbroken.agent.init_from import parts, recipe
 from unbroken.agent.init_from.parent import find_parent, refusal
 from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.origin import Origin
+from unbroken.checkpoint.records.model_record import read_definitions
 from unbroken.checkpoint.records.run import RunRecord, read_run
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.checkpoint.store.timeouts import for_host
@@ -40,7 +41,7 @@ def expected_step(flag: InitFrom | None, store: Store, directory: str, stack: Ex
     elif read_run(store):
         return 0
     try:
-        return find_parent(flag, _LOOKUP_SECONDS).step
+        return find_parent(flag, _LOOKUP_SECONDS).fork_s_first_step
     except Refused:
         if refuses:
             raise
@@ -85,7 +86,7 @@ def open_or_begin(
         raise Refused(f"{error}{_advice_to_fork(store, directory, preflight)}") from None
     if flag:
         _refuse_another_origin(flag, run)  # Another host may have been first, with another flag.
-    if run.origin and not catalog.newest_step(store):
+    if run.origin and run.first_step and not catalog.newest_step(store):
         attempts.commit_first(store, parts.assemble(store, run, run.origin.parts, preflight.profile.aliases))
     return run
 
@@ -101,15 +102,23 @@ def _refuse_another_origin(flag: InitFrom, run: RunRecord) -> None:
             named = read_run(for_host(open_store(flag.directory), _LOOKUP_SECONDS))
     if flag.step not in (None, origin.step) or (named and named.id != origin.run):
         raise refusal(flag, f"--dir already holds a fork of {origin}. {remedy}")
+    if (flag.skip_examples, flag.weights_only) != (origin.skipped, origin.weights_only):
+        began = f"--skip-examples {origin.skipped}, and {'with' if origin.weights_only else 'without'} --weights-only"
+        raise refusal(flag, f"--dir already holds a fork that began with {began}. {remedy}")
 
 
 def _advice_to_fork(store: Store, directory: str, preflight: PreflightResult) -> str:
     """For a resume that is refused. Empty unless a fork would accept the job."""
     run = read_run(store)
-    if run is None or not catalog.saved_steps(store) or any(recipe.obstacles(run.job, preflight.job)):
+    if run is None or not catalog.saved_steps(store) or any(recipe.other_model(run.job, preflight.job)):
         return ""
+    flags = f"--init-from {directory}"
+    with suppress(Damaged):
+        flags += " --changed-layers" * any(recipe.changed_modules(read_definitions(store), preflight.definitions))
+    if any(recipe.other_state(run.job, preflight.job)):
+        return f"\nTo begin a new run with its newest weights, give a new --dir and `{flags} --weights-only`."
     older = "The run began with an older arithmetic, which may be the cause. " * (run.job.revision < REVISION)
     return (
         f"\n{older}To carry on from its newest checkpoint with this job, fork it: run this command with a new --dir "
-        f"and `--init-from {directory}`."
+        f"and `{flags}`."
     )

@@ -6,6 +6,9 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from functools import partial
+from itertools import islice
+
+from msgspec.structs import replace
 
 from unbroken.errors import JobFailed
 from unbroken.job import Job
@@ -35,7 +38,10 @@ class BatchReader:
         model.calls.retries_loads, model.loading = False, loading
         self._order, self._timeout = model.order, timeout
         self._seen: set[int] = set()
-        self.steps, self.steps_per_epoch = job.steps, -(-self._order.size // job.global_batch)
+        self._smallest_batch = min(job.batch_sizes)[0]
+        self.steps, self.steps_per_epoch = job.steps, -(-self._order.size // self._smallest_batch)
+        self._trial_order = replace(self._order, offset=0)
+        """A fork's own order has no positions for its parent's steps."""
         self.held_out_batches = held.micro_batches if (held := held_out(job)) else 0
 
     @property
@@ -52,7 +58,7 @@ class BatchReader:
     def steps_to_see_all(self, last: int) -> int:
         """How many steps, going back from the `last`, are sure to have every example."""
         order = self._order
-        return -(-(last * order.global_batch % order.size * order.shuffle + order.size) // order.global_batch)
+        return -(-(order.position_after(last) % order.size * order.shuffle + order.size) // self._smallest_batch)
 
     def now(self) -> float:
         """A clock that stands while this thread waits for a core, so that a busy host checks what an idle one does."""
@@ -66,14 +72,13 @@ class BatchReader:
         end, steps = self.now() + _TRIAL_SECONDS, min(self.steps, self.steps_per_epoch)
         with suppress(Unreadable):
             for number in range(_TRIAL_BATCHES):
-                self._load(partial(load_batch, self._model, self._order, keyed(number) % steps + 1, 0), end)
+                self._load(partial(load_batch, self._model, self._trial_order, keyed(number) % steps + 1, 0), end)
 
     def look_for_padding(self) -> None:
         """If the first batches have uninitialised bytes, all batches are loaded into zeroed memory from now on."""
-        end, order = self.now() + _TRIAL_SECONDS, self._order
-        for number in range(min(_TRIAL_BATCHES, self.steps * order.micro_batches)):
-            step, micro_batch = divmod(number, order.micro_batches)
-            load = partial(load_batch, self._model, order, step + 1, micro_batch)
+        end, order = self.now() + _TRIAL_SECONDS, self._trial_order
+        for step, micro_batch in islice(order.all_micro_batches(range(1, self.steps + 1)), _TRIAL_BATCHES):
+            load = partial(load_batch, self._model, order, step, micro_batch)
             with suppress(JobFailed):
                 self._model.loads_into_zeros = not _is_initialised(lambda: load().hash)  # noqa: B023
             if self.loads_into_zeros or self.now() > end:
@@ -82,7 +87,7 @@ class BatchReader:
     def step(self, step: int, end: float = math.inf) -> int:
         """The hash of a step's batch, as the history has it. It gives up once `now` is past `end`."""
         hashes, examples = [], list[int]()
-        for micro_batch in range(self._order.micro_batches):
+        for micro_batch in range(self._order.micro_batches_of(step)):
             batch = self._load(partial(load_batch, self._model, self._order, step, micro_batch), end)
             hashes.append(batch.hash)
             examples += batch.examples

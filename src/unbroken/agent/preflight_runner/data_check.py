@@ -38,6 +38,7 @@ from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.events import Failed, Pins
 from unbroken.job import Job
 from unbroken.numerics.digests import digest
+from unbroken.numerics.fork_start import ForkStart, with_fork_start
 from unbroken.preflight.fingerprint import Samples, example_of
 
 K = TypeVar("K")
@@ -66,7 +67,8 @@ def check_inputs(role: DataCheckRole, timeout: float, answer: int, early: Loaded
         recorded.check_rates(role.rates, role.live)
         to_the_store = connections() - connected
         loaded = early or load_noting_inputs(settings.job)
-        loaded = loaded._replace(own_connections={*loaded.own_connections, *to_the_store})
+        job = with_fork_start(loaded.job, ForkStart(recorded.offset))
+        loaded = loaded._replace(job=job, own_connections={*loaded.own_connections, *to_the_store})
         check = DataCheck(recorded, loaded, role.samples, timeout, role.is_brief, settings.directory)
         plan = check.run(settings.job.arguments)
         recorded.record_rates(role.rates, role.live)

@@ -36,6 +36,7 @@ class InputCheck:
     def __post_init__(self) -> None:
         self._first = run.first_step if (run := read_run(self.store)) else 0
         """The history has only the steps after this one."""
+        self.offset = run.order.offset if run else 0
         self._start = max([self._first, *saved_steps(self.store)]) if self.from_save is None else self.from_save
         recorded = read_recorded_results(self.store, self._start, self._damaged).steps
         self._recomputed = [recorded[step] for step in sorted(recorded) if step > self._start]

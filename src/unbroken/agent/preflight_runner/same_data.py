@@ -23,8 +23,8 @@ def check_same_data(
     job: Job, read: Collection[str], profiled: PreflightResult, restarted: bool, watch: DataWatch | None
 ) -> None:
     """`read` has the files that `job()` has read. It also begins the `watch`, which must see these first loads."""
-    if (data_order(job), held_out(job)) != (profiled.profile.order, profiled.profile.held_out):
-        raise Refused("A worker cannot start, because the data set is no longer as long as it was.")
+    if (data_order(job), held_out(job)) != (profiled.job.order, profiled.profile.held_out):
+        raise Refused("A worker cannot start, because the data set is no longer as long as it was, or the batches.")
     if expected := profiled.data.memory:
         found = DataInMemory(job).digests
         for name in (name for name, hashed in expected.items() if found.get(name) != hashed):

@@ -18,6 +18,7 @@ from unbroken.checkpoint.store import Owner, Store, open_store
 from unbroken.comm.messages import timeline_of
 from unbroken.errors import Damaged, Refused
 from unbroken.events import Failed, LaidOut
+from unbroken.numerics.data_order import DataOrder, longer_of
 from unbroken.numerics.job_file import JobFile
 from unbroken.preflight.fingerprint import (
     BitsIdentity,
@@ -46,7 +47,11 @@ class RunRecord(msgspec.Struct, frozen=True, rename={"layer_states": "parts"}):
     @property
     def first_step(self) -> int:
         """The step of the state that the run began with."""
-        return self.origin.step if self.origin else 0
+        return self.origin.step if self.origin and not self.origin.weights_only else 0
+
+    @property
+    def order(self) -> DataOrder:
+        return msgspec.structs.replace(self.job.order, offset=self.origin.offset if self.origin else 0)
 
 
 class Status(msgspec.Struct, frozen=True):
@@ -120,9 +125,12 @@ def register_run(
 def update_run_record(store: Store, preflight: PreflightResult) -> None:
     """For a host that has passed every check. It may have raised `steps`, or be the first to write in this format."""
     run, here = read_run(store), preflight.job
-    if run and (run.job.format < here.format or not here.rates.keys() <= run.job.rates.keys()):
+    order = longer_of(run.job.order, here.order) if run else here.order
+    if run and (
+        run.job.format < here.format or order != run.job.order or not here.rates.keys() <= run.job.rates.keys()
+    ):
         _refuse(list(job_differences(run.job, here)))
-        job = msgspec.structs.replace(run.job, rates=run.job.rates | here.rates)
+        job = msgspec.structs.replace(run.job, rates=run.job.rates | here.rates, order=order)
         if job.format < here.format:
             older_hosts.stop_coordinators(store, job.format)
             job = msgspec.structs.replace(job, format=here.format, first_format=job.first_format or job.format)

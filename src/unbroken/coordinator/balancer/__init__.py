@@ -128,9 +128,12 @@ class Balancer:
             return False
         self._timed_hosts = {worker: self._membership.live[worker].peer.host for worker in votes}
         local = len({_machine(self._membership.live[worker].peer) for worker in votes}) == 1
-        self._time_layers(self.layout, votes, local)
+        layout = self.layout
+        if self.profile.order.ramp:
+            layout = layout.as_computed(sum(len(vote.stats.losses) for vote in votes.values()))
+        self._time_layers(layout, votes, local)
         queued = {worker: vote.queued for worker, vote in votes.items()}
-        change = self.speeds.observe(self.layout, busy, self._membership.now, local, queued)
+        change = self.speeds.observe(layout, busy, self._membership.now, local, queued)
         shifted = change > 0 and self._has_shifted(self.layout)
         self._plan_is_stale |= shifted
         return shifted and (change > _URGENT_CHANGE or change * self.step_seconds > 2 * quiesce_seconds(len(busy)))

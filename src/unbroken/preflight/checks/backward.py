@@ -29,7 +29,7 @@ def check_overlap(
     model: Model, index: int, runner: LayerRunner, second_inputs: Tensors, expected: str, passes: int
 ) -> None:
     """Puts up to `passes` forward passes between a pass's halves, as a pipeline does. Its hash must stay `expected`."""
-    if not (passes := min(passes, data_order(model.job).micro_batches - 1)):
+    if not (passes := min(passes, model.order.micro_batches_of(1) - 1)):
         return
     versions = {weight: version_of(weight) for weight in model.layers[index].parameters()}
     for _ in range(2):  # An error may be transient, such as a failed file read.

@@ -5,6 +5,8 @@ from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from functools import partial
 
+from msgspec.structs import replace
+
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.batch_hashes import example_digest, part_hashes
 from unbroken.numerics.batches import data_order, held_out, load_batch, load_held_out
@@ -33,7 +35,7 @@ def sample_examples(model: Model) -> Iterator[tuple[int, str]]:
 
 def first_batch_hashes(model: Model) -> dict[str, int]:
     """The hash of each part of the first micro-batch of step 1, and of the held-out set's."""
-    loads = {"": partial(load_batch, model, model.order, 1, 0)}
+    loads = {"": partial(load_batch, model, replace(model.order, offset=0), 1, 0)}  # The preflight knows no fork.
     if held_out(model.job):
         loads["held-out "] = partial(load_held_out, model, 0, "")
     hashes: dict[str, int] = {}

@@ -39,7 +39,7 @@ def check_evaluation(model: Model, index: int, inputs: Tensors, second_inputs: T
             "in eval mode its output depends on earlier training passes, as with running statistics. Each worker sees "
             "other micro-batches. Compute the output from the input and the parameters alone.",
         )
-        if data_order(model.job).micro_batches > 1:
+        if model.order.micro_batches_of(1) > 1:
             _evaluate(model, index, second_inputs, micro_batch=1)
         refuse_unless(
             _evaluate(model, index, inputs) == expected,

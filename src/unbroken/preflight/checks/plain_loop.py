@@ -287,7 +287,7 @@ def _trained(model: Model) -> dict[str, nn.Parameter]:
 
 
 def _micro_batch(model: Model, iteration: int) -> int:
-    return min(iteration, data_order(model.job).micro_batches - 1)
+    return min(iteration, model.order.micro_batches_of(1) - 1)
 
 
 def _summarize(outputs: Tensors, losses: Losses, same_layout: bool = True) -> ForwardResult:

@@ -11,7 +11,6 @@ from torch import Tensor
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics import fixed_point
 from unbroken.numerics.accumulator import Bucket
-from unbroken.numerics.batches import data_order
 from unbroken.numerics.model import Model
 from unbroken.numerics.step import Step
 from unbroken.numerics.step_result import Losses, StepResult
@@ -163,7 +162,7 @@ def forward_first_micro_batch(model: Model, index: int, inputs: Tensors) -> tupl
 
 def forward_second_micro_batch(model: Model, index: int, inputs: Tensors) -> tuple[Tensors, str]:
     """The layer's outputs for the second micro-batch of step 1, and their hash. Empty if a step has only one."""
-    if data_order(model.job).micro_batches == 1:
+    if model.order.micro_batches_of(1) == 1:
         return (), ""
     step = Step(model, [], 1)
     outputs = copies(step.forward(range(index, index + 1), 1, inputs))
