@@ -1,4 +1,4 @@
-"""A Hugging Face language model, trained on tokens in memory-mapped files. Needs unbroken[huggingface].
+"""A Hugging Face language model, trained on flat files of tokens. Needs unbroken[huggingface].
 
     unbroken run examples/llama.py --dir runs/llama --workers 4 --set model=MODEL --set 'tokens=data/*.bin'
     unbroken export runs/llama trained --huggingface
@@ -6,44 +6,19 @@
 With no `--set`, a small new Llama learns the bytes of Python's standard library. See docs/huggingface.md.
 """
 
-import bisect
-import glob
-import itertools
 import os
 import sysconfig
 
-import numpy
 import torch
-from torch import Tensor
 from torch.utils.data import Subset
 
 from unbroken import Job
+from unbroken.data import TokenShards
 from unbroken.huggingface import CausalLM, token_loss
 
 # isort: split
 # Imported after unbroken.huggingface, which says how to install transformers if it is missing.
 from transformers import LlamaConfig
-
-
-class Tokens(torch.utils.data.Dataset[tuple[Tensor, Tensor]]):
-    """Windows over flat files of token ids, as `ndarray.tofile` writes them. Workers share the mapped memory."""
-
-    def __init__(self, pattern: str, kind: str, sequence: int) -> None:
-        # Sorted, since every host must number the examples in the same way.
-        paths = [path for path in sorted(glob.glob(pattern)) if os.path.getsize(path)]
-        if not paths:
-            raise FileNotFoundError(f"No file with tokens matches {pattern}.")
-        self.files, self.sequence = [numpy.memmap(path, kind, mode="r") for path in paths], sequence
-        self.starts = [0, *itertools.accumulate((len(file) - 1) // sequence for file in self.files)]
-
-    def __len__(self) -> int:
-        return self.starts[-1]
-
-    def __getitem__(self, index: int) -> tuple[Tensor, Tensor]:
-        file = bisect.bisect_right(self.starts, index) - 1
-        start = (index - self.starts[file]) * self.sequence
-        window = torch.from_numpy(self.files[file][start : start + self.sequence + 1].astype(numpy.int64))
-        return window[:-1], window[1:]
 
 
 def job(
@@ -64,7 +39,7 @@ def job(
     )
     causal = CausalLM(model or small, pretrained=pretrained)
     library = os.path.join(sysconfig.get_path("stdlib"), "[a-z]*.py")
-    windows = Tokens(tokens, token_type, sequence) if tokens else Tokens(library, "uint8", sequence)
+    windows = TokenShards(tokens, sequence, token_type) if tokens else TokenShards(library, sequence, "uint8")
     return Job(
         layers=causal.layers,
         tied=causal.tied,

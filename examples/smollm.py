@@ -1,4 +1,4 @@
-"""Continued pretraining of SmolLM2-135M-Instruct on memory-mapped token shards. Needs unbroken[huggingface].
+"""Continued pretraining of SmolLM2-135M-Instruct on token shards. Needs unbroken[huggingface].
 
     python examples/make_shards.py HuggingFaceTB/SmolLM2-135M-Instruct shards texts/*.txt
     unbroken run examples/smollm.py --dir runs/smollm --workers 6 --stages 2 --set 'shards=shards/*.bin'
@@ -8,10 +8,10 @@ The sizes suit a trial of some minutes on CPUs. See docs/huggingface.md.
 """
 
 import torch
-from llama import Tokens
 from torch.utils.data import Subset
 
 from unbroken import Job
+from unbroken.data import TokenShards
 from unbroken.huggingface import CausalLM, token_loss
 
 
@@ -25,7 +25,7 @@ def job(
     held_out: int = 6,
     eval_every: int = 10,
 ) -> Job:
-    model, windows = CausalLM("HuggingFaceTB/SmolLM2-135M-Instruct"), Tokens(shards, "uint16", sequence)
+    model, windows = CausalLM("HuggingFaceTB/SmolLM2-135M-Instruct"), TokenShards(shards, sequence, "uint16")
 
     def optimizer(named: list[tuple[str, torch.nn.Parameter]]) -> torch.optim.Optimizer:
         matrices, vectors = [p for _, p in named if p.ndim > 1], [p for _, p in named if p.ndim == 1]

@@ -126,8 +126,15 @@ class Job:
         self._check_ties()
         self._check_paths()
         _check_dataset(self.dataset, "dataset", "the data set")
+        if self.is_read_by_position:
+            object.__setattr__(self, "dataset", self.dataset.in_order_of_a_run(self.seed, bool(self.shuffle)))
         if self.eval_dataset is not None:
             _check_dataset(self.eval_dataset, "eval_dataset", "the held-out set")
+
+    @property
+    def is_read_by_position(self) -> bool:
+        """Whether the data set has its own epochs and shuffle, as `unbroken.data.Mixture` does."""
+        return hasattr(type(self.dataset), "in_order_of_a_run")
 
     @cached_property
     def batch_sizes(self) -> list[tuple[int, int]]:

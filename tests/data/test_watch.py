@@ -45,7 +45,7 @@ class Worker:
 
     def load(self, step: int) -> list[int]:
         order = self.model.order
-        return [load_batch(self.model, order, step, number).hash for number in range(order.micro_batches)]
+        return [load_batch(self.model, order, step, number).hash for number in range(order.micro_batches_of(step))]
 
     def step(self, step: int) -> DataUsed:
         self.load(step)

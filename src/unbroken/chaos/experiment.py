@@ -10,6 +10,7 @@ from collections.abc import Iterable, Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
 from itertools import islice
+from pathlib import Path
 
 import msgspec
 
@@ -58,7 +59,7 @@ def run_experiment(config: ChaosConfig, show: Show) -> ChaosReport:
     listed = None if config.faults is None else read_faults(config.faults, config.hosts)
     if config.against:
         open_run(config.against)  # Fails now, not after training, if there is no such run.
-    no_cuts = "the virtual network has no route to S3" if "://" in directory else why_no_cuts()
+    no_cuts = "the virtual network has no route to S3" if _uses_s3(config.settings) else why_no_cuts()
     left_out = f"Network cuts were left out, because {no_cuts}" if no_cuts else ""
     if left_out:
         show(events.Warned(time.time(), left_out))
@@ -167,3 +168,9 @@ def _conflicting_reports(steps: Iterable[events.Stepped]) -> list[str]:
     """`verify` can miss these: hosts may print a step that a dying coordinator never wrote to the history."""
     results = Counter(step for step, *_ in {(s.step, s.loss, s.grad_norm, s.count, s.hash) for s in steps})
     return [f"the hosts reported {count} results for step {step}" for step, count in results.items() if count > 1]
+
+
+def _uses_s3(settings: Settings) -> bool:
+    """For its store, or for data that the job file or its arguments name."""
+    code = Path(settings.job.path).read_text(errors="replace") if Path(settings.job.path).is_file() else ""
+    return any("s3://" in text for text in (settings.directory, code, *settings.job.arguments))

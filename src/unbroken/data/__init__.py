@@ -1,4 +1,7 @@
-"""Pins a job's data by its contents, so that no step counts on other data than the run's. Start at watch.py.
+"""`TokenShards` and `Mixture` are data sets for a job. See docs/data.md.
+
+The rest pins a job's data by its contents, so that no step counts on other data than the run's.
+Start at watch.py.
 
 pins       what a pin is, and how a step's pins compare with the run's
 watch      `DataWatch`, which gives the pins of all that a process has loaded since its last vote
@@ -14,3 +17,20 @@ audit      Python's events about files, for all of these
 
 checkpoint/records/pins.py stores the pins. journal/pinned-data.md has the reasons for this design.
 """
+
+from importlib import import_module
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from unbroken.data.mixture import Mixture
+    from unbroken.data.token_shards import TokenShards
+
+__all__ = ["Mixture", "TokenShards"]
+_MODULES = {"Mixture": "mixture", "TokenShards": "token_shards"}
+
+
+def __getattr__(name: str) -> object:
+    """The two need PyTorch, which a coordinator must not import."""
+    if name not in _MODULES:
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    return getattr(import_module(f"{__name__}.{_MODULES[name]}"), name)

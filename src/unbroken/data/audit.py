@@ -8,6 +8,7 @@ import posix
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from contextvars import ContextVar
 from functools import cache
 from typing import Any
 
@@ -18,12 +19,17 @@ NOT_FOUND = "unbroken.not_found"
 """`os.stat` has not found a path, as in `exists`. Python has no event for that."""
 FOLLOWED = "unbroken.followed"
 """`os.readlink` has followed a link, as in `resolve`. Nor has Python one for that."""
+PART_READ = "unbroken.part_read"
+"""With the arguments of `reading_part`."""
 LISTINGS = frozenset({"os.listdir", "os.scandir"})
-_EVENTS = frozenset({*LISTINGS, "open", "mmap.__new__", "os.rename", NOT_FOUND, FOLLOWED, *TO_OTHER_PROCESSES})
+_EVENTS = frozenset(
+    {*LISTINGS, "open", "mmap.__new__", "os.rename", NOT_FOUND, FOLLOWED, PART_READ, *TO_OTHER_PROCESSES}
+)
 _WRITING = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND
 """O_RDWR is not among them, since `numpy.memmap` opens a file that way by default."""
 
 _listeners: list[Listener] = []
+_is_muted = ContextVar("is_muted", default=False)
 
 
 @contextmanager
@@ -37,6 +43,17 @@ def listening(listener: Listener) -> Iterator[None]:
     finally:
         os.stat, os.readlink = usual
         _listeners.remove(listener)
+
+
+@contextmanager
+def reading_part(path: str = "", start: int = 0, stop: int = 0) -> Iterator[None]:
+    """For a reader that says itself which bytes it uses. Without a `path` it pins them too."""
+    sys.audit(PART_READ, path, start, stop)
+    token = _is_muted.set(True)
+    try:
+        yield
+    finally:
+        _is_muted.reset(token)
 
 
 def path_in(event: str, arguments: tuple[Any, ...]) -> tuple[str, bool] | None:
@@ -66,7 +83,7 @@ def _readlink(path: Any, *, dir_fd: int | None = None) -> Any:
 @cache
 def _install_hook() -> None:
     def hook(event: str, arguments: tuple[Any, ...]) -> None:
-        if event in _EVENTS:
+        if event in _EVENTS and not _is_muted.get():
             for listener in tuple(_listeners):
                 listener(event, arguments)
 

@@ -44,6 +44,8 @@ class Used:
     whole: dict[str, None] = field(default_factory=dict)
     """Paths, in the order in which they were found."""
     blocks: dict[Mapping, set[int]] = field(default_factory=dict)
+    parts: dict[str, set[int]] = field(default_factory=dict)
+    """By path, the blocks that `TokenShards` has read."""
     written: set[str] = field(default_factory=set)
     absent: set[str] = field(default_factory=set)
     """The paths that a load has looked for in vain. An image without a file of labels may be an example too."""
@@ -52,7 +54,8 @@ class Used:
 
     def paths(self) -> list[str]:
         """Of the files that were only read."""
-        return [path for path in (*(mapping.name for mapping in self.blocks), *self.whole) if path not in self.written]
+        mapped = (mapping.name for mapping in self.blocks)
+        return [path for path in (*mapped, *self.parts, *self.whole) if path not in self.written]
 
 
 class FileFinder:
@@ -108,7 +111,7 @@ class FileFinder:
                 self._scan_due = 0.0  # A new mapping may end with its examples.
             if descriptor != _free_descriptor():
                 self._look_for_held_files()
-            if time.monotonic() >= self._scan_due:
+            if self._mappings and time.monotonic() >= self._scan_due:
                 self._note_touched()
             self._used.whole |= self._opened
             self._opened, self._links, self._mapped_by_python, self._callers = {}, {}, Counter(), []
@@ -143,6 +146,10 @@ class FileFinder:
         elif event == audit.NOT_FOUND:
             if self._paths.may_be_data(path := os.path.abspath(os.fsdecode(arguments[0]))):
                 self._used.absent.add(path)
+        elif event == audit.PART_READ:
+            path, start, stop = arguments
+            if path and self._paths.may_be_data(path):
+                self._used.parts.setdefault(path, set()).update(_blocks(start, stop - 1))
         elif event == audit.FOLLOWED:
             self._links[arguments[0]] = arguments[1]
         elif event in audit.LISTINGS:

@@ -30,6 +30,7 @@ from torch import Tensor
 
 from unbroken.data.mappings import MappingTable, parse_maps, read_maps, starts_of_mappings_with
 from unbroken.data.modules import is_own_module
+from unbroken.data.pins import PinsItself
 from unbroken.device.host import tensor_digest
 from unbroken.job import Job
 from unbroken.numerics.digests import digest
@@ -102,6 +103,8 @@ class DataInMemory:
     def _digest(self, value: Any, depth: int) -> str:
         """Empty for what is pinned as a file, or holds nothing."""
         self._values += 1
+        if isinstance(value, PinsItself):
+            return value.pin
         if isinstance(value, _SCALARS):
             return repr(value)
         if isinstance(value, str | PurePath):
@@ -190,7 +193,7 @@ def _is_bulk(value: Any) -> bool:
         return memoryview(value).nbytes > _FEW_CHARACTERS
     if isinstance(value, dict):
         return len(value) > _FEW_ENTRIES
-    return isinstance(value, _SEQUENCES) and len(value) > _FEW_ITEMS
+    return isinstance(value, PinsItself) or (isinstance(value, _SEQUENCES) and len(value) > _FEW_ITEMS)
 
 
 def _is_buffer(value: Any) -> bool:

@@ -20,6 +20,13 @@ _SEPARATOR = "//"
 """Comes between a file's name and the number of a block. No normalised path contains it."""
 
 
+class PinsItself:
+    """An object in a data set that is pinned by its own hash, and not by what it holds."""
+
+    def __init__(self, pin: str) -> None:
+        self.pin = pin
+
+
 class DataPlan(msgspec.Struct, frozen=True):
     """What a host's check of its data passes on to its workers."""
 

@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from unbroken.data.audit import TO_OTHER_PROCESSES, listening, path_in
+from unbroken.data.audit import PART_READ, TO_OTHER_PROCESSES, listening, path_in
 
 _CODE_OR_KERNEL = re.compile(r"/(proc|sys|dev(?!/shm/))/|.*\.pyc?$|.*(/__pycache__|\.dist-info)/")
 
@@ -39,7 +39,9 @@ class UnpinnedReads:
 
     def _on_audit_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         self._asks_others |= event in TO_OTHER_PROCESSES
-        if (found := path_in(event, arguments)) and not found[1]:
+        if event == PART_READ:
+            self._opened.append(arguments[0])
+        elif (found := path_in(event, arguments)) and not found[1]:
             self._opened.append(found[0])
 
 

@@ -9,7 +9,7 @@ import os
 import time
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 
 from unbroken.data.accesses import FolderAccesses
 from unbroken.data.data_paths import DataPaths
@@ -30,9 +30,12 @@ class UnseenReads:
             with suppress(OSError):  # Then every load counts all the files as read, which costs only time.
                 self._accesses = FolderAccesses(suffixes)
 
-    @contextmanager
-    def during_a_load(self, found: dict[str, None]) -> Iterator[None]:
+    def during_a_load(self, found: dict[str, None]) -> AbstractContextManager[None]:
         """Adds the files to `found`. Reads at other times are other workers', or the hashing of the files."""
+        return self._watching(found) if self._suffixes else nullcontext()
+
+    @contextmanager
+    def _watching(self, found: dict[str, None]) -> Iterator[None]:
         if self._accesses:
             self._accesses.take()
         try:

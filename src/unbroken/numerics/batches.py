@@ -14,7 +14,7 @@ from unbroken.device.older_bits import Change
 from unbroken.errors import CallRaised, Refused
 from unbroken.job import Job
 from unbroken.numerics import new_memory
-from unbroken.numerics.data_order import DataOrder, HeldOut
+from unbroken.numerics.data_order import DataOrder, HeldOut, loaded_position
 from unbroken.numerics.model import Model
 from unbroken.numerics.model import data_order as data_order
 from unbroken.numerics.names import COLLATE, DATA_SET, HELD_OUT_SET
@@ -45,11 +45,17 @@ def held_out(job: Job) -> HeldOut | None:
 
 
 def load_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> Batch:
+    if batch := model.loaded_ahead(step, micro_batch):
+        return batch
     when, indices, examples = f"at step {step}", [], []
     with model.loading(), _memory(model):
         for position in order.positions(step, micro_batch):
             indices.append(index := order.example(position))
-            examples.append(_load(model, model.job.dataset, index, DATA_SET, when, "example", position))
+            token = loaded_position.set(position)
+            try:
+                examples.append(_load(model, model.job.dataset, index, DATA_SET, when, "example", position))
+            finally:
+                loaded_position.reset(token)
         return _collate(model, examples, indices, when, step, micro_batch)
 
 

@@ -3,6 +3,8 @@
 import math
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator
+from contextvars import ContextVar
+from functools import lru_cache
 from typing import NamedTuple
 
 import msgspec
@@ -10,6 +12,13 @@ import msgspec
 from unbroken.numerics.digests import keyed
 
 _ROUNDS = 6
+_round_key = lru_cache(1 << 14)(keyed)
+"""It holds all of an epoch's for up to four million examples."""
+ENDLESS = 1 << 53
+"""The size in the order of a data set that is read by position, as a `Mixture` is."""
+
+loaded_position = ContextVar[int | None]("loaded_position", default=None)
+"""The position whose example is being loaded for a step."""
 
 
 class Stretch(NamedTuple):
@@ -75,7 +84,7 @@ class DataOrder(msgspec.Struct, frozen=True, omit_defaults=True):
         while True:
             left, right = index >> half, index & mask
             for round_number in range(_ROUNDS):
-                left, right = right, left ^ (keyed(self.seed, epoch, round_number, right) & mask)
+                left, right = right, left ^ (_round_key(self.seed, epoch, round_number, right) & mask)
             index = left << half | right
             if index < self.size:
                 return index

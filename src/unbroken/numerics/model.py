@@ -4,6 +4,7 @@ from array import array
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from functools import cached_property, partial
+from typing import TYPE_CHECKING
 
 import torch
 from torch import Tensor, nn
@@ -15,7 +16,7 @@ from unbroken.errors import CallRaised, Refused
 from unbroken.job import Job
 from unbroken.numerics.batch_hashes import batch_hash
 from unbroken.numerics.calls import Calls
-from unbroken.numerics.data_order import DataOrder, ramp_of
+from unbroken.numerics.data_order import ENDLESS, DataOrder, ramp_of
 from unbroken.numerics.digests import Digests
 from unbroken.numerics.extra_state import ExtraState
 from unbroken.numerics.fork_start import fork_start_of
@@ -32,6 +33,9 @@ from unbroken.numerics.update.sealed import SealedUpdate
 from unbroken.numerics.update.surroundings import Surroundings
 from unbroken.torch_private import hook_numbers, is_persistent, remove_hooks, restart_variant_count
 
+if TYPE_CHECKING:
+    from unbroken.numerics.batches import Batch
+
 
 def tie_names(job: Job) -> dict[tuple[int, str], str]:
     """For each use of a tied weight, the name of its layer state: the full name of its first use."""
@@ -40,7 +44,7 @@ def tie_names(job: Job) -> dict[tuple[int, str], str]:
 
 def data_order(job: Job) -> DataOrder:
     largest, ramp = max(job.batch_sizes)[0], ramp_of(job.batch_sizes) if callable(job.global_batch) else ()
-    size, shuffle = len(job.dataset), bool(job.shuffle)
+    size, shuffle = (ENDLESS, False) if job.is_read_by_position else (len(job.dataset), bool(job.shuffle))
     return DataOrder(size, largest, job.micro_batch, job.seed, shuffle, ramp, fork_start_of(job).offset)
 
 
@@ -58,6 +62,8 @@ class Model:
         self.hash_batch = batch_hash
         self.loading: Callable[[], AbstractContextManager[None]] = nullcontext
         """Goes around the calls of the data sets and of `collate`, for `DataWatch` to see which files they read."""
+        self.loaded_ahead: Callable[[int, int], Batch | None] = lambda *_: None
+        """Gives a step's micro-batch if another process has loaded it: see worker/prefetch.py."""
         self.loads_into_zeros = False
         """Whether new memory is zeroed while a batch is loaded, so that uninitialised padding is alike everywhere."""
         self.rates = RateHashes()

@@ -4,7 +4,7 @@ import math
 import os
 import re
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from datetime import timedelta
 from typing import TYPE_CHECKING
@@ -83,6 +83,18 @@ class S3Store:
                 raise
             check_exact_size(path, self._location, found.meta["size"], size)
             return bytes(found.bytes())
+
+    def list_versions(self, folder: str) -> Sequence[tuple[str, int, str]]:
+        """The path, the size and the ETag of each object."""
+        with self._request("list", folder or ".", is_folder=True):
+            found = self._client().list(folder or None).collect()
+        return [(one["path"], one["size"], one["e_tag"] or "") for one in found]
+
+    def get_part_of_version(self, path: str, tag: str, start: int, stop: int) -> bytes:
+        """Empty if the object has another ETag. The path may be any that S3 allows."""
+        with self._request("read", path, is_folder=True):
+            found = self._client().get(path, options={"range": (start, stop)})
+            return bytes(found.bytes()) if (found.meta["e_tag"] or "").strip('"') == tag.strip('"') else b""
 
     def put(self, path: str, data: Data) -> bool:
         with self._request("write", path):

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.batch_hashes import example_digest, part_hashes
-from unbroken.numerics.batches import data_order, held_out, load_batch, load_held_out
+from unbroken.numerics.batches import held_out, load_batch, load_held_out
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.model import Model
 from unbroken.preflight.fingerprint import example_of
@@ -20,7 +20,7 @@ _SAMPLES, _HELD_OUT_SAMPLES = 512, 32
 
 def sample_examples(model: Model) -> Iterator[tuple[int, str]]:
     """Yields the items of `BitsIdentity.examples`. An example that raises is left for its step to report."""
-    size, end = data_order(model.job).size, time.monotonic() + SAMPLING_SECONDS
+    size, end = len(model.job.dataset), time.monotonic() + SAMPLING_SECONDS
     shuffled = DataOrder(size, global_batch=1, micro_batch=1, seed=0, shuffle=True)
     for position in range(min(_SAMPLES, size)):
         keys = [shuffled.example(position)]

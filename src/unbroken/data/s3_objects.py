@@ -1,0 +1,51 @@
+"""Lists and reads objects on S3 for a data set, through the process of checkpoint/store/s3_reader.py.
+
+S3's client hangs in a fork of a process that has used it, and the checks before step 1 fork the loaded job.
+"""
+
+import os
+from multiprocessing.connection import Connection
+from typing import Any, NamedTuple
+
+from unbroken.data.helper_process import start_helper
+from unbroken.errors import Refused
+
+
+class StoredFile(NamedTuple):
+    path: str
+    size: int
+    version: str
+    """On S3, the ETag."""
+
+
+class S3Objects:
+    def __init__(self) -> None:
+        self._idle: dict[int, list[Connection]] = {}
+        """By the process that started them: the readers that no request is using."""
+
+    def matching(self, pattern: str) -> list[StoredFile]:
+        try:
+            return [StoredFile(*found) for found in self._ask("matching", pattern)]
+        except OSError as error:
+            raise Refused(str(error)) from None
+
+    def read(self, file: StoredFile, start: int, stop: int) -> bytes:
+        """Empty if the object is no longer that version."""
+        return bytes(self._ask("read", file.path, file.version, start, stop))
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return S3Objects, ()
+
+    def _ask(self, *request: object) -> Any:
+        """A reader whose request was interrupted is dropped, and then ends."""
+        idle = self._idle.setdefault(os.getpid(), [])
+        try:
+            reader = idle.pop()
+        except IndexError:
+            reader = start_helper("unbroken.checkpoint.store.s3_reader")
+        reader.send(request)
+        answer = reader.recv()
+        idle.append(reader)
+        if isinstance(answer, str):
+            raise OSError(answer)
+        return answer
