@@ -38,3 +38,17 @@ Comparing the schedules' fingerprints was not enough: a `LambdaLR` that first di
   With the sealed update, 22 of those jobs are refused as they stand. The other 59 still have those bits, and so have 62 forks of runs in the new format.
 - A parent that saved every step, some 50 times a second, was forked twice while it ran. A checkpoint that is pruned while it is read is given up for the newest, up to ten times.
 - `reference` first copied in a child process. That hung on S3, whose client does not survive a fork of the process.
+
+## Positions, ramps and `--weights-only`
+
+A position is a fork's offset plus a table of batch sizes. Layouts are planned for the largest step, and a smaller one takes the first micro-batches of the same routes, so no message changes.
+The integer sum's shift follows each step's own count. Otherwise raising `steps`, and with it the largest batch, would change earlier bits.
+
+`--weights-only` is no checkpoint of step 0. An optimizer that copies the weights as it is made, for master weights or an average, would then hold the builders' random ones.
+Instead each layer is built with the parent's weights, before its optimizer.
+
+## A fork still starts later than a resume
+
+Threads now read, hash and write shards while the main thread builds layers. With `benchmarks/jobs/wide_state.py` (1.2 GB, two workers on 8 cores), a fork's first step came 3.0, 5.7 and 4.1 s after a resume's before,
+and 1.1, 4.7 and 3.7 s after. That is within the noise. The whole copy is still written and synced before any worker starts.
+To close the gap, workers would have to load from the parent while the copy is made.

@@ -1,0 +1,50 @@
+# Token shards, mixtures, and loading ahead
+
+A repair needs any micro-batch on any worker, so all three must keep random access and have no state.
+
+## Loading ahead
+
+Loads ran inside the forward pass, so loading as slow as the compute doubled the step.
+
+| option | outcome |
+|---|---|
+| A thread | Rejected. Loads and layers draw from the same global generators. |
+| A fork of the worker | Rejected. It would share the data set's sockets and pools with a worker that still loads offloaded micro-batches and the held-out set. |
+| A new interpreter that loads the job itself | Chosen. It takes some seconds and about 340 MB, so it starts only once the worker has measured that it pays. |
+
+The loader is only a cache. If a load raises there, or the process dies, the worker loads the batch itself, so errors, retries and disputes needed no new case. Each batch brings the pins of the files that it read.
+
+`benchmarks/jobs/slow_data.py` on a 32-core EPYC, with each worker's loads set to the time of a whole step with free loading. The figures are the mean of the second half of the steps, over that with free loading. All runs had the same bits.
+
+| workers and cores | before | after |
+|---|---|---|
+| 1 on 3 | 1.98, 1.76, 1.98 | 1.098, 1.094, 1.095 |
+| 4 on 9 | 1.98, 1.78, 1.92 | 1.14, 1.14, 1.19 |
+
+So four workers miss the goal of 1.1. That was not profiled. The loader adds pickling to a load that is already as long as a step, and an offloaded micro-batch is loaded again by the worker that takes it.
+One worker on 2 cores of a busy machine got 1.24 and 1.34, since the checker wants the second core too.
+A shorter switch interval in the loader is meant to keep its sending thread from waiting for the GIL. It showed no gain on those 2 cores, and was not timed by itself on more.
+
+## Token shards
+
+Finding the touched pages of 10,000 mapped shards took 10 ms a step in one system call. `TokenShards` therefore maps nothing: it reads with `pread`, and says which bytes it has read.
+These are milliseconds of one thread for the loads of a step of 64 examples, on a busy machine:
+
+| data set | without pins | blocks pinned already | every block new |
+|---|---|---|---|
+| 10,000 `numpy.memmap`s | 3.1 | 19 | 44 |
+| `TokenShards` on the same files | 2.6 | 3.7 | 55 |
+| tensors in memory | 2.8 | 3.3 | |
+| the same, with the shuffle's round keys cached | 1.9 | 2.6 to 3.1 | |
+
+The hashing of new blocks counts towards starting a loader, which then does it. A job that maps its own 10,000 files still pays the scan.
+A tiny GPT's step showed no change beyond the noise: 61, 60 and 45 ms before, and 57, 48 and 50 ms after.
+An audit hook that runs no Python while nobody listens saved 0.07 microseconds an event, and was dropped before any commit.
+
+S3's client hangs in a fork of a process that has used it, and the preflight forks the loaded job. So each process reads S3 through a small helper. Objects are pinned by size and ETag, which costs one listing.
+
+## Mixtures
+
+Random draws would need all earlier draws to know a source's next index. Evaluating the weights at every position would take minutes for a billion examples.
+So the run is cut into stretches that grow with the position, to 1/1024 of it, and are halved wherever the weights at their two ends differ. A switch is then exact, and position 10^12 takes under 100,000 calls.
+Each stretch gives whole turns to the sources that are furthest behind their share. The job's shuffle would scramble the positions, so a mixture is read in order and shuffles each source itself.
