@@ -284,11 +284,12 @@ def test_a_file_that_the_data_set_can_do_without_may_not_come_or_go(
     assert worker.step(3).changed == str(labels)
 
 
-def test_the_names_in_a_folder_that_a_load_lists_are_pinned(folder: Path) -> None:
-    worker = Worker(with_side_effect(folder, lambda _: list(folder.glob("*.pt"))))
+@pytest.mark.parametrize("pattern", ["*.pt", "*.stop"])
+def test_the_names_in_a_folder_are_pinned_unless_it_is_only_polled(folder: Path, pattern: str) -> None:
+    worker = Worker(with_side_effect(folder, lambda _: [path.read_bytes() for path in folder.glob(pattern)]))
     assert not worker.step(1).changed and not worker.step(2).changed
     (folder / "3.pt").unlink()
-    assert worker.step(3).changed == f"{folder}/*"
+    assert worker.step(3).changed == (f"{folder}/*" if pattern == "*.pt" else "")
 
 
 def test_a_file_keeps_its_name_if_the_load_resolves_a_link(folder: Path) -> None:

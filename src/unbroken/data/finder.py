@@ -67,10 +67,13 @@ class FileFinder:
         self._loader: int | None = None
         """The thread that is loading a batch, if one is."""
         self._opened: dict[str, None] = {}
+        self._listed: set[str] = set()
         self._links: dict[str, str] = {}
         self._mapped_by_python = Counter[str]()
         self._callers: list[FrameType] = []
-        """Of `mmap`. All four are of the current load."""
+        """Of `mmap`. All five are of the current load."""
+        self._always_listed: set[str] | None = None
+        self._polled: set[str] = set()
         self._kept_alive: list[mmap.mmap] = []
         """What those callers have mapped. A data set may map its file anew for each example."""
         self._sizes = open("/proc/self/statm", "rb", buffering=0)  # noqa: SIM115
@@ -103,6 +106,7 @@ class FileFinder:
                 yield
         finally:
             self._loader = None
+            self._note_listings()
             self._may_hold_more |= bool(self._opened)
             variables = (value for frame in self._callers for value in frame.f_locals.values())
             self._kept_alive += [value for value in variables if type(value) is mmap.mmap]
@@ -155,7 +159,7 @@ class FileFinder:
         elif event in audit.LISTINGS:
             folder = "" if isinstance(arguments[0], int) else os.path.abspath(os.fsdecode(arguments[0] or "."))
             if folder and folder not in sys.path and self._paths.may_be_data(folder + "/") and not _is_importing():
-                self._used.listed.add(folder)
+                self._listed.add(folder)
         elif (found := audit.path_in(event, arguments)) and self._paths.may_be_data(path := found[0]):
             if found[1]:
                 self._used.written |= {path, self._before_resolving(path), os.path.realpath(path)}
@@ -163,6 +167,15 @@ class FileFinder:
                 self._opened[path := self._before_resolving(path)] = None
                 if not os.access(path, os.F_OK):
                     self._used.absent.add(path)
+
+    def _note_listings(self) -> None:
+        """A folder that every load lists, but not every load reads from, is polled for signals, and is no data."""
+        listed, self._listed = self._listed, set()
+        self._always_listed = listed if self._always_listed is None else self._always_listed & listed
+        if listed:
+            unread = {folder for folder in listed if not any(path.startswith(f"{folder}/") for path in self._opened)}
+            self._polled = (self._polled | unread) & self._always_listed
+            self._used.listed = (self._used.listed | listed) - self._polled
 
     def _before_resolving(self, path: str) -> str:
         """A file keeps its name if a link such as `current` is pointed at another version."""
