@@ -58,4 +58,25 @@ so a failure is handled as a garbled tensor. That left the rounding of a total u
 Each of its workers sends each layer's update to another machine once in 32 steps. At first the layers took turns, one in 32 steps.
 An audit then spoilt one layer of twelve: that was found after 194 steps, and the run went back to a checkpoint that was wrong already. The sample is held back until the run has kept that update, so an update that replicas outvote raises no finding.
 
-A permanent learner would check every update, and was not built. A worker holds one stage, so the learner needs a second model in a worker that is training, a place in the planner's memory budget, and the summed gradient over the network in each step.
+Sampling is now the fallback. Where memory allows, the stage has a *witness*: a worker of another machine that holds it beside its own stage.
+We first thought of a learner with a second model, which is sent each update. But the all-reduce of a tied weight already spans stages. So the witness simply joins the stage's all-reduce with zeros, and applies the update with its own.
+Its norms and hashes are then compared like any replica's, and no message was added. It also spares the run a restore when the stage's machine is lost.
+
+The costs: the stage's state and sums in the witness's memory, its update on the witness's core, and about 6 bytes a parameter on the network. A step is not repaired if the witnesses change.
+A faulty witness spoils two stages at once. A wrong guess: we let witnesses take part in the tree that passes a checkpoint on, and two that witnessed each other waited for ever.
+
+## Right about one result, and wrong about another
+
+A claim names one result, and a side that got this one right was trusted with all that it computed alone in that step. Seeds 47000000743 and 47000000823 ended in wrong bits that way.
+
+| option | result |
+|---|---|
+| Witnesses alone. | The second seed still failed, since its workers lack the memory. |
+| No claimant may be alone in the disputed step. | Both seeds passed, but 34 more scripted cases paused or failed, such as a newcomer that agrees with a side that has died. |
+| The first claim of an attempt carries all of that attempt's results. What a claimant computes alone must equal another party's. | Chosen. Both seeds pass without witnesses. It replaces the rule that put a cleared side on the disputed stage. |
+
+## Steps that one machine computed alone
+
+An independent audit let one machine make wrong updates for 370 steps, and then added two others. They copied its state, proved it wrong at once, barred it, and finished on its wrong steps.
+Each step's event now names the machines that were alone within the last 100 steps. If all workers of such a machine are proved wrong twice, its lone steps are in doubt.
+The run stops and does not go back by itself, since that could give up weeks. One wrong update is not enough, because a passing error says nothing about earlier steps.

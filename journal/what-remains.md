@@ -10,7 +10,7 @@ An independent reader, who wrote none of the code, checked that each default is 
 |---|---|---|
 | [late-mount-and-an-emptied-etcd](bugs/late-mount-and-an-emptied-etcd.md) | Yes: a host waits for a mount that `/etc/fstab` or an enabled systemd unit names, and etcd and its note remember the ledger's last entry. Missing folders above DIR are not used as a sign. | Yes for an old copy. For a bare mount point that a script fills, it holds only because `join` makes missing folders. Refusing a `join` whose DIR has no parent would close most such cases, and break `--dir runs/a`. The remainder is so wider than the design's, which named only the old copy. |
 | [sampling-misses-rare-faults](bugs/sampling-misses-rare-faults.md) | Yes: the spot checks. The optional `--checks all` is not built. | Yes for passes and updates. It did not for the all-reduce, which is now checked: see below. |
-| [group-on-one-host-shares-a-mistake](bugs/group-on-one-host-shares-a-mistake.md) | In part. Another machine repeats one update of each worker in 32 steps. The permanent learner, which the design names first, is not built. | No. The learner would close it for updates wherever another machine has the memory, so the issue is open, and not unfixable. |
+| [group-on-one-host-shares-a-mistake](bugs/group-on-one-host-shares-a-mistake.md) | Yes, since the reading: a stage on one machine has [a witness](evidence.md#a-stage-on-one-machine) on another. Without the memory for that, one update in 32 is repeated there. | It did not while only the samples were built. What remains is a case of sampling. |
 | [finding-lost-in-a-stop-without-the-store](bugs/finding-lost-in-a-stop-without-the-store.md) | Yes: the finding goes to the host's disk, to etcd and to the ledger. | Yes. A checkpoint that waited for the checks of its steps would keep out the one step that was proved wrong, but not the 100 before it. A dead host's checks would then hold up every checkpoint. |
 | [finding-of-a-long-silent-host](bugs/finding-of-a-long-silent-host.md) | Yes: four checkpoints, also in a converted run. | It is closed, in that a safe checkpoint is left. That one may be as old as the run's first lost host, and the run now goes back to it by itself if the finding names a machine. |
 | [large-data-set-on-a-host-alone](bugs/large-data-set-on-a-host-alone.md) | Yes for files that are opened, mapped or named in `data_files`, and for bulk in memory. | Yes for a server, and for a mount's cache time. Not for the local files that are still not found: see below. |
@@ -41,7 +41,6 @@ The design's list of what may remain has none of these.
 |---|---|---|
 | A data file is read in C by a path that the data set does not hold, or only for rare examples, or it is a cache that the data set writes. | An edit goes unnoticed in a live run. A resume [loads the steps again](bugs/resume-compares-one-second.md) for up to 5 minutes, and installed packages' files are now pinned. | No. |
 | A block or file is edited before its first use. | The bits of a run that began with the edit. | No. |
-| A side of a dispute is right about the disputed result, and in that step wrong about another that it computes alone (tried in the simulation). | Wrong weights. | No, by the rule. It is a case of sampling. |
 | A host leaves within 32 steps of going wrong, dies with its last 16 checks, or skips its checks with a warning. | Wrong weights. | No. It is a case of sampling. |
 | A layer passes a value on outside its outputs, or acts on an alias, only after the preflight. | Wrong weights. | No. It is a case of a layer that is not a function. |
 | A worker that was cut off before a mismatch trains on while the store is away. Restarting a host lifts its bar for wrong updates. | A faulty machine trains without a witness. | No. |

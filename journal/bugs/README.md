@@ -100,7 +100,6 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 
 | bug | status |
 |---|---|
-| [A wrong update that all workers of a stage share is not noticed](group-on-one-host-shares-a-mistake.md) | **open** |
 | [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | **open** |
 | [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | cannot be fixed |
 | [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | cannot be fixed |
@@ -164,6 +163,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A resume thawed a layer that the optimizer had frozen](requires-grad-not-saved.md) | fixed |
 | [A resume was accepted although it changed the rates of steps that were already trained](resume-with-other-rates.md) | fixed |
 | [A run exited after a failed spot check without marking the store, so a plain resume was accepted](finding-never-reaches-the-store.md) | fixed |
+| [A run finishes on the steps that a machine computed alone, although it has proved that machine wrong](lone-steps-of-a-faulty-machine.md) | fixed |
 | [A run of revision 1 went on with a weakened auxiliary loss, or with held-out losses that depend on the layout](older-run-goes-on-with-a-warning.md) | fixed |
 | [A run that fails in a tie forgets it, and the faulty side then finishes alone](failure-forgets-an-open-tie.md) | fixed |
 | [A run whose directory was moved away saved into a new run at that path, which then loaded its weights](old-run-writes-into-a-new-run.md) | fixed |
@@ -186,6 +186,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A weight that an update has laid out anew comes back in the builder's layout](weight-s-strides-are-not-saved.md) | fixed |
 | [A write through `.data` to a hook's huge tensor was not saved](huge-tensor-in-a-hook-not-saved.md) | fixed |
 | [A wrong update is kept if everyone who saw the replicas' hashes differ dies before the store has that](tie-dies-with-all-who-knew.md) | fixed |
+| [A wrong update that all workers of a stage share is not noticed](group-on-one-host-shares-a-mistake.md) | fixed |
 | [After a flipped bit in the store, `history` prints a wrong number](flipped-bit-in-the-history.md) | fixed |
 | [After a restore under the same coordinator, recomputed steps were not compared with what it had reported](own-steps-do-not-bind.md) | fixed |
 | [After a tie, its faulty side can compute the steps since the checkpoint alone](side-of-a-tie-alone-before-the-tie.md) | fixed |

@@ -17,7 +17,7 @@ Severity: wrong answer. Status: open.
 
 **Left to try.** Computing every pass, sum and update on two machines, where a run has two. That costs half the speed, but it is possible.
 
-**Test.** `tests/preflight/test_recompute.py::test_one_wrong_micro_batch_is_found_whichever_it_is`, expected to fail. So are the simulation's seeds 47000000743 and 47000000823, at which `make simulate` fails.
+**Test.** `tests/preflight/test_recompute.py::test_one_wrong_micro_batch_is_found_whichever_it_is`, expected to fail.
 In each, a side of a dispute computes the disputed result rightly, and so is cleared. In that same step it gets another layer's result wrong, which it holds alone and nobody has disputed.
 Left to try: giving a side a replica for all of its layers in that step. The rule was the same at 11de66a.
 

@@ -86,6 +86,14 @@ class Evaluated(_Event, frozen=True, tag="evaluated"):
     count: int | float
 
 
+class LoneSteps(msgspec.Struct, frozen=True, array_like=True):
+    """One machine computed the steps from `first` to `last`, or most of them, while the run had no other."""
+
+    machine: str
+    first: int
+    last: int
+
+
 class Stepped(_Event, frozen=True, tag="step"):
     """An optimizer step was committed. `hash` covers all parameters, and `grad_norm` is before clipping."""
 
@@ -103,6 +111,7 @@ class Stepped(_Event, frozen=True, tag="step"):
     rates_from: Literal["", "table", "votes"] = ""  # Only a hash from the votes may be carried on. Older runs have "".
     state: str = ""  # Hash of all state, with the optimizers'. It can stand in for a replica: see coordinator/ties.py.
     pins: Pins = {}  # Of the data files that this step was the first to use. The store has them in a log of their own.
+    alone: tuple[LoneSteps, ...] = ()  # See coordinator/lone_steps.py.
 
     def brief(self) -> "Stepped":
         """The event as users see it, without the fields that only the stored history needs."""
@@ -160,6 +169,7 @@ class Claim(msgspec.Struct, frozen=True):
     of: Literal["update", "sum"]
     name: str
     value: str
+    results: tuple[tuple[str, str, str], ...] = ()  # See `Fault.results` in comm/messages.py.
 
 
 class Warned(_Event, frozen=True, tag="warning"):

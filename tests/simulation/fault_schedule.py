@@ -10,6 +10,7 @@ from tests.simulation.coordinator import Leader
 from tests.simulation.faults import FaultInjector
 from tests.simulation.scenario import CORRUPTING, ENDLESS, GRACEFUL, HARMLESS
 from tests.simulation.world import DEADLINE
+from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.coordinator.effects import Effect, Send
 
@@ -44,6 +45,10 @@ class FaultSchedule:
 
     def were_graceful(self) -> bool:
         return self.injected.keys() <= set(GRACEFUL)
+
+    def explains(self, doubt: events.Failed) -> bool:
+        """Whether the steps are in doubt because a host that really computes wrongly had computed them alone."""
+        return False
 
     def may_blame_the_job(self) -> bool:
         return False

@@ -68,7 +68,7 @@ class SpotChecks:
         match effect:
             case Emit(events.Saved(step=step)) if (leader, step) in self._doomed:
                 raise Violation("findings", f"step {step} was saved although the store had a mark")
-            case Emit(events.Failed(in_doubt=(_, _))) if not self._made:
+            case Emit(events.Failed(in_doubt=(_, _)) as end) if not (self._made or self._run.faults.explains(end)):
                 raise Violation("findings", "the run was stopped although no check had failed")
             case Emit(events.Failed(in_doubt=(_, _))) if not in_doubt.marked(self._files):
                 raise Violation("findings", "the run ended before the store had the mark")

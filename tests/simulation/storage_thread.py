@@ -152,7 +152,8 @@ class StorageThread:
     def _work(self, requests: list[FindCheckpoint | CommitCheckpoint]) -> None:
         leader, machine, storage = self._leader, self._machine, self._storage
         is_marked = partial(self._ends_in_doubt, requests)
-        if requests and leader.run.spot_checks.enabled and storage.run(self.client(), is_marked):
+        may_be_marked = leader.run.spot_checks.enabled or machine.ending.finding
+        if requests and may_be_marked and storage.run(self.client(), is_marked):
             requests = []
         for request in (request for request in requests if isinstance(request, FindCheckpoint)):
             checkpoint = self._ask(self._find)

@@ -354,6 +354,7 @@ def test_two_hosts_outvote_one_with_as_many_workers_in_any_order(
 @jitters
 @pytest.mark.parametrize(("hosts", "stages"), [((0, 1, 1), 1), ((0, 1, 1, 1), 2)])
 @pytest.mark.parametrize("dies", ["at once", "in the repeated update"])
+@pytest.mark.usefixtures("no_room_for_witnesses")
 def test_the_run_pauses_rather_than_let_the_last_side_of_a_tie_decide_it(
     seed: int, hosts: tuple[int, ...], stages: int, dies: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -544,6 +545,7 @@ def test_a_host_that_repeats_one_wrong_update_in_a_pair_is_found_out(
 
 @jitters
 @pytest.mark.parametrize("bad", ["h1", "h2"])
+@pytest.mark.usefixtures("no_room_for_witnesses")
 def test_a_host_that_lacks_the_store_is_left_out_of_a_restore_although_it_was_there_first(seed: int, bad: str) -> None:
     """The two hosts need a stage each, so only the blame for the failed reads gives that stage to a newcomer."""
     script = training(seed, (0, 1, 1), stages=2)

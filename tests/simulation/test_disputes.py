@@ -368,6 +368,7 @@ def test_two_sound_hosts_go_on_after_a_tie_with_a_third_that_has_died(
 
 
 @pytest.mark.parametrize("wrong", ["weights", "the optimizer's state", "a sum", "only the disputed update"])
+@pytest.mark.usefixtures("no_room_for_witnesses")
 def test_the_history_catches_a_faulty_side_that_is_left_alone(wrong: str, monkeypatch: pytest.MonkeyPatch) -> None:
     script = long_after_a_checkpoint((0, 1, 1, 1), LayoutConfig(2, 2))
     faulty, sound = max(script.dp_groups(), key=len)
@@ -480,6 +481,7 @@ def test_a_group_that_is_left_on_one_host_is_mixed_again(change: str) -> None:
 
 
 @jitters
+@pytest.mark.usefixtures("no_room_for_witnesses")
 def test_a_repaired_group_is_mixed_again_although_a_learner_is_building(
     seed: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -61,6 +61,7 @@ def test_a_step_that_was_never_reported_is_saved_with_its_history(seed: int, hos
     assert _stop(script) == [5] and script.events(events.Stepped)[-1].step == 4
 
 
+@pytest.mark.usefixtures("no_room_for_witnesses")
 def test_a_worker_that_has_missed_the_last_decision_finds_it_in_the_store(seed: int) -> None:
     script = _training(seed, (1, 1), 2)
     _lose_it_once_step_5_is_decided(script, but=script.dp_groups()[0][0])
@@ -137,6 +138,7 @@ def test_a_contribution_that_a_clean_up_has_removed_is_written_again(seed: int) 
 
 
 @pytest.mark.parametrize("held", ["whole", "half", "in doubt"])
+@pytest.mark.usefixtures("no_room_for_witnesses")
 def test_a_paused_run_that_stops_saves_only_a_whole_and_trusted_state(seed: int, held: str) -> None:
     layout = LayoutConfig(2, 2, "1f1b" if held == "half" else "two-way")
     script = Script(scenario((0, 1, 1), Shape(4, False, 6), layout, cadence=Cadence(1000)), seed)

@@ -242,20 +242,6 @@ def test_a_cut_off_coordinator_reports_no_healthy_worker_although_its_rival_lack
 # Bad hosts.
 
 
-def test_a_mistake_in_a_stage_for_which_no_other_host_has_a_worker_is_noticed(
-    seed: int, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    script = Script(scenario((0, 3, 1), _SHAPE, LayoutConfig(2, 2), cadence=Cadence(5), steps=14), seed)
-    script.until_event(events.Stepped, step=8)
-    (group,) = [{w.name for w in group} for group in script.dp_groups() if all(w.host == "h1" for w in group)]
-    spoil(script, lambda worker, step: worker in group and step == 9, monkeypatch)
-    try:
-        script.wait(6 * DEADLINE)
-    except Violation as violation:
-        assert violation.check == "exact"
-        pytest.fail(str(violation))
-
-
 def test_the_sound_one_of_two_hosts_goes_on_although_the_other_makes_wrong_updates(
     seed: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -12,7 +12,7 @@ from unbroken.comm.settings import Cadence
 from unbroken.coordinator.effects import FindCheckpoint
 from unbroken.plan.layout import LayoutConfig
 
-pytestmark = pytest.mark.parametrize("seed", JITTERS)
+pytestmark = [pytest.mark.parametrize("seed", JITTERS), pytest.mark.usefixtures("no_room_for_witnesses")]
 
 
 def _unsaved(seed: int, hosts: tuple[int, ...]) -> tuple[Script, Worker]:

@@ -15,6 +15,7 @@ from unbroken.plan.layout import LayoutConfig
 
 @pytest.mark.parametrize("seed", JITTERS)
 @pytest.mark.parametrize("coordinator_dies", [False, True])
+@pytest.mark.usefixtures("no_room_for_witnesses")
 def test_a_wrong_update_of_a_lone_worker_is_not_reported_if_the_step_had_been(
     seed: int, coordinator_dies: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -240,6 +240,7 @@ _WITHOUT_THE_FIX = {
 
 @pytest.mark.parametrize("seed", JITTERS)
 @pytest.mark.parametrize("play", _WITHOUT_THE_FIX)
+@pytest.mark.usefixtures("no_room_for_witnesses")
 def test_a_script_passes_only_with_its_fix(
     play: Callable[[int], None], seed: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -290,6 +291,7 @@ def still_failing(bug: str, *seeds: int) -> list[object]:
         *still_failing("seeds-with-wrong-evictions", 6000000340, 8000004552, 8000008065, 22000000177, 48000000535),
     ],
 )
+@pytest.mark.usefixtures("no_room_for_witnesses")
 def test_a_seed_with_many_quick_faults_has_only_the_evictions_that_are_owed(seed: int) -> None:
     assert not (result := simulate(seed)).check, str(result)
 
@@ -297,9 +299,10 @@ def test_a_seed_with_many_quick_faults_has_only_the_evictions_that_are_owed(seed
 @pytest.mark.parametrize(
     "seed",
     [
-        *still_failing("sampling-misses-rare-faults", 47000000743, 47000000823),
+        *(47000000743, 47000000823),  # A side is right about the disputed result, and wrong about another.
         *still_failing("bad-host-that-cannot-be-singled-out", 47000000540, 47000000553),
     ],
 )
+@pytest.mark.usefixtures("no_room_for_witnesses")
 def test_a_seed_with_wrong_hosts_finishes_with_the_right_bits(seed: int) -> None:
     assert not (result := simulate(seed)).check, str(result)

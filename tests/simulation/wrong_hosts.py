@@ -54,6 +54,9 @@ class TieSchedule(FaultSchedule):
         if len(self._defects) < run.scenario.wrong_hosts:
             world.after(draw.choice((0, 3, 3 * DEADLINE)), None, self._spoil)
 
+    def explains(self, doubt: events.Failed) -> bool:
+        return any(f": {host} computed steps" in doubt.message for host in self._defects)
+
     def may_blame_the_job(self) -> bool:
         """Two wrong hosts look like a faulty job. One can be told from the others only if those are at least two."""
         sound = [host for host in self._run.hosts if host.alive and host.name not in self._defects]

@@ -10,6 +10,7 @@ from tests.support.harness import JOBS, Command, bits_of, unbroken
 from tests.support.servers import EtcdCluster
 
 JOB = JOBS / "faulty_machine.py"
+NO_ROOM_FOR_WITNESSES = "from unbroken.plan.costs import Costs; Costs.can_witness = lambda *_: False"
 
 
 def on_machine(name: str) -> list[str]:
@@ -22,11 +23,12 @@ def test_the_run_bars_a_faulty_machine_and_ends_with_the_right_bits(tmp_path: Pa
     if subprocess.call([*on_machine("trial"), "true"]):
         pytest.skip("Host names of their own need root.")
     run = tmp_path / "run"
+    (tmp_path / "sitecustomize.py").write_text(NO_ROOM_FOR_WITNESSES if fault == "update" else "")
     with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as stack:
 
         def join(machine: str, fault: str = "") -> Command:
             flags = "--dir", run, "--etcd", etcd.endpoints, "--json", "--stages", 3, "--save-every", 10
-            env = {"UNBROKEN_TOKEN": "the secret of a test", "FAULT": fault}
+            env = {"UNBROKEN_TOKEN": "the secret of a test", "FAULT": fault, "PYTHONPATH": str(tmp_path)}
             return stack.enter_context(Command("join", JOB, *flags, env=env, prefix=on_machine(machine)))
 
         faulty, sound = join("faulty", fault), [join("one"), join("two")]
@@ -42,3 +44,21 @@ def test_the_run_bars_a_faulty_machine_and_ends_with_the_right_bits(tmp_path: Pa
     reference = unbroken("reference", JOB, "--dir", tmp_path / "reference", "--json").bits()
     assert bits_of(events) == reference
     assert "ok    The run is exact" in unbroken("verify", run, "--against", tmp_path / "reference").output
+
+
+def test_a_witness_notices_the_first_wrong_update_of_a_stage_on_one_machine(tmp_path: Path) -> None:
+    if subprocess.call([*on_machine("trial"), "true"]):
+        pytest.skip("Host names of their own need root.")
+    run, steps = tmp_path / "run", ("--set", "steps=240")
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as stack:
+        flags = "--dir", run, "--etcd", etcd.endpoints, "--json", "--stages", 3, "--save-every", 10, *steps
+
+        def join(machine: str, fault: str = "") -> Command:
+            env = {"UNBROKEN_TOKEN": "the secret of a test", "FAULT": fault}
+            return stack.enter_context(Command("join", JOB, *flags, env=env, prefix=on_machine(machine)))
+
+        _, one, _ = join("faulty", "update"), join("one"), join("two")
+        # The pipeline cannot do without the faulty machine, so the run ends.
+        assert "at step 230: the replicas' hashes differ" in one.wait(1).errors and "faulty" in one.errors
+    reference = unbroken("reference", JOB, "--dir", tmp_path / "reference", "--json", *steps).bits()
+    assert one.bits().items() <= reference.items()

@@ -15,7 +15,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from unbroken.data.pins import DataUsed
-from unbroken.events import Evaluated, Event, Evicted, Failed, Pins, Stepped
+from unbroken.events import Evaluated, Event, Evicted, Failed, LoneSteps, Pins, Stepped
 from unbroken.numerics.digests import Digests, model_hash, whole_hash
 from unbroken.numerics.step_result import Losses, StepResult, StepStats
 from unbroken.plan.layout import Layout, Quotas, Routes
@@ -116,13 +116,15 @@ class Decision(msgspec.Struct, frozen=True):
     """For `Stepped.held_out`."""
     pins: Pins = {}
     """For `Stepped.pins`."""
+    alone: tuple[LoneSteps, ...] = ()
+    """For `Stepped.alone`."""
 
     def event(self, digests: dict[str, Digests], time: float) -> Stepped:
         """The step's event, without its examples. `digests` are of the whole state after the update."""
         result = self.result
         figures = result.loss, result.grad_norm, result.count, model_hash(digests), self.seconds
         inputs = result.data, result.rates, self.held_out, result.rates_from, whole_hash(digests)
-        return Stepped(time, result.step, *figures, None, self.evaluated, *inputs, self.pins)
+        return Stepped(time, result.step, *figures, None, self.evaluated, *inputs, self.pins, self.alone)
 
 
 class RecentHistory(msgspec.Struct, frozen=True):
@@ -210,6 +212,8 @@ class Fault(msgspec.Struct, frozen=True, array_like=True):
     status: int = OPEN
     beside: tuple[str, ...] = ()
     """With a `claim`, some hosts that were running on the worker's machine. None of them is its host, restarted."""
+    results: tuple[tuple[str, str, str], ...] = ()
+    """With an attempt's first `claim`, what was computed in that attempt: each a worker, a layer state and a value."""
 
 
 class Bar(msgspec.Struct, frozen=True, array_like=True):

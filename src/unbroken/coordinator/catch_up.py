@@ -140,7 +140,7 @@ class CatchUpTracker:
     def _snapshots(self, layout: Layout, holders: Mapping[str, list[str]]) -> Iterator[m.Transfer]:
         """Spreads the sending over all holders. A layer state with no holder is read from the checkpoint, or built."""
         sent: Counter[str] = Counter()
-        for name, dp_group in self._needs(layout):
+        for name, dp_group in (*self._needs(layout), *self._needs_of_witnesses(layout)):
             having = set(holders.get(name, ()))
             for receiver in (worker for worker in dp_group if having and worker not in having):
                 sender = min(holders[name], key=sent.__getitem__)
@@ -150,6 +150,13 @@ class CatchUpTracker:
     def _needs(self, layout: Layout) -> list[tuple[str, tuple[str, ...]]]:
         groups = enumerate(layout.dp_groups)
         return [(name, group) for s, group in groups for name in self._profile.layer_states(layout.layers_of(s))]
+
+    def _needs_of_witnesses(self, layout: Layout) -> Iterator[tuple[str, tuple[str, ...]]]:
+        """A witness is in no tree, and reads a checkpoint itself. Two that witness each other would wait for ever."""
+        for witness in dict.fromkeys(witness for _, witness in layout.witnesses):
+            own = self._profile.layer_states(layout.layers_of(layout.stage_of(witness)))
+            held = self._profile.layer_states(layout.layers_held_by(witness))
+            yield from ((name, (witness,)) for name in held if name not in own)
 
     # Catching up as a learner.
 
@@ -259,6 +266,7 @@ class CatchUpTracker:
 
     def _free_bytes(self, sender: m.Peer, layout: Layout) -> int:
         stage = layout.stage_of(sender.id)
-        free = self._costs.memory_budget(layout, stage, sender.memory, repairs=True).free_bytes
+        memory = sender.memory - self._costs.witness_memory(layout, sender.id)
+        free = self._costs.memory_budget(layout, stage, memory, repairs=True).free_bytes
         update = sum(self._profile.layers[index].cost.gradient for index in layout.layers_of(stage))
         return free - min(free // 2, m.KEPT_UPDATES * update)  # It may also keep updates for a rejoining worker.

@@ -29,7 +29,7 @@ from unbroken import events
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records.results import Diverged
 from unbroken.comm import messages as m
-from unbroken.coordinator import inputs
+from unbroken.coordinator import inputs, lone_steps
 from unbroken.coordinator.admission import Admission
 from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.catch_up import CatchUpTracker, up_to_date
@@ -198,7 +198,8 @@ class CommitProtocol:
         stalled worker until its eviction. Before the decision, the run can continue without that worker at once.
         """
         assert self.balancer.layout is not None
-        return [worker for group in self.balancer.layout.dp_groups if count_parties(group) == 2 for worker in group]
+        groups = self.balancer.layout.replica_groups
+        return [worker for group in groups if count_parties(group) == 2 for worker in group]
 
     def _retry(self, retry: Retry) -> None:
         if retry.finding:
@@ -222,12 +223,16 @@ class CommitProtocol:
         step, members, command, votes = result.step, self.round.members, self.round.work, self.round.votes()
         assert self.balancer.layout and members == set(self.balancer.layout.workers), "the whole layout has voted"
         self.recovery.completed(step, members)
+        alone = lone_steps.extend(self.log.lone_steps(step - 1), step, members)
+        if finding := lone_steps.finding(alone, self.recovery.blame.offenders(), self.membership.live):
+            self.halt_for(finding)
+            return
         self.membership.recalls.clear()
         keep = self.catch_up.updates_to_keep(self.membership.may_rejoin({*members, *self.catch_up.learners}), step)
         seconds, self.step_started_at = self._step_timer.end(self.membership.now), self.membership.now
         evaluated = self.evaluations.combine(step - 1, votes.values(), self.out.wall) if command.evaluate else None
         held_out, pins = self.counter.held_out_hash(votes), inputs.added_pins(votes, self.log.pins)
-        decision = self.log.decide(m.Decision(command.seq, result, seconds, keep, evaluated, held_out, pins))
+        decision = self.log.decide(m.Decision(command.seq, result, seconds, keep, evaluated, held_out, pins, alone))
         self.catch_up.decided(decision)
         continues = step < self.config.profile.steps and not self.stop.ends_training()
         if continues and not self.admission.hold_for_learners(self.state.step) and self._layout_should_change():
@@ -249,8 +254,8 @@ class CommitProtocol:
             self.quiesce()
             return
         assert agreement.state and agreement.state.step == self.state.step + 1, "an update advances by one step"
-        groups = self.balancer.layout.dp_groups if self.balancer.layout else ()
-        if workers := [worker for group in groups if 1 < count_parties(group) <= _SMALL_GROUP for worker in group]:
+        groups = self.balancer.layout.replica_groups if self.balancer.layout else ()
+        if workers := {worker for group in groups if 1 < count_parties(group) <= _SMALL_GROUP for worker in group}:
             self.out.send(workers, m.Agreed(self.round.command.seq))  # See `Referee.unconfirmed`.
         self._publish(agreement.state)
         for learner, command in self.catch_up.agreed(self.state, self.log.unrecorded()).items():

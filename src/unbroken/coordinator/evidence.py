@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import islice
 
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from unbroken.checkpoint.ledger import changes as c
 from unbroken.checkpoint.ledger.state import LedgerState
@@ -86,7 +86,7 @@ class Evidence:
         found: dict[Claim, None] = {}
         for fault, claim in claims.items():
             if claim.step in steps and fault.status == m.OPEN:
-                found[Claim(fault.worker, fault.generation, *astuple(claim))] = None
+                found[replace(Claim(fault.worker, fault.generation, *astuple(claim)), results=fault.results)] = None
             elif claim.step in steps and fault.status == m.CLEARED:
                 found[Claim("", 0, *astuple(claim))] = None
         return list(found)
@@ -126,6 +126,6 @@ class Evidence:
             if claim.worker:
                 what, hosts = f"replicas got different {claim.of}s", beside(claim.worker, together[claim.generation])
                 fault = m.Fault(claim.worker, "wrong", claim.step + 1, claim.generation, "", what, result, beside=hosts)
-                self._blame.note(fault)
+                self._blame.note(replace(fault, results=claim.results))
             else:
                 self._blame.confirm(result)

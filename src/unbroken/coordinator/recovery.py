@@ -29,7 +29,8 @@ from unbroken.coordinator.repair import RepairPlan, plan_repair
 from unbroken.coordinator.restore import Restore
 from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog
-from unbroken.coordinator.ties import Culprits, Results, Risk, Ties
+from unbroken.coordinator.ties import Culprits, Results, Risk, Ties, summarise
+from unbroken.coordinator.witnesses import add_witnesses
 from unbroken.errors import JobFailed
 from unbroken.numerics.digests import Digests
 from unbroken.plan.costs import Costs
@@ -109,7 +110,8 @@ def disputed(step: int, of: m.ResultKind, results: Results) -> dict[str, m.Dispu
 
 def _swapped(layout: Layout, one: str, other: str) -> Layout:
     places = {one: other, other: one}
-    return replace(layout, dp_groups=tuple(tuple(places.get(w, w) for w in group) for group in layout.dp_groups))
+    dp_groups = tuple(tuple(places.get(w, w) for w in group) for group in layout.dp_groups)
+    return replace(layout, dp_groups=dp_groups, witnesses=())
 
 
 def _holders(reports: Mapping[str, m.Report], workers: Iterable[str]) -> dict[str, set[str]]:
@@ -178,7 +180,7 @@ class Recovery:
         for worker, names in sent.items():
             report = self._membership.live[worker]
             if self._costs.must_free(layout, worker, names, report.peer.memory):
-                needed = self._profile.layer_states(layout.layers_of(layout.stage_of(worker)))
+                needed = self._profile.layer_states(layout.layers_held_by(worker))
                 freed.update(names.intersection(report.state_hashes.digests).difference(needed))
         return freed
 
@@ -237,9 +239,13 @@ class Recovery:
         # Only votes on the step after it show that an update went well. A successor may not have reported a step yet.
         step = max([self._log.progress + 1, *(claim.step for claim in culprits.values() if claim)]) + 1
         hosts = {m.host_of(worker): worker for worker in [*culprits, *self._membership.live] if worker}.values()
+        first = next(filter(None, culprits.values()), None)
+        computed = summarise(results(first.step, first.of)) if first else ()
         for worker, claim in (culprits or {"": None}).items():
             fault = m.Fault(worker, "wrong" if claim else "corrupt", step, generation, summary=what, claim=claim)
-            self.blame.note(replace(fault, beside=beside(worker, hosts) if claim else ()))
+            if claim:
+                fault = replace(fault, beside=beside(worker, hosts), results=computed if claim is first else ())
+            self.blame.note(fault)
         for about in sorted({(claim.step, claim.of) for claim in culprits.values() if claim}):
             self.ties.settle(*about, cache(partial(results, *about)), agreed=False)
         if any(culprits.values()):
@@ -379,19 +385,22 @@ class Recovery:
                 self._wait_for_a_witness(min(unchecked))
                 return None
             layout, repair = first, None
-        pair = self.ties.place_for_winner(layout.dp_groups, self._names_in(layout), state.step + 1)
-        if pair and self._balancer.fits(other := _swapped(layout, *pair)) and risk(other).rank <= risk(layout).rank:
-            layout, repair = other, None
         self.blame.lacks_witness(sorted((lone | alone).difference(layout.workers)), state.step)
-        return layout, repair
+        return self._witnessed(layout), repair
+
+    def _witnessed(self, layout: Layout) -> Layout:
+        live = self._membership.live
+        return add_witnesses(layout, self._costs, live, set(map(m.machine_of, self.blame.in_dispute(live))))
 
     def wants_other_pairs(self, step: int) -> bool:
         """Whether `step` is in dispute, and the layout in force would not settle it."""
         ties, layout = self.ties, self._balancer.layout
-        return bool(layout and ties.are_about(step) and any(self._risk(ties, step, layout)))
+        if not (layout and ties.are_about(step)):
+            return False
+        return any(ties.risk(layout.replica_groups, self._names_in(layout), step))
 
     def _risk(self, ties: Ties, step: int, layout: Layout) -> Risk:
-        return ties.risk(layout.dp_groups, self._names_in(layout), step)
+        return ties.risk(self._witnessed(layout).replica_groups, self._names_in(layout), step)
 
     def _names_in(self, layout: Layout) -> Callable[[int], list[str]]:
         """Gives a stage's layer states."""
@@ -406,7 +415,8 @@ class Recovery:
         # If all who disputed have ended, their machines may have been mended. So each start gets an attempt.
         ties, hosts = self.ties, set(map(m.host_of, self._membership.live))
         has_tried = any(m.host_of(fault.worker) in hosts for fault in ties.undecided())
-        return ties.could_be_decided(step, layout.dp_groups) and not (has_tried and self._stalemate())
+        groups = self._witnessed(layout).replica_groups
+        return ties.could_be_decided(step, groups) and not (has_tried and self._stalemate())
 
     def _stalemate(self) -> str | None:
         ties = self.ties
@@ -425,16 +435,16 @@ class Recovery:
         """This also takes back those that are left out, tries fewer stages, and lets workers change places."""
         everyone = reports.keys() - self._membership.leaving
         doubted, sides = self.blame.doubted(everyone), self.blame.in_dispute(everyone)
-        wrong, found = doubted & self.ties.refuted(everyone), [self._with_witnesses(planned, risk)]
+        wrong, found = doubted & self.ties.refuted(everyone), [self._with_swaps(planned, risk)]
         choices = (everyone - out for out in (doubted, wrong | (doubted - sides), wrong, set()))
         teams = filter(None, dict.fromkeys(tuple(self._balancer.usable(choice)) for choice in choices))
         for workers, plan in product(teams, (self._balancer.plan, self._balancer.plan_shallow)):
             if any(risk(found[-1])):
                 layout = plan({w: up_to_date(reports[w].state_hashes, state) for w in workers})
-                found.append(self._with_witnesses(layout, risk))
+                found.append(self._with_swaps(layout, risk))
         return min(found, key=lambda layout: risk(layout).rank)
 
-    def _with_witnesses(self, layout: Layout, risk: Callable[[Layout], Risk]) -> Layout:
+    def _with_swaps(self, layout: Layout, risk: Callable[[Layout], Risk]) -> Layout:
         """Lets each worker that needs a witness change places with another, wherever that lowers the risk."""
         doubted, sides = self.blame.doubted(layout.workers), self.blame.in_dispute(layout.workers)
         for one in [worker for workers in risk(layout) for worker in sorted(workers)][:_SWAPS]:
@@ -472,4 +482,7 @@ class Recovery:
                     survivors[worker] = inventory.progress
         speeds = {worker: balancer.speeds.of(worker) for worker in survivors}
         plan = plan_repair(balancer.profile, layout, step, survivors, speeds, lambda: balancer.busiest(new_plan()))
-        return plan if plan and balancer.fits(plan.layout) else None
+        # The interrupted attempts have gradient sums only for the stages that their workers held.
+        if plan is None or self._witnessed(plan.layout).witnesses != layout.witnesses:
+            return None
+        return plan if balancer.fits(plan.layout) else None

@@ -14,7 +14,7 @@ from unbroken.checkpoint.records.results import RecordedResults
 from unbroken.comm.messages import Decision, Inventory, RecentHistory, SequenceNumber, StateHashes
 from unbroken.data.pins import add_pins
 from unbroken.errors import Refused
-from unbroken.events import Pins, Stepped
+from unbroken.events import LoneSteps, Pins, Stepped
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.digests import whole_hash
 
@@ -86,6 +86,10 @@ class StepLog:
     def recorded_step(self, step: int) -> Stepped | None:
         """The first report of a step that is computed again."""
         return self.reported.steps.get(step) or self.earlier.steps.get(step)
+
+    def lone_steps(self, step: int) -> tuple[LoneSteps, ...]:
+        event = self.recorded_step(step)
+        return event.alone if event else ()
 
     def confirms(self, state: StateHashes) -> bool:
         """Whether the run has had this very state before."""

@@ -8,10 +8,14 @@ A *side* is a worker whose claim has not been confirmed. Until the disputed step
 else the history's hash of the state. In that step it may be alone, but its results then count only if it proves to have
 been right, or is right now. That also holds for what only the other workers of its machine have computed in that step,
 and for its *successors*: the workers that may be the same side under a new name.
+
+Being right about one result proves nothing about another. So whatever a claimant computes alone in the disputed step,
+cleared or not, counts only if another party computed the same in an earlier attempt.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set
+from itertools import islice
 from typing import NamedTuple
 
 from unbroken.comm import messages as m
@@ -22,6 +26,8 @@ Results = Mapping[str, Mapping[str, str]]
 """By worker and layer state, the hash after an update or the norm of a summed gradient."""
 Culprits = Mapping[str, m.DisputedResult | None]
 """By worker, its claim, if it is a side."""
+_Earlier = Mapping[str, Sequence[tuple[str, str]]]
+"""By layer state, the workers that have computed it in the failed attempts at a step, each with its value."""
 
 
 class Risk(NamedTuple):
@@ -41,11 +47,26 @@ class Risk(NamedTuple):
         return len(self.unchecked), bool(self.deadlocked), len(self.on_trial), len(self.repeating)
 
 
+def summarise(results: Results) -> tuple[tuple[str, str, str], ...]:
+    """For `Fault.results`. Two workers for each value are enough, if they are as independent as any two that had it."""
+    workers: dict[tuple[str, str], list[str]] = defaultdict(list)
+    for worker, own in sorted(results.items()):
+        for result in own.items():
+            workers[result].append(worker)
+    found: list[tuple[str, str, str]] = []
+    for (name, value), alike in workers.items():
+        one_of_each_party = dict(zip(map(party_among(alike), alike), alike, strict=True))
+        found += [(worker, name, value) for worker in islice(one_of_each_party.values(), 2)]
+    return tuple(found)
+
+
 class _Dispute:
     """All that has been claimed about one result: the sum or the update of one layer state in one step."""
 
-    def __init__(self, claims: Mapping[m.Fault, m.DisputedResult], party: Party, live: Collection[str]) -> None:
-        self.claims, self.party, self._live = claims, party, live
+    def __init__(
+        self, claims: Mapping[m.Fault, m.DisputedResult], party: Party, live: Collection[str], earlier: _Earlier
+    ) -> None:
+        self.claims, self.party, self._live, self._earlier = claims, party, live, earlier
         self.about = next(iter(claims.values()))
         self.right = next((claim.value for fault, claim in claims.items() if fault.status == m.CLEARED), None)
         self.sides = {m.slot_of(fault.worker): claim for fault, claim in claims.items() if fault.status == m.OPEN}
@@ -58,6 +79,16 @@ class _Dispute:
 
     def parties(self, workers: Iterable[str]) -> set[str]:
         return set(map(self.party, workers))
+
+    def got_by_others(self, worker: str, name: str) -> set[str]:
+        """What other parties than the worker's have computed for this layer state, in earlier attempts at the step."""
+        return {value for other, value in self._earlier.get(name, ()) if self.party(other) != self.party(worker)}
+
+    def held_alone(self, held: Mapping[str, Collection[str]]) -> list[tuple[str, str]]:
+        """The claimants, each with a layer state that no other party holds. `held` has each worker's layer states."""
+        slots = set(map(m.slot_of, self.claimants))
+        holders = Counter(name for _, name in {(self.party(w), name) for w, own in held.items() for name in own})
+        return [(w, name) for w, own in held.items() if m.slot_of(w) in slots for name in own if holders[name] == 1]
 
     def unproven(self, holders: Iterable[str]) -> set[str]:
         """The sides' machines on which none of the `holders` can show that it gets this result right now."""
@@ -99,6 +130,8 @@ class _Dispute:
     def best(self, values: Mapping[str, str]) -> str | None:
         """The value that the most parties have had, now or earlier, if those are at least two."""
         had = [*values.items(), *((fault.worker, claim.value) for fault, claim in self.claims.items())]
+        # A worker makes one claim in an attempt. If it has gone since, it cannot repeat its other results.
+        had += [result for result in self._earlier.get(self.about.name, ()) if result[0] not in self._live]
         parties = {worker: self.party(worker) for worker, _ in had}
         for wider in (m.host_of, m.machine_of):
             # If all claims are one host's or one machine's, it has one vote against others that have a result.
@@ -136,11 +169,14 @@ class Ties:
     def __init__(self, blame: Blame, live: Collection[str]) -> None:
         claimants: dict[int, set[str]] = defaultdict(set)
         found: dict[tuple[int, str, str], dict[m.Fault, m.DisputedResult]] = defaultdict(dict)
+        earlier: dict[tuple[int, str], dict[str, list[tuple[str, str]]]] = defaultdict(dict)
         for fault, claim in blame.claims().items():
+            for worker, name, value in fault.results:
+                earlier[claim.step, claim.of].setdefault(name, []).append((worker, value))
             found[claim.step, claim.of, claim.name][fault] = claim
             claimants[claim.step].update([fault.worker] if fault.worker else [])
         parties = {step: party_among(workers) for step, workers in claimants.items()}
-        self._all = [_Dispute(own, parties[step], live) for (step, _, _), own in found.items()]
+        self._all = [_Dispute(own, parties[step], live, earlier[step, of]) for (step, of, _), own in found.items()]
         self._blame, self._disputes = blame, [dispute for dispute in self._all if dispute.sides]
         self._live = live
 
@@ -218,6 +254,11 @@ class Ties:
             found = dict.fromkeys(lone[dispute.party] & dispute.untested(values)) | found
             if not dispute.accepts(values):
                 found |= {worker: m.DisputedResult(step, of, name, value) for worker, value in values.items()}
+        disputed = {dispute.about.name for dispute in self._at(step, of)}
+        for dispute in self._at(step, of):
+            for worker, name in dispute.held_alone(held):
+                if name not in disputed and held[worker][name] not in dispute.got_by_others(worker, name):
+                    found.setdefault(worker, m.DisputedResult(step, of, name, held[worker][name]))
         return dict(sorted(found.items()))
 
     def unchecked(self, step: int, results: Callable[[], Results], workers: Collection[str]) -> tuple[str, ...]:
@@ -231,21 +272,6 @@ class Ties:
         return tuple(sorted(found))
 
     # Layouts.
-
-    def place_for_winner(
-        self, groups: Sequence[Sequence[str]], names: Callable[[int], Collection[str]], step: int
-    ) -> tuple[str, str] | None:
-        """Two lone workers that should change places: a side that was right, and the holder of the disputed result.
-
-        The side can then be held to the confirmed result, where it would otherwise compute `step` unchecked.
-        """
-        lone = {group[0]: stage for stage, group in enumerate(groups) if len(group) == 1}
-        for dispute in self._at(step, "sum") + self._at(step, "update"):
-            winners = [worker for worker in lone if m.slot_of(worker) in dispute.winners(since=0)]
-            holders = [worker for worker in lone if dispute.about.name in names(lone[worker])]
-            if winners and holders and holders[0] not in winners:
-                return winners[0], holders[0]
-        return None
 
     def risk(self, groups: Sequence[Sequence[str]], names: Callable[[int], Collection[str]], step: int) -> Risk:
         """Of computing `step` in these data-parallel groups. `names` gives a stage's layer states."""
@@ -279,4 +305,16 @@ class Ties:
                 deadlocked.update(holders)
                 repeating.update(worker for worker in holders if m.slot_of(worker) in dispute.sides)
         # Even a doubted side may be alone for this one step, if that can show whether it was right.
-        return Risk(unchecked - (promising - self.refuted(promising)), deadlocked, on_trial, repeating)
+        unchecked -= promising - self.refuted(promising)
+        return Risk(unchecked | _beyond_comparison(disputes, groups, names), deadlocked, on_trial, repeating)
+
+
+def _beyond_comparison(
+    disputes: Sequence[_Dispute], groups: Sequence[Sequence[str]], names: Callable[[int], Collection[str]]
+) -> set[str]:
+    """The claimants that would be alone with a layer state for which no other party has had a result."""
+    held: dict[str, set[str]] = defaultdict(set)
+    for stage, group in enumerate(groups):
+        for worker in group:
+            held[worker].update(names(stage))
+    return {w for dispute in disputes for w, name in dispute.held_alone(held) if not dispute.got_by_others(w, name)}

@@ -179,11 +179,24 @@ class Costs:
         """Whether a worker lacks the room for its place in a new layout beside the layer states that it has `sent`."""
         if worker not in layout.workers:
             return False
-        needed = self._profile.layer_states(layout.layers_of(stage := layout.stage_of(worker)))
+        needed = self._profile.layer_states(layout.layers_held_by(worker))
         if not (surplus := [name for name in sent if name not in needed]):
             return False
-        free = self.memory_budget(layout, stage, memory, repairs=True).free_bytes
+        for_own_stage = memory - self.witness_memory(layout, worker)
+        free = self.memory_budget(layout, layout.stage_of(worker), for_own_stage, repairs=True).free_bytes
         return self._profile.state_bytes(surplus) > free or self.loading_memory(surplus, needed) > memory
+
+    def witness_memory(self, layout: Layout, worker: str) -> int:
+        """What a worker needs for the stages that it witnesses: their state, sums, totals and update."""
+        stages = layout.stages_witnessed_by(worker)
+        costs = [self.chunk(chunk.start, chunk.stop) for chunk in layout.chunks if chunk.stage in stages]
+        return int(sum(cost.state + 1.5 * cost.sums + cost.scratch for cost in costs))
+
+    def can_witness(self, layout: Layout, worker: str, memory: int) -> bool:
+        """Whether the stages that a worker witnesses fit into the memory that its own stage leaves free."""
+        free = self.memory_budget(layout, layout.stage_of(worker), memory, repairs=True).free_bytes
+        needed = self._profile.layer_states(layout.layers_held_by(worker))
+        return self.witness_memory(layout, worker) <= free and self.loading_memory((), needed) <= memory
 
     def repair_memory(self, layout: Layout, stage: int) -> int:
         """The extra memory that lets a step be resumed after a failure.

@@ -56,6 +56,8 @@ class Layout(msgspec.Struct, frozen=True):
     """The workers of each stage. A worker sends activations to workers of about the same rank in the next group."""
     quotas: Quotas
     schedule: Schedule
+    witnesses: tuple[tuple[int, str], ...] = ()
+    """Stages that are all on one machine, each with a worker of another that repeats its updates."""
 
     @property
     def workers(self) -> list[str]:
@@ -89,10 +91,27 @@ class Layout(msgspec.Struct, frozen=True):
     def layers_of(self, stage: int) -> tuple[int, ...]:
         return tuple(index for chunk in self.chunks_of(stage) for index in chunk.layers)
 
+    @property
+    def replica_groups(self) -> list[tuple[str, ...]]:
+        """The workers that hold each stage: its data-parallel group, followed by its witness if it has one."""
+        groups = list(self.dp_groups)
+        for stage, witness in self.witnesses:
+            groups[stage] += (witness,)
+        return groups
+
+    def stages_witnessed_by(self, worker: str) -> list[int]:
+        return [stage for stage, witness in self.witnesses if witness == worker]
+
+    def layers_held_by(self, worker: str) -> tuple[int, ...]:
+        """The layers of the worker's own stage, and of those that it witnesses."""
+        stages = {self.stage_of(worker), *self.stages_witnessed_by(worker)}
+        return tuple(index for chunk in self.chunks if chunk.stage in stages for index in chunk.layers)
+
     def holders(self, layers: Sequence[int]) -> tuple[str, ...]:
-        """The workers that hold any of these layers."""
+        """The workers that hold any of these layers, including witnesses."""
         stages = {chunk.stage for chunk in self.chunks if any(index in chunk.layers for index in layers)}
-        return tuple(worker for stage in sorted(stages) for worker in self.dp_groups[stage])
+        groups = self.replica_groups
+        return tuple(dict.fromkeys(worker for stage in sorted(stages) for worker in groups[stage]))
 
     def owners(self, stage: int, reverse: bool = False) -> list[str]:
         """The worker of this stage that runs each micro-batch. `reverse` is as in `assign_micro_batches`."""

@@ -59,8 +59,8 @@ class LayoutLoader:
         self._transfer = StateTransfer(replica, transport, command.seq.generation)
         self._agreed = m.StateHashes(command.step, command.digests)
         layout, me = command.layout, transport.me
-        self.layers = layout.layers_of(layout.stage_of(me)) if me in layout.workers else ()
-        """The layers that this worker will compute. Empty if it is only here to send its state."""
+        self.layers = layout.layers_held_by(me) if me in layout.workers else ()
+        """The layers that this worker will hold. Empty if it is only here to send its state."""
         self._needed = replica.profile.layer_states(self.layers)
         self._outgoing = [transfer for transfer in command.transfers if transfer.sender == me]
         self._incoming = {transfer.layer_state: transfer for transfer in command.transfers if transfer.receiver == me}

@@ -63,11 +63,13 @@ class StageRuntime:
         self.layout, self.worker = layout, transport.me
         self.index = layout.stage_of(self.worker)
         self.layers = layout.layers_of(self.index)
-        self.gradient_groups = _gradient_groups(profile, layout, self.index)
+        self.held_layers = layout.layers_held_by(self.worker)
+        self.gradient_groups = _gradient_groups(profile, layout, self.worker)
         self._replica, self._transport, self._backend, self._trace = replica, transport, backend, trace
         self._generation, self._repair = command.seq.generation, command.repair
-        self._costs, self._memory = Costs(profile), settings.memory
-        self._repairable = self._costs.memory_budget(layout, self.index, settings.memory, settings.repair).repairs
+        self._costs = Costs(profile)
+        self._memory = settings.memory - self._costs.witness_memory(layout, self.worker)
+        self._repairable = self._costs.memory_budget(layout, self.index, self._memory, settings.repair).repairs
         """Whether there is memory for what a repair needs: the tensors sent, and the sums before the all-reduce."""
         self._splittable = {index for index, layer in enumerate(profile.layers) if layer.deferrable}
         self._chunks = [index for index, chunk in enumerate(layout.chunks) if chunk.stage == self.index]
@@ -232,12 +234,16 @@ class StageRuntime:
         return group.workers == self.layout.dp_groups[self.index]
 
 
-def _gradient_groups(profile: JobProfile, layout: Layout, stage: int) -> Sequence[GradientGroup]:
-    """A stage's groups, in the order in which their backward passes end."""
-    own = {index: chunk.layers for index, chunk in reversed(list(enumerate(layout.chunks))) if chunk.stage == stage}
-    workers = layout.dp_groups[stage]
-    groups = [GradientGroup(tuple(map(str, layers)), workers, frozenset([index])) for index, layers in own.items()]
+def _gradient_groups(profile: JobProfile, layout: Layout, worker: str) -> Sequence[GradientGroup]:
+    """A worker's groups, in the order in which their backward passes end. As a witness it adds only zeros."""
+    stage, witnessed = layout.stage_of(worker), layout.stages_witnessed_by(worker)
+    chunks = list(enumerate(layout.chunks))[::-1]
+    own = frozenset(index for index, chunk in chunks if chunk.stage == stage)
+    held = {index: chunk.layers for index, chunk in chunks if index in own or chunk.stage in witnessed}
+    groups = [
+        GradientGroup(tuple(map(str, layers)), layout.holders(layers), own & {index}) for index, layers in held.items()
+    ]
     for tie in profile.ties:
-        if chunks := frozenset(index for index, layers in own.items() if set(layers) & set(tie.layers)):
-            groups.append(GradientGroup((tie.name,), layout.holders(tie.layers), chunks))
+        if users := {index for index, layers in held.items() if set(layers) & set(tie.layers)}:
+            groups.append(GradientGroup((tie.name,), layout.holders(tie.layers), own & users))
     return groups

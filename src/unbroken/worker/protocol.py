@@ -324,7 +324,7 @@ class WorkerProtocol:
     def _witness_in(self, layout: Layout) -> str:
         """For `Inventory.witness`. Empty if this worker has no peer replica."""
         me = self._peer.id
-        replicas = (worker for group in layout.dp_groups if me in group for worker in group if worker != me)
+        replicas = (worker for group in layout.replica_groups if me in group for worker in group if worker != me)
         machine, host = m.machine_of(me), m.host_of(me)
         return min(replicas, key=lambda other: (m.machine_of(other) == machine, m.host_of(other) == host), default="")
 

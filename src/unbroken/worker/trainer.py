@@ -143,7 +143,8 @@ class Trainer:
     def _compute(self, stage: StageRuntime, task: Compute) -> m.Vote:
         """Runs `train_step` as far as its vote."""
         replica = self.replica
-        replica.keep(replica.profile.layer_states(stage.layers))  # The new layout works, so drop what was sent away.
+        # The new layout works, so drop what was sent away.
+        replica.keep(replica.profile.layer_states(stage.held_layers))
         replica.last_step = self._prepared = None
         if task.quotas:
             stage.set_quotas(task.quotas)
@@ -187,7 +188,7 @@ class Trainer:
             writers |= dict.fromkeys(group.layer_states, able)
         memory = 0 if self._learner_generation == task.seq.generation else stage.spare_memory - replica.update_log.size
         self._save(task, writers, memory)
-        if len(stage.layout.dp_groups[stage.index]) == 1:  # No replica can outvote it, and a stop has no next step.
+        if len(stage.layout.replica_groups[stage.index]) == 1:  # Nobody can outvote it, and a stop has no next step.
             self.spot_checks.settle_updates(kept=True)
         if task.copy_first:  # Otherwise the next vote does that, and the coordinator checks the shards' hashes.
             replica.verify()

@@ -91,8 +91,13 @@ class Balancer:
 
     def fits(self, layout: Layout) -> bool:
         """Whether every worker has the memory. Larger quotas keep more micro-batches in flight."""
-        live, groups = self._membership.live, enumerate(layout.dp_groups)
-        return all(self._costs.stage_memory(layout, s) <= min(live[w].peer.memory for w in g) for s, g in groups)
+        stages = range(len(layout.dp_groups))
+        return all(self._costs.stage_memory(layout, stage) <= min(self._memories(layout, stage)) for stage in stages)
+
+    def _memories(self, layout: Layout, stage: int) -> set[int]:
+        """The memory that each of a stage's workers has for that stage."""
+        live = self._membership.live
+        return {live[w].peer.memory - self._costs.witness_memory(layout, w) for w in layout.dp_groups[stage]}
 
     def busiest(self, layout: Layout) -> float:
         """The predicted seconds of passes in one step, on the busiest worker of `layout`."""
@@ -176,8 +181,8 @@ class Balancer:
         return any(
             self._costs.memory_budget(old, stage, memory, True).repairs
             and not self._costs.memory_budget(new, stage, memory, True).repairs
-            for stage, dp_group in enumerate(new.dp_groups)
-            for memory in {self._membership.live[worker].peer.memory for worker in dp_group}
+            for stage in range(len(new.dp_groups))
+            for memory in self._memories(new, stage)
         )
 
     # Layouts. `held` has the available workers, each with the names of the layer states that it holds.

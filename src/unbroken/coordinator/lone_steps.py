@@ -1,0 +1,40 @@
+"""Remembers the steps that one machine computed while the run had no other, in case that machine turns out faulty.
+
+Neither a replica nor a spot check can catch a machine that is alone and always wrong in the same way. Machines that
+join copy its state, and only then show that its results are wrong. The steps that it computed alone are then in doubt.
+Each step's event carries the record, so it outlives failovers and restarts.
+"""
+
+from collections.abc import Collection, Iterable, Sequence
+
+from unbroken.comm import messages as m
+from unbroken.comm.settings import DOUBT_STEPS
+from unbroken.coordinator.blame import within
+from unbroken.events import LoneSteps
+
+
+def extend(record: Sequence[LoneSteps], step: int, workers: Iterable[str]) -> tuple[LoneSteps, ...]:
+    """The record after `step`, which the `workers` computed. A machine is trusted once it has long had company."""
+    recent = {lone.machine: lone for lone in record if step - lone.last <= DOUBT_STEPS}
+    machine, *others = set(map(m.machine_of, workers))
+    if not others:
+        first = recent[machine].first if machine in recent else step
+        recent[machine] = LoneSteps(machine, first, step)
+    return tuple(recent.values())
+
+
+def finding(record: Sequence[LoneSteps], offenders: Sequence[m.Bar], live: Collection[str]) -> m.Finding | None:
+    """The finding against a machine whose workers have all been proved wrong repeatedly since it was alone.
+
+    It names no culprit, so the run stops. Going back by itself might give up weeks of sound steps.
+    """
+    for lone in record:
+        own = within((m.MACHINE, lone.machine), live)
+        wrong = {worker for bar in offenders if bar.step > lone.last for worker in within(bar.scope, own)}
+        if own and wrong == own:
+            message = (
+                f"{lone.machine} computed steps {lone.first} to {lone.last} with no other machine to check it, and "
+                "other machines have since proved its results wrong more than once. Remove or mend that machine."
+            )
+            return m.Finding(message, lone.first, due=lone.first + DOUBT_STEPS - 1)
+    return None

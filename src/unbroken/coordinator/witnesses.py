@@ -1,0 +1,44 @@
+"""Gives each stage that is all on one machine a witness on another, so that two machines hash each of its updates.
+
+A witness is a worker of another stage that also holds this one. It runs none of the stage's passes, but it takes part
+in the all-reduce and applies every update. So its sums and hashes are compared like those of any replica.
+"""
+
+from collections import Counter
+from collections.abc import Container, Mapping
+
+from msgspec.structs import replace
+
+from unbroken.comm import messages as m
+from unbroken.plan.costs import Costs
+from unbroken.plan.layout import Layout
+
+
+def add_witnesses(layout: Layout, costs: Costs, reports: Mapping[str, m.Report], disputing: Container[str]) -> Layout:
+    """Replaces the layout's witnesses. A stage gets none if no worker of another machine has the memory.
+
+    The machines that are `disputing` a result come last, since only a third machine can break a tie.
+    """
+    layout = replace(layout, witnesses=())
+    for stage, group in enumerate(layout.dp_groups):
+        machines = set(map(m.machine_of, group))
+        if len(machines) > 1:
+            continue
+        duties = Counter(witness for _, witness in layout.witnesses)
+        layers = set(map(str, layout.layers_of(stage)))
+        ranks = {
+            w: (m.machine_of(w) in disputing, duties[w], len(layers - reports[w].state_hashes.digests.keys()))
+            for w in _workers_after(layout, stage)
+            if m.machine_of(w) not in machines
+        }
+        for worker in sorted(ranks, key=ranks.__getitem__):
+            witnessed = replace(layout, witnesses=(*layout.witnesses, (stage, worker)))
+            if costs.can_witness(witnessed, worker, reports[worker].peer.memory):
+                layout = witnessed
+                break
+    return layout
+
+
+def _workers_after(layout: Layout, stage: int) -> list[str]:
+    """The other stages' workers, from the next stage on. So in a plain pipeline each worker witnesses one neighbour."""
+    return [worker for group in (*layout.dp_groups[stage + 1 :], *layout.dp_groups[:stage]) for worker in group]

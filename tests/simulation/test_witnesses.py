@@ -1,0 +1,77 @@
+"""Two machines hash every update of a stage, and steps that one machine computed alone are not trusted blindly."""
+
+import pytest
+
+from tests.simulation.arithmetic import Shape
+from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.test_disputes import spoil
+from tests.simulation.world import DEADLINE
+from unbroken import events
+from unbroken.checkpoint import ledger
+from unbroken.comm import messages as m
+from unbroken.comm.settings import Cadence
+from unbroken.plan.layout import LayoutConfig
+
+_SHAPE = Shape(4, False, 6)
+jitters = pytest.mark.parametrize("seed", JITTERS)
+
+
+def before_step_9(hosts: tuple[int, ...], stages: int, seed: int = 0, shape: Shape = _SHAPE, **changes: int) -> Script:
+    script = Script(scenario(hosts, shape, LayoutConfig(stages, stages), cadence=Cadence(5), **changes), seed)
+    script.until_event(events.Stepped, step=8)
+    return script
+
+
+@jitters
+def test_a_mistake_in_a_stage_for_which_no_other_host_has_a_worker_is_noticed(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = before_step_9((0, 3, 1), 2, seed, steps=14)
+    (group,) = [{w.name for w in group} for group in script.dp_groups() if all(w.host == "h1" for w in group)]
+    spoil(script, lambda worker, step: worker in group and step == 9, monkeypatch)
+    script.wait(6 * DEADLINE)
+    assert group <= script.evicted()
+
+
+@pytest.mark.parametrize("tied", [False, True])
+@pytest.mark.parametrize(("machines", "faulty"), [(2, "h1"), (2, "h2"), (3, "h1"), (3, "h2"), (3, "h3")])
+def test_one_wrong_update_in_a_pipeline_without_replicas_costs_only_time(
+    machines: int, faulty: str, tied: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = before_step_9((0, *[1] * machines), machines, shape=Shape(4, tied, 6), steps=14)
+    spoil(script, lambda worker, step: worker.startswith(faulty) and step == 9 and not script.evicted(), monkeypatch)
+    script.finish()
+    assert f"{faulty}-0-0" in script.evicted()
+
+
+@jitters
+def test_the_witness_of_a_lost_stage_spares_the_run_a_restore(seed: int) -> None:
+    script = before_step_9((0, 1, 1, 1), 2, seed, steps=14)
+    script.declare("kill_worker")
+    min(script.dp_groups(), key=len)[0].kill()
+    script.finish()
+    assert not script.events(events.Restored)
+
+
+@pytest.mark.parametrize(("hosts", "megabytes", "count"), [((1, 1), 1000, 2), ((1, 1), 40, 0), ((2,), 1000, 0)])
+def test_a_witness_needs_another_machine_with_the_memory(hosts: tuple[int, ...], megabytes: int, count: int) -> None:
+    script = before_step_9(hosts, 2, memory=megabytes << 20)
+    assert len(script.commands(m.Assign)[-1].layout.witnesses) == count
+
+
+@jitters
+@pytest.mark.parametrize("is_lasting", [False, True])
+def test_a_machine_that_keeps_losing_disputes_puts_the_steps_that_it_computed_alone_in_doubt(
+    seed: int, is_lasting: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = before_step_9((0, 1), 1, seed)
+    script.run.add_host(1)
+    script.run.add_host(1)
+    script.until(lambda: len(script.dp_groups()[0]) == 3)
+    spoil(script, lambda worker, _: worker.startswith("h1") and (is_lasting or not script.evicted()), monkeypatch)
+    if not is_lasting:
+        script.finish()
+        return
+    script.until(lambda: ledger.read(script.run.storage.files).doubt)
+    doubt = ledger.read(script.run.storage.files).doubt
+    assert doubt.first == 1 and doubt.message.startswith("h1 computed steps 1 to ")
