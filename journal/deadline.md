@@ -3,6 +3,8 @@
 Evictions were late, missing, repeated or false when the coordinator failed too. Each coordinator had its own clocks, and its successor learned only
 some names, from the last command that workers had obeyed. We gave the hosts a roster with each worker's silence, and made a coordinator check itself before it reports.
 
+[The watchers](watchers.md) have since replaced the roster and the hurried elections. 8afb2cf still has them.
+
 ## The roster
 
 The coordinator sends its hosts a `Roster` whenever that changes, in the same message as its events. It lists every worker that is neither leaving nor reported as evicted,

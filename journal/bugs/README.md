@@ -9,7 +9,6 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 
 | bug | status |
 |---|---|
-| [A firewall that rejects connections for a moment costs the unsaved steps](brief-reject-loses-a-live-holder.md) | **open** |
 | [A stop saves nothing if one optimizer update outlasts --stop-timeout](stop-in-a-long-update-saves-nothing.md) | **open** |
 | [--from-save was obeyed again at each restart, also after the run had finished](from-save-obeyed-again.md) | fixed |
 | [A --forget-run that was left on the line acted again](spent-forget-run-acts-again.md) | fixed |
@@ -24,6 +23,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A copy that was mounted at the original's path took the live original down](copy-at-the-same-path.md) | fixed |
 | [A cut evicted a stalling worker that held the last copy of its layers](stuttering-holder-is-evicted.md) | fixed |
 | [A failed upload that arrives late overwrites another shard of a saved checkpoint](late-upload-overwrites-another-shard.md) | fixed |
+| [A firewall that rejects connections for a moment costs the unsaved steps](brief-reject-loses-a-live-holder.md) | fixed |
 | [A frozen coordinator could commit or prune checkpoints after --from-save](old-coordinator-commits-after-from-save.md) | fixed |
 | [A frozen host that is stopped as it wakes is dismissed with the last copy of its layers](woken-holder-is-dismissed.md) | fixed |
 | [A full etcd stopped the run in silence](full-etcd-stops-the-run.md) | fixed |
@@ -354,22 +354,12 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 
 | bug | status |
 |---|---|
-| [A death is in the history twice if an outdated coordinator reports it first](dead-worker-twice-in-the-history.md) | **open** |
-| [A failed worker is never reported if all hosts that knew it are away during a failover](only-sleeping-hosts-know-the-worker.md) | **open** |
 | [A file that another program writes beside shards that are read in C stops the run](bystander-beside-shards-read-in-c.md) | **open** |
-| [A one-way cut just before a failover is ended late, if no peer watches the worker](one-way-cut-before-a-failover.md) | **open** |
-| [A one-way cut just before a pause of the coordinator is ended late](one-way-cut-just-before-a-pause.md) | **open** |
-| [A short stall that begins at the end of a slow election gets its worker evicted](hiccup-at-the-end-of-an-election.md) | **open** |
-| [A stalled worker that wakes into a one-way cut gets a new deadline](stall-that-ends-in-a-one-way-cut.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
 | [An eviction is late if the coordinator fails just before it, and no election fits in the rest of the deadline](election-outlasts-the-rest-of-a-deadline.md) | **open** |
-| [An isolated host that wins a second time reports the healthy workers](isolated-host-wins-again.md) | **open** |
 | [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **open** |
-| [In a few simulated runs, an eviction is needless or late](seeds-with-wrong-evictions.md) | **open** |
-| [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | cannot be fixed |
 | [A killer that strikes only within one call is taken for a memory limit](killer-that-acts-as-a-memory-limit.md) | cannot be fixed |
 | [If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk](late-mount-and-an-emptied-etcd.md) | cannot be fixed |
-| [In a large run, a failover can evict healthy workers whose first packets are slow](failover-in-a-large-run.md) | cannot be fixed |
 | [A --from-save that is still on the restart line is obeyed again if a later finding advises the same step](restart-line-lifts-a-finding.md) | fixed |
 | [A Hugging Face model from scratch left its activation's parameters uninitialised](activation-left-uninitialised.md) | fixed |
 | [A bit flip during a pause also got the workers that were given the state evicted as corrupt](flip-in-a-pause-blames-the-receiver.md) | fixed |
@@ -378,10 +368,13 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A coordinator that was cut off reported the healthy workers as evicted](cut-off-coordinator-evicts-the-healthy.md) | fixed |
 | [A coordinator that was paused again and again kept its leadership, and evicted late](starved-coordinator-evicts-late.md) | fixed |
 | [A cut between two workers is overlooked after a layout that never stood](cut-forgotten-after-an-unfinished-layout.md) | fixed |
+| [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | fixed |
 | [A data set that kept a file open was refused](open-file-refused.md) | fixed |
 | [A dead worker is reported twice if the coordinator dies just after the first report](dead-worker-reported-twice.md) | fixed |
 | [A dead worker was reported again by a coordinator that had missed its eviction](dead-worker-is-reported-again.md) | fixed |
+| [A death is in the history twice if an outdated coordinator reports it first](dead-worker-twice-in-the-history.md) | fixed |
 | [A deleted timeline record was reported as too many elections](deleted-timeline-record-is-misnamed.md) | fixed |
+| [A failed worker is never reported if all hosts that knew it are away during a failover](only-sleeping-hosts-know-the-worker.md) | fixed |
 | [A finding that is marked after the new timeline's coordinator has read the history can stop the run once](late-finding-stops-the-recomputation-once.md) | fixed |
 | [A hang for which a worker was evicted raised the timeout of its next one](stall-raises-its-own-timeout.md) | fixed |
 | [A hook that first logged after the preflight's trials ended the run](late-log-stops-the-run.md) | fixed |
@@ -402,6 +395,8 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A new coordinator evicts an awaited worker at once in a large run, or before a restore](awaited-worker-evicted-at-once.md) | fixed |
 | [A new host that wins while the others lack etcd can evict their healthy workers](winner-evicts-hosts-that-lacked-etcd.md) | fixed |
 | [A new worker that freezes is evicted late if its last report is delayed](delayed-report-of-a-new-worker.md) | fixed |
+| [A one-way cut just before a failover is ended late, if no peer watches the worker](one-way-cut-before-a-failover.md) | fixed |
+| [A one-way cut just before a pause of the coordinator is ended late](one-way-cut-just-before-a-pause.md) | fixed |
 | [A pause of the coordinator that ended just before an election made an eviction late](pause-early-in-a-silence-delays-an-eviction.md) | fixed |
 | [A pause of the coordinator that was too short for a failover delayed an eviction](pause-of-the-coordinator-delays-an-eviction.md) | fixed |
 | [A paused coordinator that had been replaced reported an eviction when it woke](replaced-coordinator-reports-on-waking.md) | fixed |
@@ -414,10 +409,12 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A run whose `steps` was lowered to its saved step finished without evaluating it](lowering-steps-skips-the-last-evaluation.md) | fixed |
 | [A run's end was not recorded if the host that lent its store failed just then](lender-fails-at-the-end.md) | fixed |
 | [A server without bulk deletes kept every checkpoint](server-without-bulk-delete.md) | fixed |
+| [A short stall that begins at the end of a slow election gets its worker evicted](hiccup-at-the-end-of-an-election.md) | fixed |
 | [A silent name server got the workers that dialled a name evicted](silent-name-server-evicts-the-healthy.md) | fixed |
 | [A sound job was refused, since `optimizer` registered its hook twice on a tied weight](tied-weight-hooked-twice.md) | fixed |
 | [A sound run of one host gives way to a host that has another run's checkpoints at the same path](lone-run-gives-way-to-a-leftover.md) | fixed |
 | [A stalled newcomer, or a worker that died with the coordinator, was never evicted](worker-forgotten-in-a-failover.md) | fixed |
+| [A stalled worker that wakes into a one-way cut gets a new deadline](stall-that-ends-in-a-one-way-cut.md) | fixed |
 | [A stray file among the logs made `verify` and `history` fail on a sound run](stray-file-damages-the-history.md) | fixed |
 | [A successor counted its predecessor's pause twice, and evicted a worker late](pause-counts-twice-in-a-failover.md) | fixed |
 | [A successor took a stall that had just ended for a cut, and evicted the healthy peer](successor-takes-a-stall-for-a-cut.md) | fixed |
@@ -449,11 +446,14 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [An eviction for a cut between two workers was late if the layout or the coordinator changed meanwhile](late-complaint-in-a-failover.md) | fixed |
 | [An eviction that hosts have shown is missing from the history if the coordinator dies next](shown-eviction-is-not-in-the-history.md) | fixed |
 | [An export lacks sparse buffers, and extra state that is not one tensor](export-needs-strict-false.md) | fixed |
+| [An isolated host that wins a second time reports the healthy workers](isolated-host-wins-again.md) | fixed |
 | [An object in a batch that notes its process was taken for other data](process-id-in-a-batch.md) | fixed |
 | [An older run that multiplied its injected mean loss by a fixed count is refused](mean-weighted-on-purpose-is-refused.md) | fixed |
 | [An optimizer that acted on the length of a saved deque was refused](saved-deque-refused.md) | fixed |
 | [Errors and crashes in the job's code can go uncounted](failures-of-the-job-go-uncounted.md) | fixed |
 | [If only slow workers held a layer whose time was too long, the layout could change for ever](slow-workers-hide-a-wrong-layer-time.md) | fixed |
+| [In a few simulated runs, an eviction is needless or late](seeds-with-wrong-evictions.md) | fixed |
+| [In a large run, a failover can evict healthy workers whose first packets are slow](failover-in-a-large-run.md) | fixed |
 | [In a partition, `restored` named a step older than one that the other side had reported as saved](restore-older-than-a-reported-save.md) | fixed |
 | [In a two-way pipeline, a micro-batch could pass through fewer workers than `--stages`](two-way-skips-stages.md) | fixed |
 | [Kills from outside failed a sound job if they kept striking one call and no step got through](storm-in-one-call-fails-the-job.md) | fixed |

@@ -10,9 +10,8 @@ An audit also saw one after 15.10 s at a deadline of 15 s, on an overloaded mach
 
 **Cause.** Only a coordinator can evict, a fifth of the deadline is left, and an election takes 0.8 s at best.
 
-**Fix.** Hosts hurry the election, and now so do the relays of a run of up to 250 workers. That is enough for one failover at the default deadline. [Some delay cannot be avoided](../deadline.md#what-is-left).
-What is open is its length under a short deadline. Shorter timeouts reduced it on one machine, and need a trial on a real network.
+**Fix.** An eviction needs no election any more: [the watchers](../watchers.md) make it, and a host reports its own hung worker. It [remains late](../watchers.md#what-is-left) if most hosts are lost with the coordinator, or all three watchers.
 
-**Test.** `tests/simulation/test_failovers.py::test_an_eviction_is_in_time_with_relays_although_the_coordinator_freezes_just_before_it` passes. `tests/simulation/test_known_issues.py::test_a_hung_call_is_reported_within_its_timeout_although_the_coordinator_freezes_just_before` and the two tests after it are expected to fail.
+**Test.** `tests/simulation/test_watchers.py::test_a_hung_call_is_reported_within_its_timeout_although_the_coordinator_freezes_just_before` and the test after it pass. `tests/simulation/test_known_issues.py::test_an_eviction_is_in_time_although_the_coordinator_is_lost_with_most_other_hosts` is expected to fail.
 
-**Cost.** Only the event is late, unless the worker has no replica. Relays send more heartbeats just before an eviction.
+**Cost.** Only the event is late, unless the worker has no replica.

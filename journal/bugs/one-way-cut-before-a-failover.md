@@ -1,6 +1,6 @@
 # A one-way cut just before a failover is ended late, if no peer watches the worker
 
-Severity: broken promise. Status: open.
+Severity: broken promise. Status: fixed.
 
 **How it showed.** A run's only worker stopped receiving, and the coordinator froze a second later. The eviction came after up to 5.43 s, at a deadline of 5 s.
 
@@ -8,8 +8,6 @@ Severity: broken promise. Status: open.
 
 **Cause.** The worker's reports arrive for another second, so the roster lists it as responsive. Its silence then counts from the coordinator's fault.
 
-**Fix.** None. Dropping that fix's longer wait for such a worker gained at most 0.08 s in the simulation. Left to try: putting each worker's last stamp in the roster.
+**Fix.** [A sighting](../watchers.md) goes by the stamp that the worker has echoed, and the watchers have it.
 
-**Test.** `tests/simulation/test_known_issues.py::test_a_one_way_cut_of_a_lone_worker_is_ended_in_time_although_the_coordinator_freezes_next` is expected to fail.
-
-**Cost.** The `evicted` event is late.
+**Test.** `tests/simulation/test_watchers.py::test_a_one_way_cut_of_a_lone_worker_is_ended_in_time_although_the_coordinator_freezes_next`

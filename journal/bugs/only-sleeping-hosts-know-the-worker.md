@@ -1,6 +1,6 @@
 # A failed worker is never reported if all hosts that knew it are away during a failover
 
-Severity: broken promise. Status: open.
+Severity: broken promise. Status: fixed.
 
 **How it showed.** A worker joined while two hosts were cut off. Then the coordinator's host froze, the worker's host was cut off, and the other two came back and took over. The frozen host woke 1.6 deadlines later. The worker was not evicted in the 5 s of its cut.
 
@@ -8,9 +8,6 @@ Severity: broken promise. Status: open.
 
 **Cause.** A successor learns of workers from its hosts' rosters, and theirs were older than that worker. It ignores a roster that comes over a deadline after its election.
 
-**Fix.** None. We tried taking later rosters for twelve deadlines, which passes the test. We did not keep it: the event is still late, or missing if no such host returns, and an old roster may name workers that have since left on purpose.
-Left to try: awaiting the workers of the last layout in the history.
+**Fix.** [Tables of sightings](../watchers.md) are merged whenever a host brings one. They remember for 60 deadlines who has left or was evicted, so an old table names nobody wrongly. Nobody can report the worker before a host that knows of it is back.
 
-**Test.** `tests/simulation/test_known_issues.py::test_a_worker_is_reported_although_the_only_host_that_knew_of_it_wakes_late` is expected to fail.
-
-**Cost.** One `evicted` event is missing. The run does not wait for that worker. `make storm` can fail on this.
+**Test.** `tests/simulation/test_watchers.py::test_a_worker_is_reported_although_the_only_host_that_knew_of_it_wakes_late`

@@ -1,6 +1,6 @@
 # In a few simulated runs, an eviction is needless or late
 
-Severity: broken promise. Status: open.
+Severity: broken promise. Status: fixed.
 
 **How it showed.** With seeds 8000000583 and 8000002322, a new coordinator was cut off from etcd at once, and a rival won the same term. The rival reported a healthy worker of the first one's side.
 With seed 10000001634, a frozen worker was not evicted within the deadline, after a failover and a pause of the successor.
@@ -8,20 +8,16 @@ With seed 6000000764, four relays were lost within 5 s, and a worker of one got 
 
 **Found by.** The simulation.
 
-**Cause.** Not traced. The first three may be cases of [evictions without etcd](evictions-need-etcd-in-a-failover.md) and of [the late election](election-outlasts-the-rest-of-a-deadline.md). All four also fail at e7dbdb3.
+**Cause.** Several. The seeds below failed at 8afb2cf. Any change of timing gives a seed other faults, so that they pass now proves little.
 
-**Fix.** None was attempted.
+**Fix.**
 
-**Test.** `tests/simulation/test_regressions.py::test_a_seed_with_many_quick_faults_has_only_the_evictions_that_are_owed` has these seeds. They pass since [the ledger](../ledger.md) made fewer requests to the store, which changed their faults. Nothing was fixed, and five other seeds are expected to fail:
+| seed | cause | fix |
+|---|---|---|
+| 8000008065 | Two coordinators won the same term. The first lacked etcd, and its hosts went over only to a rival with a higher generation. | They go over to whichever other coordinator etcd names. |
+| 6000000340 | Relays were lost one after another, and the coordinator withheld an eviction. We did not trace why. | [The watchers](../watchers.md) evict while most hosts answer. [Otherwise it can remain late](evictions-need-etcd-in-a-failover.md). |
+| 8000004552 | Probably, an eviction for deafness was withheld, and reported when the worker heard the coordinator again. | A withheld eviction of any kind waits while its worker is in touch. |
+| 48000000535 | A newcomer reported to a paused coordinator, and froze. The successor's roster lacked it. | All hosts' tables are merged. |
+| 22000000177 | The job's own error in a later step counted as a host's third fault. | Only errors in steps that have been completed count. |
 
-| seed | what happens |
-|---|---|
-| 8000008065 | As with 8000000583: a new coordinator loses etcd at once, a rival wins the same term, and a healthy worker is reported. |
-| 6000000340 | As with 6000000764: hosts change their relays often, and a stopped worker gets no `evicted` event in time. |
-| 8000004552 | After a partition and a pause of the coordinator, which then loses etcd, a worker is evicted as deaf although it was only probed. It may have another cause. |
-| 48000000535 | A lost worker is not evicted within the deadline. |
-| 22000000177 | After a failover, a host is evicted for errors that were the job's own or transient. It may have another cause. |
-
-Three of 16,600 runs with up to five workers failed so, from 8000000000 and 10000000000 on. Those take about 0.1 s each, so search them first.
-
-**Cost.** `make simulate` fails at 6000000340, 22000000177 and 48000000535.
+**Test.** `tests/simulation/test_regressions.py::test_a_seed_with_many_quick_faults_has_only_the_evictions_that_are_owed`, `tests/simulation/test_watchers.py::test_a_winner_of_an_earlier_generation_reports_no_worker_of_a_coordinator_without_etcd`, `tests/coordinator/test_blame.py::test_an_error_in_a_step_that_nobody_has_completed_counts_against_no_host`

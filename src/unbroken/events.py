@@ -126,7 +126,7 @@ class Saved(_Event, frozen=True, tag="saved"):
 class Evicted(_Event, frozen=True, tag="evicted"):
     worker: str
     reason: str
-    key: str = ""  # Two events with the same worker and key are one eviction: see coordinator/eviction_handover.py.
+    key: str = ""  # Two events with the same worker and key are one eviction: see coordinator/sightings.py.
     is_copy: bool = False  # Whether it is in the log of a later coordinator than the one that reported it.
 
     def brief(self) -> "Evicted":
@@ -214,7 +214,7 @@ def is_repeated(event: Event, seen: SeenEvictions, limit: int = _REMEMBERED_EVIC
 
 
 def _is_same_eviction(event: Evicted, key: str, time: float) -> bool:
-    """A later report with an earlier key is by a coordinator whose roster was too old to know of the first report."""
+    """A later report with an earlier key is by a process whose table was too old to know of the first report."""
     own, other = ([(len(number), number) for number in k.split(".")] for k in (event.key, key))
     return own < other if event.time >= time else own > other and event.is_copy
 

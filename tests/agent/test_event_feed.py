@@ -101,10 +101,3 @@ def test_an_eviction_under_another_key_is_a_repeat_only_if_one_report_was_outdat
 ) -> None:
     seen: SeenEvictions = {}
     assert [is_repeated(event, seen) for event in (Evicted(5, "w", "", "10.10"), *then)][-1] == repeated
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/dead-worker-twice-in-the-history.md")
-def test_a_death_is_shown_once_although_the_outdated_coordinator_reported_it_first() -> None:
-    seen: SeenEvictions = {}
-    reports = [Evicted(time, "h-0-0", "silent", key) for time, key in ((1, "1.0"), (8, "2.0"))]
-    assert [is_repeated(report, seen) for report in reports] == [False, True]

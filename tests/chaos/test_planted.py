@@ -13,6 +13,7 @@ from tests.support.harness import ROOT
 _PLANTED = """
 import sys
 if any(name in " ".join(sys.orig_argv) for name in ("agent.fork_server", "chaos.launcher")):
+    from unbroken.agent import watcher
     from unbroken.coordinator import liveness, membership, rendezvous
     real, done = membership.Membership.stalled, []
 
@@ -23,7 +24,7 @@ if any(name in " ".join(sys.orig_argv) for name in ("agent.fork_server", "chaos.
             found[done[0]] = liveness.Eviction(liveness.Reason.STUCK, "a planted bug")
         return found
 
-    membership.Membership.stalled, rendezvous.SILENCE = stalled, 1.5
+    membership.Membership.stalled, rendezvous.SILENCE, watcher.TURNS = stalled, 1.5, (1.5,) * 3
 """
 _JOB = """
 import dataclasses, os, sys, time

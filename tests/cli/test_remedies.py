@@ -42,10 +42,10 @@ def test_a_store_that_is_not_there() -> None:
 def test_ports_that_are_in_use_or_too_few(tmp_path: Path) -> None:
     with socket.create_server(("127.0.0.1", 0)) as taken:
         done = unbroken("run", JOB, "--dir", tmp_path, "--ports", "{0}-{0}".format(taken.getsockname()[1]), status=2)
-    assert_one_sentence(done.errors, "This host needs 2 free ports, and .* has 0: give --ports a wider range.")
+    assert_one_sentence(done.errors, "This host needs 3 free ports, and .* has 0: give --ports a wider range.")
     with reserve_port() as free:
         done = unbroken("run", JOB, "--dir", tmp_path, "--ports", "{0}-{0}".format(free.getsockname()[1]), status=2)
-    assert_one_sentence(done.errors, "This host needs 2 free ports, and .* has 1: give --ports a wider range.")
+    assert_one_sentence(done.errors, "This host needs 3 free ports, and .* has 1: give --ports a wider range.")
 
 
 @pytest.mark.parametrize(

@@ -3,7 +3,6 @@
 import msgspec
 import pytest
 
-from tests.coordinator.test_known_issues import report
 from unbroken.comm import messages as m
 from unbroken.coordinator.blame import Blame, within
 from unbroken.coordinator.failure_counter import FailureCounter
@@ -53,6 +52,16 @@ def test_only_errors_that_come_often_evict_and_the_backoff_grows(gap: int, backo
         assert not record.fails_job("a-0-0", "raised", step, step)
         seen += [bar.seconds for bar, _ in record.blame.completed(step, {"b-0-0"})[:1]]
     assert seen == backoffs
+
+
+def test_an_error_in_a_step_that_nobody_has_completed_counts_against_no_host() -> None:
+    """Seed 22000000177. The job's own bug in step 3 has caused a restore."""
+    record = Record("a-0-0", "b-0-0")
+    record.fails_job("a-0-0", "raised", 1, step=1)
+    record.blame.completed(1, {"b-0-0"})
+    record.fails_job("a-0-0", "raised", 2, step=3)
+    record.fails_job("a-0-0", "raised", 3, step=2)
+    assert not record.blame.completed(2, {"b-0-0"})
 
 
 def test_an_error_that_every_host_had_counts_against_none() -> None:
@@ -123,6 +132,11 @@ def test_a_frozen_worker_is_suspected_before_its_eviction_although_another_has_h
 
 def test_false_alarms_on_many_hosts_make_the_coordinator_patient_with_all() -> None:
     assert not with_false_alarms([f"h{n}-0-0" for n in range(13)], "late-0-0").unresponsive(["late-0-0"])
+
+
+def report(worker: str, serial: int = 1) -> m.Report:
+    peer, seq = m.Peer(worker, m.host_of(worker), 1, worker, 1 << 30), m.SequenceNumber(0, 0)
+    return m.Report(peer, serial, seq, None, m.StateHashes(), None, None, (), (), "", False)
 
 
 def with_false_alarms(workers: list[str], silent: str) -> Membership:

@@ -1,10 +1,8 @@
 """The coordinator's connections and its events for the hosts, which must stay cheap however many hosts there are."""
 
-import socket
 import time
 from collections.abc import Iterator
 from contextlib import closing
-from unittest.mock import Mock
 
 import pytest
 import zmq
@@ -15,9 +13,7 @@ from unbroken.comm import messages as m
 from unbroken.comm.listener import Listener
 from unbroken.comm.sockets import Codec, Connection, Network, encode, pack
 from unbroken.coordinator.connections import Connections
-from unbroken.coordinator.effects import FindDead
 from unbroken.coordinator.relays import Relays
-from unbroken.coordinator.server import _Server
 from unbroken.coordinator.subscribers import Subscribers
 from unbroken.events import Evicted
 from unbroken.worker.protocol import WorkerProtocol
@@ -98,14 +94,3 @@ def test_a_host_that_closes_one_of_its_two_routes_is_not_forgotten() -> None:
     assert subscribers.workers == 1
     subscribers.forget({b"new"}, 0)
     assert subscribers.workers == 0
-
-
-@pytest.mark.parametrize("listens", [False, True])
-def test_a_worker_whose_connection_has_closed_is_dead_unless_it_still_listens(listens: bool) -> None:
-    server = Mock()
-    with socket.socket() as port:
-        port.bind(("127.0.0.1", 0))
-        if listens:
-            port.listen()
-        _Server._find_dead(server, FindDead("a", f"127.0.0.1:{port.getsockname()[1]}"))
-    assert server._inbox.post.called != listens

@@ -149,7 +149,7 @@ def test_in_a_large_run_a_new_peer_has_longer_to_answer_than_one_that_has_answer
         transport._inboxes = []
         for now, unreachable in ((2.9, ()), (3.1, ("b",)), (3.6, ("b", "c"))):
             transport.receive(now)
-            assert (transport.unreachable(), transport.live_peers()) == (unreachable, () if unreachable else ("b",))
+            assert transport.unreachable() == unreachable
 
 
 def test_few_hosts_of_a_large_run_stand_for_election_and_the_rest_ask_etcd_in_turns() -> None:
@@ -180,7 +180,7 @@ def _report(worker: str, serial: int, **fields: object) -> m.Report:
 
 @pytest.mark.parametrize("vacancy", [0.1, 2.6])
 def test_a_successor_evicts_on_time_while_a_large_run_still_gathers(vacancy: float) -> None:
-    """Worker 0 hears all but 1, and later loses 2. Worker 3 never finds the coordinator. The rest arrive slowly."""
+    """The watchers see all but 1, and lose 2 at the election. 3 never finds the coordinator. The rest arrive slowly."""
     generation, workers = m.first_generation(2, 0), tuple(map(str, range(1000)))
     coordinator = Coordinator(
         CoordinatorConfig(
@@ -191,11 +191,14 @@ def test_a_successor_evicts_on_time_while_a_large_run_still_gathers(vacancy: flo
         None, None, m.RecentHistory(), Layout((Chunk(0, 1, 0, 1),), (workers,), ((1,) * 1000,), "1f1b")
     )
     evicted = {}
-    for tick in range(100):
-        coordinator.tick(now := tick / 20, now)
-        live_peers = workers[2 if now < 4.1 else 3 :]
-        coordinator.hear(_report("0", tick + 1, seq=coordinator.command.seq, answer=inventory, live_peers=live_peers))
-        for worker in workers[4 : 4 + 12 * tick]:
+    for tick in range(95):
+        coordinator.tick(now := tick / 10, now)
+        seen = dict.fromkeys(workers, now) | {"1": -vacancy, "2": 0}
+        sightings = m.Sightings(now, {worker: m.Sighting(0, False, time) for worker, time in seen.items()})
+        heartbeat = m.HostHeartbeat("host", 0, m.SequenceNumber(0, 0), stamp=m.Stamp(generation, now))
+        coordinator.hear_host(msgspec.structs.replace(heartbeat, sightings=sightings))
+        coordinator.hear(_report("0", tick + 1, seq=coordinator.command.seq, answer=inventory))
+        for worker in workers[4 : 4 + 24 * tick]:
             coordinator.hear(_report(worker, tick + 1, seq=coordinator.command.seq))
         emitted = [effect.event for effect in coordinator.effects() if isinstance(effect, Emit)]
         evicted |= {event.worker: now for event in emitted if isinstance(event, Evicted)}

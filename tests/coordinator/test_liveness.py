@@ -17,16 +17,16 @@ def test_a_worker_is_in_one_state_from_a_failover_until_it_is_forgotten() -> Non
     announced = []
     membership = Membership(5, lambda _, reason: announced.append(reason))
     worker = WorkerProtocol(Peer("w", "host", 1, "address", 1))
-    membership.wait_for({"w": -1})
-    assert states(membership, "w") == [Liveness.AWAITED] and membership.silences() == {"w": -1}
+    membership.wait_for(["w"], seen_at=-1)
+    assert states(membership, "w") == [Liveness.AWAITED] and membership.sightings.deadline_began("w") == -1
     membership.give_up(["w"], Eviction(Reason.NEVER_REPORTED))
     assert states(membership, "w") == [Liveness.GIVEN_UP] and announced == [Reason.NEVER_REPORTED.value]
     membership.hear(worker.report(), needed=False)
-    membership.wait_for({"w": -1})
+    membership.wait_for(["w"], seen_at=-1)
     assert states(membership, "w") == [Liveness.ACTIVE]
     membership.now = 1
     membership.suspect("w")
-    assert states(membership, "w") == [Liveness.SUSPECTED] and membership.silences() == {"w": 0}
+    assert states(membership, "w") == [Liveness.SUSPECTED] and membership.sightings.deadline_began("w") == 0
     membership.evict("w", Eviction(Reason.CLOSED))
     assert states(membership, "w") == [Liveness.EVICTED] and not membership.live
     membership.now = 1000
@@ -44,7 +44,7 @@ def test_a_transition_that_is_not_in_the_table_is_refused() -> None:
 
 def test_a_worker_that_left_on_purpose_is_not_awaited() -> None:
     membership = Membership(5)
-    membership.wait_for({"left": 0, "missing": 0})
+    membership.wait_for(["left", "missing"])
     membership.have_left(["left"])
-    membership.wait_for({"left": 0, "missing": 0})
+    membership.wait_for(["left", "missing"])
     assert membership.awaited.keys() == {"missing"}

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 from pathlib import Path
 
 import psutil
@@ -9,7 +10,11 @@ import pytest
 
 from tests.support.fault_trial import Trial, boss, evicted_in_time, evictions, pids, settled
 from tests.support.harness import Command
-from tests.support.servers import EtcdCluster
+from tests.support.servers import EtcdCluster, eventually
+from unbroken.checkpoint.records.run import read_status
+from unbroken.checkpoint.store import open_store
+from unbroken.events import Evicted
+from unbroken.observe.history import history
 
 TWO_STAGES = ("--stages", 2, "--max-stages", 2)
 
@@ -137,6 +142,31 @@ def test_training_and_recovery_go_on_without_etcd_and_it_may_come_back_empty(tmp
         assert after["generation"] > grown["generation"]
         trial.finish(*hosts)
         assert evictions(hosts[0]).keys() == {dead}
+
+
+def test_hosts_evict_a_frozen_worker_with_neither_a_coordinator_nor_etcd(tmp_path: Path) -> None:
+    """Three of the hosts are behind relays."""
+    size = 6
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, Trial(tmp_path, "--max-stages", 1, "--fan-in", 2) as trial:
+        hosts = [trial.join(etcd.endpoints, 1) for _ in range(size)]
+        before, *_ = (settled(host, size) for host in hosts)
+        eventually(lambda: len(read_status(open_store(str(tmp_path / "run"))).relays) == 2, "the relays")
+        for _ in range(10):
+            hosts[0].wait_for("step", since=len(hosts[0].events))
+        etcd.stop()
+        os.kill(boss(before), signal.SIGKILL)
+        hosts[0].wait_for("warning", lambda warning: "cannot elect" in warning["message"])
+        os.kill(frozen := max(pids(before)), signal.SIGSTOP)
+        struck = time.time()
+        for host in hosts:
+            evicted_in_time(host, frozen, struck)
+        etcd.start()
+        settled(hosts[0], size - 1, without=[boss(before)])
+        os.kill(frozen, signal.SIGCONT)
+        settled(hosts[0], size, without=[boss(before)])
+        trial.finish(*hosts)
+        assert [len(host.all("evicted")) for host in hosts] == size * [1]
+        assert sum(isinstance(event, Evicted) for event in history(str(tmp_path / "run"), False)) == 1
 
 
 def test_two_runs_share_one_etcd(tmp_path: Path) -> None:

@@ -1,22 +1,15 @@
 """How long a new coordinator waits for the workers of the last."""
 
-from unittest.mock import Mock
-
 import pytest
 
-from tests.simulation.test_findings import CoordinatorHarness, _checkpoint, _state
+from tests.simulation.test_findings import CoordinatorHarness, _checkpoint, _state, unseen_for
 from unbroken import events
 from unbroken.agent.election_backoff import backoff
 from unbroken.checkpoint.ledger.changes import Bar, GoBack
 from unbroken.checkpoint.ledger.state import LedgerState, apply
 from unbroken.comm import messages as m
-from unbroken.comm.etcd import EtcdAway
-from unbroken.coordinator.election import Claim, Leadership
-from unbroken.coordinator.lease import Lease
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.plan.layout import Chunk, Layout
-
-_EARLIER = m.first_generation(1, 0)
 
 
 @pytest.mark.parametrize(
@@ -26,7 +19,7 @@ def test_a_successor_gives_time_to_a_worker_that_its_predecessor_still_awaited(r
     groups = tuple(tuple(f"s{stage}r{replica}-0-0" for replica in range(replicas)) for stage in range(2))
     layout = Layout((Chunk(0, 1, 0, 1), Chunk(1, 2, 1, 1)), groups, ((4, *(0,) * (replicas - 1)),) * 2, "1f1b")
     harness, inventory = CoordinatorHarness(), m.Inventory(None, None, m.RecentHistory(), layout)
-    harness.machine.hear_host("host", m.Roster(_EARLIER, frozenset(layout.workers), {"late-0-0": 0}, time=2))
+    harness.hear_host(unseen_for(dict.fromkeys(layout.workers, 0) | {"late-0-0": 2}))
     for stage, group in enumerate(groups):
         for worker in group:
             harness.say(worker, inventory, _state(3, str(stage)) if has_state else m.StateHashes())
@@ -44,7 +37,7 @@ def test_a_successor_gives_time_to_a_worker_that_its_predecessor_still_awaited(r
 
 def test_a_successor_that_finds_the_run_finished_does_not_report_the_workers_that_were_dismissed() -> None:
     harness = CoordinatorHarness()
-    harness.machine.hear_host("host", m.Roster(_EARLIER, frozenset("ab")))
+    harness.hear_host(unseen_for({"a": 0, "b": 0}))
     harness.machine.found(_checkpoint(9))
     harness.effects += harness.machine.effects()
     assert harness.events() == [events.Finished]
@@ -56,35 +49,34 @@ def test_a_large_run_elects_within_the_deadline_although_all_its_first_candidate
 
 
 @pytest.mark.parametrize("order", [1, -1], ids=["it comes last", "it comes first"])
-def test_the_roster_of_a_host_that_was_frozen_puts_off_no_eviction(order: int) -> None:
-    """Seed 4000000374. That host's clock has left out most of the roster's age."""
-    machine = CoordinatorHarness().machine
-    for time, age in [(2, 1.5), (2.01, 0.3)][::order]:
-        machine.hear_host("host", m.Roster(_EARLIER, frozenset(), {"dead-0-0": 1}, time=time, age=age))
-    assert machine.membership.awaited == {"dead-0-0": pytest.approx(-2.5)}
+def test_the_table_of_a_host_that_was_frozen_changes_no_deadline(order: int) -> None:
+    harness = CoordinatorHarness()
+    for seconds in [2.5, 9][::order]:
+        harness.hear_host(unseen_for({"dead-0-0": seconds}))
+    assert harness.machine.membership.sightings.deadline_began("dead-0-0") == pytest.approx(-2.5)
 
 
-@pytest.mark.parametrize("order", [1, -1], ids=["it comes last", "it comes first"])
-def test_a_roster_from_just_after_a_pause_does_not_make_that_pause_count_twice(order: int) -> None:
-    """Seed 48000000829. The coordinator's clock has left out one second, which it has added to the silence."""
-    machine = CoordinatorHarness().machine
-    for since, time, age in [(1.1, 4, 1.4), (0.1, 4.4, 0)][::order]:
-        machine.hear_host("host", m.Roster(_EARLIER, frozenset(), {"dead-0-0": since}, time=time, age=age))
-    assert machine.membership.awaited == {"dead-0-0": pytest.approx(-4.3)}
+@pytest.mark.parametrize(("incarnation", "is_gone", "keys"), [(0, False, ["0"]), (1, False, ["1"]), (0, True, [])])
+def test_a_withheld_eviction_goes_by_a_later_table(incarnation: int, is_gone: bool, keys: list[str]) -> None:
+    harness = CoordinatorHarness()
+    (membership := harness.machine.membership).evictions.may_report = lambda *_: False
+    harness.hear_host(unseen_for({"w-0-0": 1}))
+    membership.give_up(["w-0-0"], Eviction(Reason.NEVER_REPORTED))
+    harness.hear_host(m.Sightings(9, {"w-0-0": m.Sighting(incarnation, is_gone, 1)}))
+    membership.evictions.may_report = lambda *_: True
+    harness.machine.commit.evict_awaited()
+    assert [event.key for event in membership.sightings.unwritten] == keys
 
 
-@pytest.mark.parametrize(("later", "key"), [({}, "1.0"), ({"w-0-0": 1.0}, "1.1")], ids=["reported", "was back"])
-def test_a_withheld_eviction_keeps_an_inherited_key_when_a_later_roster_comes(
-    later: dict[str, float], key: str
-) -> None:
-    machine = CoordinatorHarness().machine
-    machine.membership.evictions.may_report = lambda *_: False
-    machine.hear_host("a", m.Roster(_EARLIER, frozenset(), {"w-0-0": 0}, time=1, keys={"w-0-0": "1.0"}))
-    machine.membership.give_up(["w-0-0"], Eviction(Reason.NEVER_REPORTED))
-    machine.hear_host("b", m.Roster(_EARLIER, frozenset(), later, time=9, keys=dict.fromkeys(later, "1.1")))
-    machine.membership.evictions.may_report = lambda *_: True
-    machine.commit.evict_awaited()
-    assert [event.key for event in machine.roster.unwritten] == [key]
+def test_a_large_run_evicts_no_worker_that_the_watchers_see_while_its_first_packets_are_slow() -> None:
+    harness, present = CoordinatorHarness(), [f"h{host}-0-0" for host in range(298)]
+    harness.hear_host(unseen_for(dict.fromkeys([*present, "late-0-0", "frozen-0-0"], 0)))
+    for tick in range(30):
+        harness.machine.tick(tick / 4, 0)
+        harness.hear_host(unseen_for({"late-0-0": 0.5}))
+        for worker in present:
+            harness.say(worker, None, m.StateHashes())
+    assert harness.machine.membership.evictions.announced == {"frozen-0-0"}
 
 
 @pytest.mark.parametrize("went_back", [False, True])
@@ -97,11 +89,3 @@ def test_the_ledger_hands_a_bar_on_unless_the_run_has_gone_back_since(went_back:
     blame = machine.recovery.blame
     assert blame.doubted(["bad-a1-0-7", "bad-b2-0-0"]) == (set() if went_back else {"bad-a1-0-7"})
     assert [blame.seconds_left(bar) for bar in blame.offenders()] == ([] if went_back else [3.0])
-
-
-@pytest.mark.parametrize("is_replaced", [False, True])
-def test_after_a_short_pause_a_due_eviction_does_not_wait_for_etcd(is_replaced: bool) -> None:
-    patient, hasty, later = Mock(), Mock(), Claim(m.first_generation(3, 0), "later")
-    hasty.look.side_effect = [Leadership(later, 1) if is_replaced else EtcdAway()]
-    (lease := Lease(patient, Claim(m.first_generation(2, 0), "own"), 5.0, hasty)).hurried = True
-    assert lease.rival_after_pause(0.6) == 3 * is_replaced and not patient.mock_calls

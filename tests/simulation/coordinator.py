@@ -23,7 +23,6 @@ from unbroken.coordinator.effects import (
     Effect,
     Emit,
     FindCheckpoint,
-    FindDead,
     FindRival,
     MarkInDoubt,
     Record,
@@ -75,7 +74,7 @@ class Leader(Process):
         self.storage_thread = StorageThread(self)
         self._hosts: dict[str, tuple[Host, int, float]] = {}
         self._last = self._renew_at = self._woke = self.world.now
-        self._ticks, self._roster = 0, m.Roster()
+        self._ticks = 0
         self._exit_at = float("inf")
 
     def start(self) -> None:
@@ -101,16 +100,12 @@ class Leader(Process):
             call = (self.machine.disconnect, disconnect) if disconnect else (self._closed, worker.name)
             self.world.after(self.world.about(0.01), self, self._enter, *call)
 
-    def watched_by(self, host: "Host", workers: int) -> None:
-        """Takes a host's heartbeat, with its number of workers."""
+    def watched_by(self, host: "Host", heartbeat: m.HostHeartbeat) -> None:
         known = self._hosts.get(host.name)
-        self._hosts[host.name] = (host, workers, self.awake)
-        if known is None or known[1] != workers:
+        self._hosts[host.name] = (host, heartbeat.workers, self.awake)
+        if known is None or known[1] != heartbeat.workers:
             self.post(self._count_workers)
-        if host.followed is self:
-            self._answer(host, None)
-        else:
-            self.post(self._answer, host, host.roster.for_successor(host.awake))
+        self.post(self._answer, host, heartbeat)
 
     def kill(self, quietly: bool = False) -> None:
         if self.alive and not quietly:
@@ -127,21 +122,19 @@ class Leader(Process):
         self.machine.stop.closing = self.world.chance(0.3)  # As under `run`, whose etcd ends with it.
         self.world.after(STOP_TIMEOUT, None, self.kill)
 
-    def _answer(self, host: "Host", roster: m.Roster | None) -> None:
-        self.machine.hear_host(host.name, roster)
-        self._send_roster(host)
+    def _answer(self, host: "Host", heartbeat: m.HostHeartbeat) -> None:
+        self.machine.hear_host(heartbeat)
+        self._send_watch(host, self.machine.watchers.answer(heartbeat), heartbeat.sent)
 
     def _tell_hosts(self) -> None:
-        if self._roster is not self.machine.roster:
-            self._roster = self.machine.roster
+        if news := self.machine.watchers.news():
             for host, _, _ in self._hosts.values():
-                self._send_roster(host)
+                self._send_watch(host, news)
 
-    def _send_roster(self, host: "Host") -> None:
+    def _send_watch(self, host: "Host", watch: m.Watch | None, echo: float | None = None) -> None:
         if host.followed is self and host.running and self.run.network.connects(self, host):
             after = m.SequenceNumber(self.machine.config.generation, 0)
-            time = self.machine.membership.now + min(self.world.now - self._last, _TICK)
-            host.roster.take(m.EventBatch(after, (), roster=self.machine.roster, time=time), host.awake)
+            host.hear_coordinator(m.EventBatch(after, (), watch=watch, time=self.machine.membership.elapsed, echo=echo))
 
     def _wake_hosts(self) -> None:
         for host, _, _ in self._hosts.values():
@@ -168,8 +161,7 @@ class Leader(Process):
             self.run.storage.latest_status = max(self.run.storage.latest_status, self.machine.config.generation)
         if self._ticks % 4 == 0 and self.home.timeline < self.run.checks.timelines.current:
             self.storage_thread.write_status()
-        self.lease.weak, self.lease.yielding = self.machine.weak, self.machine.yielding
-        self.lease.hurried = self.machine.hurried
+        self.lease.weak, self.lease.yields_to = self.machine.weak, self.machine.mandate.yields_to()
         if self.world.now >= self._renew_at:
             self._renew_at = self.world.now + 0.99 * self.lease.renewal_seconds
             if term := self.lease.rival():
@@ -200,7 +192,7 @@ class Leader(Process):
         self._woke, self._last = now if now - self._last > 0.06 * DEADLINE else self._woke, now
         if now - self._woke > DEADLINE:
             self.lease.lapsed = False
-        self.machine.self_check.hear_lease(self.lease.confirmations, self.lease.confirmed, self.lease.replaceable)
+        self.machine.mandate.hear_lease(self.lease.confirmations, self.lease.confirmed, self.lease.replaceable)
         self.machine.tick(now + self.skew, now)
         self.eviction_check.look_at_suspects()
         call(*arguments)
@@ -233,9 +225,6 @@ class Leader(Process):
                 self.storage_thread.take_on(effect)
             case FindRival():
                 self.storage_thread.find_rival(effect)
-            case FindDead():
-                if not ((worker := run.workers[effect.worker]).alive and run.network.connects(self, worker)):
-                    self.post(self.machine.found_dead, worker.name)
             case CleanUp():
                 self.storage_thread.clean_up(effect)
             case BorrowStore():
@@ -250,7 +239,7 @@ class Leader(Process):
         run.faults.saw(self, effect)
 
     def _command(self, worker: Worker, message: m.ToWorker) -> None:
-        stamp = m.Stamp(self.machine.config.generation, self.machine.membership.now)
+        stamp = m.Stamp(self.machine.config.generation, self.machine.membership.elapsed)
         self.run.network.send(self, worker, worker.take_stamped, self, message, stamp, self.world.now)
 
     def _resign(self, term: int, why: str) -> None:

@@ -19,6 +19,8 @@ if TYPE_CHECKING:
 STALLS = ("freeze", "freeze_host", "kill", "unplug", "cut", "freeze_newcomer", "hiccup")
 FAILURES = ("kill", "kill_twice", "freeze", "freeze_host", "cut_host", "deafen_host", "isolate_host", "starve")
 _LASTS = 3 * DEADLINE
+_CROSSING = 0.01
+"""Seconds. Two judges that report so close together cannot know of each other. Under one key, hosts show one event."""
 
 
 class Failover:
@@ -115,11 +117,14 @@ class Failover:
 
     def _judge(self) -> None:
         reports, self.is_over = self._run.checks.unreported.reports, True
+        keys = self._run.checks.unreported.keys
         if healthy := reports.keys() - self._struck.keys():
             raise Violation("healthy", f"{sorted(healthy)} were evicted, and only {sorted(self._struck)} were struck")
         for worker, struck in self._struck.items():
             # A coordinator cannot know at once that it is cut off, and what it says then reaches no other host.
             told = [time for time, leader in reports.get(worker, ()) if time < self._cut_at.get(leader.host, math.inf)]
+            if len(keys[worker]) == 1:
+                told[1:] = [time for time in told[1:] if time - told[0] > _CROSSING]
             seconds = [round(time - struck, 2) for time in told]
             if len(seconds) != 1 or seconds[0] > DEADLINE:
                 raise Violation("deadline", f"{worker} was evicted {seconds} s after its fault")

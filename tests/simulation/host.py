@@ -7,9 +7,9 @@ from typing import TYPE_CHECKING
 from tests.simulation.coordinator import STOP_TIMEOUT, Leader
 from tests.simulation.etcd import ElectionClient
 from tests.simulation.store import Client
-from tests.simulation.worker import Worker
+from tests.simulation.worker import OVERRUN, Worker
 from tests.simulation.world import DEADLINE, Process
-from unbroken.agent.roster_copy import RosterCopy
+from unbroken.agent.watcher import Watcher
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.records.logs import highest_term
 from unbroken.checkpoint.store import StoreError
@@ -22,6 +22,7 @@ if TYPE_CHECKING:
     from tests.simulation.run import Run
 
 _TICK, _WATCH = DEADLINE / 10, DEADLINE / 100
+_LATENCY = 0.004
 _DOUBT = doubt_seconds(DEADLINE)
 
 
@@ -51,7 +52,7 @@ class Host(Process):
         self._slots = [_Slot(f"{name}-{index}") for index in range(workers)]
         self._ballot = ElectionClient(run.etcd, self)
         self._doubt = (0, 0.0)
-        self.roster = RosterCopy(DEADLINE)
+        self.watcher, self._is_alert = Watcher(name, DEADLINE), False
         self._line: Leader | None = None
         self.followed: Leader | None = None
         self._heard = self._stand_at = self._challenge_at = self._back_off = 0.0
@@ -68,10 +69,6 @@ class Host(Process):
     @property
     def _silence(self) -> float:
         return self.awake - self._heard
-
-    @property
-    def _doubt_timeout(self) -> float:
-        return self.roster.doubt_seconds(_DOUBT, self.awake)
 
     def kill(self, quietly: bool = False) -> None:
         for process in (*self.workers, *self.leaders):
@@ -105,7 +102,7 @@ class Host(Process):
             waited, silence = self.awake - self.stopping_since, self.awake - self._heard
             if not self.workers or silence > 2 * DEADLINE or waited > STOP_TIMEOUT:
                 return self._retire()
-        return self.world.after(_TICK if self._doubt_timeout == _DOUBT else self._doubt_timeout / 3, self, self._tick)
+        return self.world.after(_TICK, self, self._tick)
 
     def _retire(self) -> None:
         for worker in self.workers:
@@ -123,7 +120,11 @@ class Host(Process):
         slot.worker = worker = self._worker(self.run, f"{slot.name}-{slot.starts}", self.name)
         slot.starts, slot.overrun = slot.starts + 1, 0
         self.run.workers[worker.name] = worker
+        worker.tell_host_of_death = lambda: self.world.after(0, self, self._hurry_heartbeat)
         worker.follow(self.followed)
+
+    def _hurry_heartbeat(self) -> None:
+        self.listen()
 
     def _tend(self, slot: _Slot) -> None:
         worker = slot.worker
@@ -144,16 +145,18 @@ class Host(Process):
     def listen(self) -> None:
         """Exchanges a heartbeat with the coordinator, or asks etcd for another if there is no answer."""
         line = self._line
-        if line and line.running and self.run.network.connects(self, line):
+        self._tend_watcher()
+        if self._reaches_the_coordinator():
             self._heard = self.awake
-            line.watched_by(self, len(self.workers))
+            heartbeat = m.HostHeartbeat(self.name, len(self.workers), m.SequenceNumber(0, 0))
+            line.watched_by(self, self.watcher.add_to(heartbeat, self.name, is_lost=line is not self.followed))
             if line is not self.followed:
                 self.followed = line
                 for worker in self.workers:
                     self.world.after(0, worker, worker.follow, line)
-            elif self.roster.lacks_etcd and not self._watching:
+            elif self.watcher.lacks_etcd and not self._watching:
                 self._watch()
-        elif line is not self.followed or not line or self._refuses(line) or self._silence > self._doubt_timeout:
+        elif line is not self.followed or not line or self._refuses(line) or self._silence > _DOUBT:
             with suppress(EtcdAway):
                 self._consider(self._ballot.look())
             if not self._seeking:
@@ -161,16 +164,68 @@ class Host(Process):
                 slowness = 1 + min((self.awake - self._heard) / 2, 5)
                 self.world.after(self.world.about(0.04) * slowness, self, self._seek)
 
+    def hear_coordinator(self, batch: m.EventBatch) -> None:
+        self._tick_watcher()
+        self.watcher.hear_coordinator(batch)
+
+    def _tick_watcher(self) -> None:
+        now, workers = self.world.now, self.workers
+        silences = {worker.name: 0.0 if worker.running else now - worker.stopped_at for worker in workers}
+        hung = [w.name for w in workers if w.hung_since is not None and w.awake - w.hung_since > OVERRUN]
+        if set(hung) - self.watcher._hung_since.keys():  # An agent reports the incident at once.
+            self.world.after(0, self, self._hurry_heartbeat)
+        known = len(self.watcher._evictions)
+        self.watcher.tick(now, now, silences, dict.fromkeys(hung, "a layer"))
+        for event in self.watcher._evictions[known:]:
+            self.run.note_verdict(self, event)
+            self.world.after(0, self, self._hurry_heartbeat)
+
+    def _tend_watcher(self) -> None:
+        """A stand-in for agent/roll_calls.py. To save time, it ticks as often as an agent only when that can matter."""
+        watcher = self.watcher
+        self._tick_watcher()
+        watcher.take_evictions()
+        if call := watcher.roll_call():
+            self.world.paths["roll called"] += 1
+            for host in self.run.hosts:
+                if host is not self and self.name in host.watcher.watchers and self.run.network.reaches(self, host):
+                    self.world.after(_LATENCY, host, host._answer_roll_call, self, call)
+        hangs = any(worker.hung_since is not None for worker in self.workers)
+        is_needed = watcher.is_calling or (self.name in watcher.watchers and not self._reaches_the_coordinator())
+        if not self._is_alert and (is_needed or hangs or watcher.is_urgent):
+            self._is_alert = True
+            self.world.after(_WATCH, self, self._stay_alert)
+
+    def _stay_alert(self) -> None:
+        self._is_alert = False
+        self._tend_watcher()
+
+    def _answer_roll_call(self, caller: "Host", call: m.RollCall) -> None:
+        self._tick_watcher()
+        attendance = self.watcher.answer(call)
+        if self.run.network.reaches(self, caller):
+            self.world.after(_LATENCY, caller, caller._hear_attendance, attendance)
+
+    def _hear_attendance(self, attendance: m.Attendance) -> None:
+        self.watcher.now = self.world.now
+        self.watcher.hear(attendance)
+
+    def _reaches_the_coordinator(self) -> bool:
+        return bool((line := self._line) and line.running and self.run.network.connects(self, line))
+
     def _watch(self) -> None:
         line = self._line
-        self._watching = line is self.followed and self.roster.lacks_etcd and self._silence <= self._doubt_timeout
+        self._watching = line is self.followed and self.watcher.lacks_etcd and self._silence <= _DOUBT
         if self._watching:
             self.world.after(_WATCH, self, self._watch)
             with suppress(EtcdAway):
                 self._watch_for_a_rival(line, self._ballot.look())
 
     def _watch_for_a_rival(self, line: Leader, leadership: Leadership) -> None:
-        if (claim := leadership.claim) is None or claim.generation <= line.machine.config.generation:
+        if (claim := leadership.claim) is None or claim.generation == line.machine.config.generation:
+            return
+        if m.timeline_of(claim.generation) != self.timeline:
+            self.term = max(self.term, m.term_of(claim.generation))  # If that is a later one, this host starts again.
             return
         rival = self.run.leaders[claim.address]
         if (accepts := self._accepts(rival)) or self._doubt_stands(leadership, self.awake - DEADLINE):
@@ -194,7 +249,7 @@ class Host(Process):
 
     def _stays_in_doubt(self, leadership: Leadership) -> bool:
         claim, line = leadership.claim, self._line
-        if line is None or claim.address != line.name or self._silence < self._doubt_timeout:
+        if line is None or claim.address != line.name or self._silence < _DOUBT:
             return False
         if claim.weak and not claim.doubted and self.awake - self._heard > 0.7 * DEADLINE:
             return False
@@ -203,10 +258,10 @@ class Host(Process):
     def _doubt_stands(self, leadership: Leadership, earliest: float) -> bool:
         if not (claim := leadership.claim).doubted:
             self.world.paths["claim doubted"] += 1
-            self._ballot.doubt(claim, leadership.revision)
+            self._ballot.doubt(claim, leadership.revision, self.watcher.side)
         if not claim.doubted or leadership.revision != self._doubt[0] or self._doubt[1] < earliest:
             self._doubt = leadership.revision if claim.doubted else 0, self.awake
-        return self.awake - self._doubt[1] > self._doubt_timeout
+        return self.awake - self._doubt[1] > _DOUBT
 
     def _consider(self, leadership: Leadership) -> None:
         claim, silence = leadership.claim, self.awake - self._heard
@@ -222,6 +277,7 @@ class Host(Process):
                 return self._connect(self.run.leaders[claim.address])
         frozen = self._line is not None and self._line.home is self and silence > 0.6 * DEADLINE
         if claim is None or dead or frozen:
+            self.watcher.hear_of_vacancy()
             self._stand_soon(leadership.revision)
         elif claim.weak and silence > DEADLINE and self.awake >= self._challenge_at:
             calm = self.awake - self._challenge_at > 12 * DEADLINE

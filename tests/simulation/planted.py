@@ -23,9 +23,9 @@ from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.commit import CommitProtocol
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import EffectQueue
+from unbroken.coordinator.mandate import Mandate
 from unbroken.coordinator.membership import Membership
-from unbroken.coordinator.rendezvous import Rendezvous
-from unbroken.coordinator.self_check import SelfCheck
+from unbroken.coordinator.sightings import SightingTable
 from unbroken.coordinator.step_log import StepLog
 from unbroken.errors import Damaged
 from unbroken.numerics.step_result import combine_step_stats
@@ -265,10 +265,12 @@ BUGS = {
     "no self-check between vote and update": Bug(Replica, "apply", _update_unverified, "replicas"),
     "replicas' hashes not compared": Bug(commit, "agree", _trust_first, "exact", "miscompute"),
     "a paused coordinator blames its workers": Bug(
-        Stopwatch, "advance", _wall_clock, "healthy", beside=Bug(SelfCheck, "may_report", lambda *_: True, "healthy")
+        Stopwatch, "advance", _wall_clock, "healthy", beside=Bug(Mandate, "may_report", lambda *_: True, "healthy")
     ),
     "the silent are never evicted": Bug(Membership, "stalled", _nothing, "deadline"),
-    "a successor forgets the suspects": Bug(Rendezvous, "inherit", _nothing, "unreported", "freeze_before_failover"),
+    "a successor forgets the suspects": Bug(
+        SightingTable, "merge", lambda *_: [], "unreported", "freeze_before_failover"
+    ),
     "a worker that hears nothing is waited for": Bug(Membership, "lags", _nothing, "deadline", "lose_commands"),
     "a sole witness is not called back": Bug(CommitProtocol, "_workers_in_pairs", _nothing, "witness"),
     "cuts between workers ignored": Bug(Membership, "cut_off", _nothing, "deadline"),

@@ -29,6 +29,7 @@ from tests.simulation.user_errors import UserErrors
 from tests.simulation.worker import Worker
 from tests.simulation.world import Violation, World
 from tests.simulation.wrong_hosts import TieSchedule
+from unbroken.events import Evicted
 from unbroken.numerics.data_order import HeldOut
 
 
@@ -79,6 +80,11 @@ class Run:
     def add_host(self, workers: int, machine: str = "") -> None:
         """Without a `machine`, it has one of its own."""
         self.hosts.append(self._host(self, f"{machine}-h{len(self.hosts)}".lstrip("-"), workers))
+
+    def note_verdict(self, watcher: Host, event: Evicted) -> None:
+        """A host has evicted a worker in the coordinator's place."""
+        self.world.note(watcher.name, "evicted by a host", f"{event.worker} ({event.key}): {event.reason}")
+        self.checks.evicted(watcher, event)
 
     def play(self) -> None:
         world, faults = self.world, self.faults

@@ -58,11 +58,16 @@ class Script:
         self.run = (RelayedRun if relayed else Run)(seed, verbose=False, scenario=scenario)
         self.world = self.run.world
         self.effects: list[Effect] = []
-        """Of all coordinators, in the order in which they were carried out."""
+        """Of all coordinators, in the order in which they were carried out. An eviction by a host counts too."""
         self.run.faults.saw = lambda _, effect: self.effects.append(effect)
+        self._judge_verdict, self.run.note_verdict = self.run.note_verdict, self._note_verdict
         for host in self.run.hosts:
             host.start_workers()
         self.elect(self.run.hosts[0])
+
+    def _note_verdict(self, watcher: Host, event: events.Evicted) -> None:
+        self._judge_verdict(watcher, event)
+        self.effects.append(Emit(event))
 
     # What has happened so far.
 
@@ -72,7 +77,9 @@ class Script:
         return next(reversed(self.run.leaders.values()))
 
     def events(self, kind: type[T]) -> list[T]:
-        return [e.event for e in self.effects if isinstance(e, Emit) and isinstance(e.event, kind)]
+        """Without the copies in which a coordinator passes on an eviction that is among these already."""
+        emitted = (e.event for e in self.effects if isinstance(e, Emit) and isinstance(e.event, kind))
+        return [event for event in emitted if not (isinstance(event, events.Evicted) and event.is_copy)]
 
     def commands(self, kind: type[T]) -> list[T]:
         """Each command counts once, however often it was sent."""

@@ -8,6 +8,7 @@ from tests.simulation.script import Script, scenario
 from tests.simulation.test_known_issues import cut_off_etcd, training
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
+from unbroken.agent.watcher import Watcher
 from unbroken.coordinator.liveness import Reason
 from unbroken.coordinator.membership import Membership
 from unbroken.plan.layout import LayoutConfig
@@ -15,6 +16,7 @@ from unbroken.plan.layout import LayoutConfig
 
 def evict_nobody(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(Membership, "stalled", lambda *_, **__: {})
+    monkeypatch.setattr(Watcher, "_evict", lambda *_: None)
     monkeypatch.setattr(EvictionCheck, "tick", lambda _: None)  # It would fail first.
 
 
@@ -56,10 +58,11 @@ def test_a_large_run_s_successor_must_repeat_a_report_that_was_lost(monkeypatch:
     script.until_event(events.Stepped)
     script.declare("kill_worker", "kill_coordinator", "lose_store")
     script.cut([script.leader.name], ["store"])
-    monkeypatch.setattr(script.leader, "_send_roster", lambda _: None)
+    monkeypatch.setattr(script.leader, "_send_watch", lambda *_: None)
     script.run.workers["h3-0-0"].kill()
     script.until(script.evicted)
     script.leader.kill()
-    monkeypatch.setattr(Membership, "wait_for", lambda *_: None)
+    monkeypatch.setattr(Membership, "wait_for", lambda *_, **__: None)
+    monkeypatch.setattr(Watcher, "_evict", lambda *_: None)
     with pytest.raises(Violation, match="h3-0-0 has not found the new coordinator"):
         script.wait(2 * DEADLINE)

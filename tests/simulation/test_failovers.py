@@ -3,6 +3,7 @@
 from typing import Any
 
 import pytest
+from msgspec.structs import replace
 
 from tests.simulation.arithmetic import Shape
 from tests.simulation.failovers import FAILURES, STALLS, Failover
@@ -13,16 +14,15 @@ from tests.simulation.scenario import FAILOVERS, PAUSES, workers_for
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.test_known_issues import (
     cut_off_etcd,
-    expect_no_eviction_for_a_hiccup,
     expect_that_unreported_needs_no_excuse,
 )
+from tests.simulation.test_watchers import evictions_in_the_history, expect_no_eviction_for_a_hiccup
 from tests.simulation.world import DEADLINE
 from unbroken import events
-from unbroken.checkpoint.records.logs import read_terms
 from unbroken.comm import messages as m
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.membership import Membership
-from unbroken.coordinator.rendezvous import Rendezvous
+from unbroken.coordinator.sightings import SightingTable
 from unbroken.plan.layout import LayoutConfig
 
 _jittered = pytest.mark.parametrize("seed", JITTERS)
@@ -48,14 +48,14 @@ def test_every_pair_of_faults_keeps_the_promise() -> None:
 @pytest.mark.parametrize(
     ("target", "bug", "check"),
     [
-        ("coordinator.rendezvous.SILENCE", 1.0, "deadline"),
+        ("coordinator.sightings.SightingTable.deadline_began", lambda table, w: table.present[w].time + 1, "deadline"),
         ("coordinator.rendezvous.SILENCE", 0.2, "healthy"),
-        ("coordinator.rendezvous.Rendezvous.inherit", lambda *_: False, "deadline"),
-        ("agent.roster_copy.RosterCopy.doubt_seconds", lambda _, usual, now: usual, "deadline"),
-        ("coordinator.self_check.SelfCheck.may_report", lambda *_: True, "healthy"),
-        ("coordinator.self_check.SelfCheck.is_starved", lambda *_: False, "deadline"),
+        ("coordinator.sightings.SightingTable.merge", lambda *_: [], "deadline"),
+        ("agent.watcher.Watcher._evict", lambda *_: None, "deadline"),
+        ("agent.watcher.Watcher._has_quorum", lambda *_: True, "healthy"),
+        ("coordinator.mandate.Mandate.may_report", lambda *_: True, "healthy"),
     ],
-    ids=["late", "early", "no roster", "no hurry", "no self-doubt", "stays although starved"],
+    ids=["late", "early", "no tables", "no verdicts", "no quorum", "no self-doubt"],
 )
 def test_a_late_or_false_eviction_is_caught(
     target: str, bug: object, check: str, monkeypatch: pytest.MonkeyPatch
@@ -170,6 +170,15 @@ def test_a_starved_coordinator_delays_no_eviction(seed: int, stall: str, delay: 
 
 
 @_jittered
+def test_a_starved_coordinator_steps_down(seed: int) -> None:
+    script = _training(seed, (1, 1, 1, 1, 1))
+    script.declare("stall_in_failover")
+    first = script.leader
+    Failover(script.run, "hiccup", "starve", 0)
+    script.until(lambda: not first.alive, within=0.5 * DEADLINE)
+
+
+@_jittered
 @pytest.mark.parametrize("etcd_away", [0, 0.5])
 @pytest.mark.parametrize("cut_for", [0, 0.85, 3])
 def test_a_winner_that_is_cut_off_reports_nobody_and_makes_way(cut_for: float, etcd_away: float, seed: int) -> None:
@@ -213,21 +222,16 @@ def test_most_workers_are_evicted_in_time_if_etcd_or_their_hosts_still_answer(
 
 
 @_jittered
-@pytest.mark.parametrize(
-    ("hosts", "earlier", "deadlines"),
-    [(2, 0, 1), (2, 1, 1), (3, 1, 1), (3, -0.5, 1), (3, 0, 1.7)],
-    ids=["half, with etcd", "half, after etcd", "most, after etcd", "most, before etcd", "most, with etcd"],
-)
-def test_dead_hosts_are_reported_without_etcd_if_the_store_shows_no_rival(
-    hosts: int, earlier: float, deadlines: float, seed: int
+@pytest.mark.parametrize("earlier", [0, 1], ids=["with etcd", "after etcd"])
+def test_a_dead_half_of_the_hosts_is_reported_without_etcd_if_the_store_shows_no_rival(
+    earlier: float, seed: int
 ) -> None:
-    script = _training(seed, (1,) * hosts)
+    script = _training(seed, (1, 1))
     script.declare("kill_host", "etcd_away")
-    script.world.after(max(-earlier, 0) * DEADLINE, None, script.cut, ["etcd"], ["h0"])
-    script.wait(max(earlier, 0) * DEADLINE)
-    for host in script.run.hosts[1:]:
-        host.kill(quietly=True)
-    script.until(lambda: len(script.evicted()) == hosts - 1, within=deadlines * DEADLINE)
+    script.cut(["etcd"], ["h0"])
+    script.wait(earlier * DEADLINE)
+    script.run.hosts[1].kill(quietly=True)
+    script.until(script.evicted, within=DEADLINE)
 
 
 @_jittered
@@ -333,9 +337,7 @@ def test_nor_does_it_if_the_election_is_held_back_a_little(seed: int) -> None:
     expect_no_eviction_for_a_hiccup(seed, 0.35)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/hiccup-at-the-end-of-an-election.md")
 def test_that_holds_for_any_jitter() -> None:
-    """About half of all seeds fail, so a change of the random stream cannot hide the bug."""
     for seed in range(24):
         expect_no_eviction_for_a_hiccup(seed, 0.35)
 
@@ -356,7 +358,7 @@ def test_a_long_silent_worker_is_evicted_in_time_although_a_successor_dies_at_it
 
 
 @_jittered
-def test_a_coordinator_that_a_hurried_election_has_replaced_reports_nothing_when_it_wakes(seed: int) -> None:
+def test_a_coordinator_that_an_election_has_replaced_reports_nothing_when_it_wakes(seed: int) -> None:
     """Seed 48000000672."""
     script = _training(seed, (0, 1, 1, 1))
     script.declare("freeze_worker", "freeze_coordinator")
@@ -480,11 +482,8 @@ def test_a_dead_host_is_reported_although_etcd_goes_away_once_all_could_have_fou
     script.until(lambda: script.evicted() == {"h3-0-0"}, within=DEADLINE)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/evictions-need-etcd-in-a-failover.md"
-)
 def test_a_dead_host_is_reported_although_etcd_goes_away_at_the_winner_s_first_layout() -> None:
-    """That comes about when all hosts could have found the winner, so it fails only with some jitters."""
+    """That comes about when all hosts could have found the winner."""
     for seed in range(20):
         script = _training(seed, (0, 1, 1, 1))
         script.declare("kill_host", "kill_coordinator", "etcd_away")
@@ -493,11 +492,6 @@ def test_a_dead_host_is_reported_although_etcd_goes_away_at_the_winner_s_first_l
         script.until_command(m.Assign)
         cut_off_etcd(script)
         expect_that_unreported_needs_no_excuse(script)
-
-
-def _evictions_in_the_history(script: Script) -> list[str]:
-    recorded, seen = (event for term in read_terms(script.run.storage.files) for event in term), {}
-    return [e.worker for e in recorded if not events.is_repeated(e, seen) and isinstance(e, events.Evicted)]
 
 
 @_jittered
@@ -514,7 +508,7 @@ def test_an_eviction_counts_once_although_the_coordinator_is_cut_off_just_before
         script.wait(0.02)
         script.leader.kill()
     script.wait(2 * DEADLINE)
-    assert len(script.events(events.Evicted)) == 2 and _evictions_in_the_history(script) == ["h3-0-0"]
+    assert len(script.events(events.Evicted)) == 2 and evictions_in_the_history(script) == ["h3-0-0"]
 
 
 @_jittered
@@ -529,7 +523,7 @@ def test_each_eviction_of_a_worker_that_keeps_coming_back_counts(seed: int) -> N
             script.leader.kill()
         script.wait(1.5 * DEADLINE)
         worker.thaw()
-    assert _evictions_in_the_history(script) == [worker.name] * 4
+    assert evictions_in_the_history(script) == [worker.name] * 4
 
 
 @_jittered
@@ -540,10 +534,10 @@ def test_an_eviction_that_hosts_have_shown_is_in_the_history_although_the_coordi
     script = _training(seed, (0, 1, 1, 1), steps=12)
     script.declare("kill_worker", "kill_coordinator")
     script.run.workers["h3-0-0"].kill()
-    script.until(lambda: _evictions_in_the_history(script) if written else script.evicted())
+    script.until(lambda: evictions_in_the_history(script) if written else script.evicted())
     script.leader.kill()
     script.finish()
-    assert _evictions_in_the_history(script) == ["h3-0-0"] and not script.leader.machine.roster.unwritten
+    assert evictions_in_the_history(script) == ["h3-0-0"] and not script.leader.machine.membership.sightings.unwritten
 
 
 @_jittered
@@ -561,7 +555,7 @@ def test_a_dead_worker_is_reported_once_although_a_later_coordinator_had_missed_
         script.cut([second.name], ["store"])
     dead.kill()
     script.until(lambda: "h2-0-0" in script.evicted())
-    script.until(lambda: not written or "h2-0-0" in _evictions_in_the_history(script))
+    script.until(lambda: not written or "h2-0-0" in evictions_in_the_history(script))
     second.kill()
     other.kill()
     heal()
@@ -570,7 +564,12 @@ def test_a_dead_worker_is_reported_once_although_a_later_coordinator_had_missed_
     shown = [e for e in script.events(events.Evicted | events.LaidOut) if not events.is_repeated(e, seen)]
     assert [e.worker for e in script.events(events.Evicted)].count("h2-0-0") == 2, "the scenario did not come about"
     assert [e.worker for e in shown if isinstance(e, events.Evicted)].count("h2-0-0") == 1
-    assert _evictions_in_the_history(script).count("h2-0-0") == 1
+    assert evictions_in_the_history(script).count("h2-0-0") == 1
+
+
+def _take_all_for_just_seen(real: Any, table: SightingTable, copy: m.Sightings, *times: float) -> list[events.Evicted]:
+    new = {worker: entry._replace(time=copy.time) for worker, entry in copy.workers.items() if not table.entry(worker)}
+    return real(table, replace(copy, workers=copy.workers | new), *times)
 
 
 def _evict_a_bystander(real: Any, membership: Membership, unread: float = 0.0) -> dict[str, Eviction]:
@@ -583,7 +582,7 @@ def _evict_a_bystander(real: Any, membership: Membership, unread: float = 0.0) -
     ("bug", "words"),
     [
         (Bug(Membership, "stalled", _evict_a_bystander, "healthy"), "no fault touched"),
-        (Bug(Rendezvous, "_silent_since", lambda *_: 0.25 * DEADLINE, "deadline"), "has been gone for"),
+        (Bug(SightingTable, "merge", _take_all_for_just_seen, "deadline"), "has been gone for"),
         (Bug(Membership, "cut_off", lambda *_: {}, "deadline"), "for a deadline, and both are in"),
     ],
     ids=["a bystander is evicted", "a successor begins the deadline anew", "a cut is ignored"],

@@ -5,7 +5,6 @@ from dataclasses import replace
 from itertools import pairwise
 
 import pytest
-from msgspec.structs import replace as replace_fields
 
 from tests.simulation.arithmetic import Shape, reference
 from tests.simulation.etcd import ElectionClient, Etcd
@@ -46,6 +45,11 @@ def _checkpoint(step: int) -> Manifest:
     return Manifest(step, _state(step, "0", "1").digests, (), {})
 
 
+def unseen_for(seconds: dict[str, float], gone: Sequence[str] = ()) -> m.Sightings:
+    """A host's table, with each worker in its first incarnation."""
+    return m.Sightings(0.0, {worker: m.Sighting(0, worker in gone, -age) for worker, age in seconds.items()})
+
+
 class CoordinatorHarness:
     """A newly elected coordinator of two stages, and workers that say what the test tells them to."""
 
@@ -82,6 +86,10 @@ class CoordinatorHarness:
         earlier = [WorkerSpec(name, _MEMORY) for name in last_workers]
         layout = Planner(_SHAPE.profile(9), _LAYOUT_CONFIG).plan(earlier).layout if last_workers else None
         self.say(worker, m.Inventory(None, None, m.RecentHistory(), layout), state_hashes)
+
+    def hear_host(self, sightings: m.Sightings) -> None:
+        stamp = m.Stamp(self.machine.config.generation, self.machine.membership.elapsed)
+        self.machine.hear_host(m.HostHeartbeat("host", 0, m.SequenceNumber(0, 0), sightings=sightings, stamp=stamp))
 
     def events(self) -> list[type]:
         return [type(effect.event) for effect in self.effects if isinstance(effect, Emit)]
@@ -464,15 +472,15 @@ def test_at_the_end_a_suspected_worker_is_reported_only_if_it_stays_silent(retur
     assert harness.events() == [events.LaidOut, events.Saved, *[events.Evicted] * (not returns), events.Finished]
 
 
-def _told_to_a_successor(old: CoordinatorHarness, vacancy: float = 0.0) -> m.Roster:
+def _told_to_a_successor(old: CoordinatorHarness, vacancy: float = 0.0) -> m.Sightings:
     """What a host tells a successor, if the old coordinator has assigned a layout without "d"."""
     assert "d" not in old.machine.command.layout.workers and events.Evicted not in old.events()
-    return replace_fields(old.machine.roster, time=old.machine.membership.now, age=vacancy)
+    return old.machine.membership.sightings.copy(old.machine.membership.elapsed + vacancy)
 
 
-def _first_eviction(new: CoordinatorHarness, roster: m.Roster, present: str, seconds: float = 5) -> float | None:
+def _first_eviction(new: CoordinatorHarness, sightings: m.Sightings, present: str, seconds: float = 5) -> float | None:
     """When the successor evicts "d". The `present` workers keep reporting, and know of no layout with "d"."""
-    new.machine.hear_host("host", roster)
+    new.hear_host(sightings)
     for tick in range(round(20 * seconds)):
         new.machine.tick(tick / 20, 0)
         for worker in present:
@@ -499,25 +507,24 @@ def test_a_successor_evicts_a_worker_that_the_last_coordinator_had_only_suspecte
 
 @pytest.mark.parametrize("successors", [1, 2, 3])
 def test_no_successor_starts_the_wait_anew_for_a_worker_that_never_reported_to_the_first(successors: int) -> None:
-    """It may have been silent for 0.2 s when the first roster listed it as responsive."""
-    roster = m.Roster(m.first_generation(1, 0), frozenset("abcd"), age=0.3)
+    sightings = unseen_for(dict.fromkeys("abcd", 0.5))
     for term in range(2, 2 + successors):
         old = CoordinatorHarness(term=term)
-        assert _first_eviction(old, roster, "abc", seconds=1) is None
-        roster = _told_to_a_successor(old)
-    assert 4 <= 0.2 + 0.3 + 0.95 * successors + _first_eviction(CoordinatorHarness(term=9), roster, "abc") < 4.3
+        assert _first_eviction(old, sightings, "abc", seconds=1) is None
+        sightings = _told_to_a_successor(old)
+    assert 4 <= 0.5 + 0.95 * successors + _first_eviction(CoordinatorHarness(term=9), sightings, "abc") < 4.3
 
 
 @pytest.mark.parametrize("order", ["sa", "as"])
-def test_a_successor_goes_by_the_latest_roster_whichever_host_reports_first(order: str) -> None:
+def test_a_successor_goes_by_the_latest_sightings_whichever_host_reports_first(order: str) -> None:
     """Host s has been frozen since before x was evicted, and before d fell silent."""
-    harness, earlier = CoordinatorHarness(), m.first_generation(1, 0)
-    rosters = {
-        "s": m.Roster(earlier, frozenset("abdsx"), time=10),
-        "a": m.Roster(earlier, frozenset("abs"), {"d": 27}, time=30),
+    harness = CoordinatorHarness()
+    tables = {
+        "s": unseen_for(dict.fromkeys("abdsx", 20)),
+        "a": unseen_for({"a": 0, "b": 0, "s": 0, "d": 3.3, "x": 9}, gone="x"),
     }
-    harness.machine.hear_host(order[0], rosters[order[0]])
-    assert _first_eviction(harness, rosters[order[1]], "abs") < 1.2
+    harness.hear_host(tables[order[0]])
+    assert _first_eviction(harness, tables[order[1]], "abs") < 1.2
     for tick in range(25, 100):
         harness.machine.tick(tick / 20, 0)
         for worker in "abs":
@@ -562,7 +569,7 @@ def test_a_call_that_crashes_all_for_good_fails_the_job_before_their_connections
     assert isinstance(harness.machine.ended, events.Failed)
 
 
-def test_an_absent_worker_is_evicted_as_soon_as_its_replacement_reports() -> None:
+def test_an_absent_worker_is_evicted_as_soon_as_its_host_confirms_its_death() -> None:
     harness, last_workers = CoordinatorHarness(vacancy=2.0), ["h-0-0", "h-1-0", "h-2-0"]
     for tick in range(10):
         harness.machine.tick(tick / 10, 0)
@@ -570,7 +577,8 @@ def test_an_absent_worker_is_evicted_as_soon_as_its_replacement_reports() -> Non
             if harness.machine.round.is_quiesce:
                 harness.arrive(worker, _state(3, layer_state), last_workers=last_workers)
     assert isinstance(harness.machine.command, m.Assign) and events.Evicted not in harness.events()
-    harness.say("h-2-1", None, m.StateHashes(), deaf=True)
+    pulse = m.Pulse("h", dict.fromkeys(last_workers[:2], 0.0))
+    harness.machine.hear_host(m.HostHeartbeat("h", 2, m.SequenceNumber(0, 0), pulse=pulse))
     harness.machine.tick(1.1, 0)
     harness.effects += harness.machine.effects()
     assert harness.events().count(events.Evicted) == 1

@@ -45,121 +45,7 @@ def cut_off_etcd(script: Script) -> Callable[[], None]:
     return script.cut(["etcd"], [host.name for host in script.run.hosts])
 
 
-# Evictions.
-
-
-def test_a_frozen_worker_is_evicted_although_the_coordinator_died_while_etcd_is_away(seed: int) -> None:
-    script = training(seed, (0, 1, 1, 1))
-    script.declare("etcd_away", "kill_coordinator", "freeze_worker")
-    cut_off_etcd(script)
-    script.leader.kill()
-    script.run.workers["h3-0-0"].freeze()
-    expect(happens(script, script.evicted, within=2 * DEADLINE), "nobody was evicted in two deadlines")
-
-
-def test_a_one_way_cut_is_ended_in_time_although_its_last_reports_arrive_in_a_pause(seed: int) -> None:
-    script = training(seed, (0, 1, 1, 1))
-    script.declare("cut_coordinator", "freeze_coordinator")
-    for host in script.run.hosts:
-        host.may_stand = False
-    script.cut([script.leader.name], ["h3-0-0"], both_ways=False)
-    script.world.after(0.15 * DEADLINE, None, script.leader.freeze)
-    script.world.after(0.2 * DEADLINE, None, script.cut, [script.leader.name], ["h3-0-0"])  # TCP's window is full.
-    script.world.after(0.48 * DEADLINE, None, script.leader.thaw)
-    expect(happens(script, script.evicted, within=DEADLINE), "nobody was evicted within the deadline")
-
-
-def test_a_hiccup_that_begins_at_the_end_of_a_slow_election_evicts_nobody(seed: int) -> None:
-    expect_no_eviction_for_a_hiccup(seed, 0.45)
-
-
-def expect_no_eviction_for_a_hiccup(seed: int, election: float) -> None:
-    script = training(seed, (0, 1, 1, 1))
-    script.declare("freeze_coordinator", "hiccup")
-    script.leader.freeze()
-    for host in script.run.hosts:
-        host.may_stand = False
-    script.wait(election * DEADLINE)
-    (worker := script.run.workers["h3-0-0"]).freeze()
-    script.world.after(0.45 * DEADLINE, None, worker.thaw)
-    script.elect(script.run.hosts[1])
-    expect(not happens(script, script.evicted, within=DEADLINE), "a stall of under half a deadline was reported")
-
-
-def test_a_stalled_worker_gets_no_new_deadline_if_it_wakes_into_a_one_way_cut(seed: int) -> None:
-    """Seed 30000004641."""
-    script = training(seed, (0, 1, 1, 1), step_seconds=0.3)
-    script.declare("hiccup", "cut_host")
-    script.run.checks.promise._judge = lambda *_: None  # It would fail before `expect` does.
-    (worker := script.run.workers["h3-0-0"]).freeze()
-    script.world.after(0.25 * DEADLINE, None, script.leader._command, worker, m.Ping())
-    script.world.after(0.3 * DEADLINE, None, script.cut, ["h0", "h1", "h2", "etcd"], ["h3"], False)
-    script.world.after(0.35 * DEADLINE, None, worker.thaw)
-    expect(happens(script, script.evicted, within=DEADLINE), "nobody was evicted within the deadline")
-
-
-def test_a_one_way_cut_of_a_lone_worker_is_ended_in_time_although_the_coordinator_freezes_next(seed: int) -> None:
-    script = training(seed, (0, 0, 1))
-    script.declare("cut_coordinator", "cut_host", "freeze_coordinator")
-    script.run.checks.promise.evicted = lambda *_: None
-    script.cut(["h0", "h1", "etcd"], ["h2"], both_ways=False)
-    script.world.after(0.32 * DEADLINE, None, script.leader.freeze)
-    script.world.after(0.2 * DEADLINE, None, script.cut, ["h0", "h1"], ["h2"])  # TCP's window is full.
-    expect(happens(script, script.evicted, within=DEADLINE), "nobody was evicted within the deadline")
-
-
-def test_an_isolated_host_that_wins_again_reports_no_healthy_worker(seed: int) -> None:
-    """Seed 46000000971."""
-    script = training(seed, (1, 1, 1, 1, 1))
-    script.declare("partition", "kill_host")
-    script.run.checks.promise.evicted = lambda *_: None  # It would fail before `expect` does.
-    script.cut(["h0"], ["h1", "h2", "h3", "h4"])
-    script.elect(script.run.hosts[1])
-    script.wait(0.1 * DEADLINE)
-    script.run.hosts[1].kill(quietly=True)
-    script.elect(script.run.hosts[0])
-    expect(not happens(script, lambda: "h2-0-0" in script.evicted(), within=0.5 * DEADLINE), "it reported the others")
-
-
-def test_a_worker_is_reported_although_the_only_host_that_knew_of_it_wakes_late(seed: int) -> None:
-    script = training(seed, (0, 1))
-    script.declare("partition", "join", "freeze_host", "kill_host")
-    first, late = script.run.hosts
-    heal = script.cut([late.name], [first.name, "h2", "etcd"])
-    script.until(script.evicted)
-    script.run.add_host(1)
-    script.until(lambda: "h2-0-0" in {worker.id for worker in script.events(events.LaidOut)[-1].workers})
-    for process in (sleepers := (first, script.leader)):
-        process.freeze()
-    script.run.hosts[2].kill(quietly=True)
-    heal()
-    script.elect(late)
-    script.wait(1.5 * DEADLINE)
-    for process in sleepers:
-        process.thaw()
-    expect(happens(script, lambda: "h2-0-0" in script.evicted(), within=2 * DEADLINE), "it was never reported")
-
-
-def test_a_hung_call_is_reported_within_its_timeout_although_the_coordinator_freezes_just_before(seed: int) -> None:
-    script = training(seed, (0, 1, 1, 1))
-    script.declare("hang", "freeze_coordinator")
-    script.run.workers["h3-0-0"].hang = 10 * DEADLINE
-    script.until(lambda: script.run.workers["h3-0-0"].hung_since)
-    script.wait(0.9 * DEADLINE)
-    script.leader.freeze()
-    expect(happens(script, script.evicted, within=0.1 * DEADLINE), "nobody was evicted within the deadline")
-
-
-def test_an_eviction_is_in_time_although_the_next_coordinator_freezes_just_before_it_too(seed: int) -> None:
-    script = training(seed, (0, 1, 1, 1))
-    script.declare("freeze_worker", "freeze_coordinator")
-    script.run.workers["h3-0-0"].freeze()
-    due = script.world.now + DEADLINE
-    script.wait(0.77 * DEADLINE)
-    script.leader.freeze()
-    script.elect(script.run.hosts[1])
-    script.leader.freeze()
-    expect(happens(script, script.evicted, within=due - script.world.now), "it was not evicted within the deadline")
+# Evictions, when half of the hosts or more are lost at once.
 
 
 def test_an_eviction_is_in_time_although_the_coordinator_is_lost_with_most_other_hosts(seed: int) -> None:
@@ -172,10 +58,12 @@ def test_an_eviction_is_in_time_although_the_coordinator_is_lost_with_most_other
     expect(happens(script, script.evicted, within=0.4 * DEADLINE), "nobody was evicted within the deadline")
 
 
-def test_most_hosts_are_evicted_in_time_although_etcd_is_lost_with_them(seed: int) -> None:
+@pytest.mark.parametrize("earlier", [1, 0, -0.5], ids=["after etcd", "with etcd", "before etcd"])
+def test_most_hosts_are_evicted_in_time_although_etcd_is_lost_too(earlier: float, seed: int) -> None:
     script = training(seed, (1, 1, 1))
     script.declare("kill_host", "etcd_away")
-    cut_off_etcd(script)
+    script.world.after(max(-earlier, 0) * DEADLINE, None, cut_off_etcd, script)
+    script.wait(max(earlier, 0) * DEADLINE)
     for host in script.run.hosts[1:]:
         host.kill(quietly=True)
     expect(happens(script, script.evicted, within=DEADLINE), "nobody was evicted within the deadline")
@@ -209,17 +97,6 @@ def test_half_of_the_hosts_are_reported_although_etcd_and_the_store_are_away(see
     expect_that_unreported_needs_no_excuse(script)
 
 
-def test_a_dead_host_is_reported_although_etcd_goes_away_just_after_an_election(seed: int) -> None:
-    script = training(seed, (0, 1, 1, 1))
-    script.declare("kill_host", "kill_coordinator", "etcd_away")
-    script.run.hosts[3].kill(quietly=True)
-    script.leader.kill()
-    script.elect(script.run.hosts[1])
-    script.wait(0.3)
-    cut_off_etcd(script)
-    expect_that_unreported_needs_no_excuse(script)
-
-
 def test_a_dead_host_is_reported_without_etcd_although_it_had_become_a_rival(seed: int) -> None:
     script = training(seed, (1, 1))
     script.declare("partition", "kill_host", "etcd_away")
@@ -228,15 +105,6 @@ def test_a_dead_host_is_reported_without_etcd_although_it_had_become_a_rival(see
     script.wait(0.2 * DEADLINE)
     script.run.hosts[1].kill(quietly=True)
     expect(happens(script, lambda: "h1-0-0" in script.evicted(), within=DEADLINE), "it was not evicted in time")
-
-
-def test_a_cut_off_coordinator_reports_no_healthy_worker_although_its_rival_lacks_the_store(seed: int) -> None:
-    script = training(seed, (1, 1, 1))
-    script.declare("partition", "store_away")
-    script.cut(["h0"], ["h1", "h2", "etcd"])
-    script.cut(["store"], ["h1", "h2"])
-    script.wait(3 * DEADLINE)
-    expect(script.evicted() == {"h0-0-0"}, "it reported the rival's workers")
 
 
 # Bad hosts.

@@ -115,7 +115,6 @@ def test_a_cut_spares_a_last_holder_that_keeps_stalling(seed: int) -> None:
     assert script.evicted() == {other.name} and not script.events(events.Restored)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/brief-reject-loses-a-live-holder.md")
 def test_a_reset_causes_no_restore_although_the_worker_s_port_is_closed_for_a_moment(seed: int) -> None:
     script, lone = _unsaved(seed, (0, 1, 1, 1))
     script.declare("cut_coordinator")

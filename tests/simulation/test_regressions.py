@@ -28,6 +28,7 @@ from unbroken.coordinator.lease import Lease
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.recovery import Recovery
 from unbroken.coordinator.rendezvous import Rendezvous
+from unbroken.coordinator.sightings import SightingTable
 from unbroken.plan.layout import LayoutConfig, balance_quotas
 
 _SHAPE, _ONE_STAGE, _TWO_STAGES = Shape(4, False, 6), LayoutConfig(1, 1), LayoutConfig(2, 2)
@@ -186,10 +187,6 @@ def _evict_the_awaited_at_once(real: Any, rendezvous: Rendezvous) -> set[str]:
     return set(rendezvous._membership.awaited) if rendezvous._membership.now > 0.2 else set()
 
 
-def _forget_the_left_out(real: Any, rendezvous: Rendezvous, roster: m.Roster) -> bool:
-    return False
-
-
 def _hold_against_the_step_itself(real: Any, record: blame.Blame, fault: m.Fault) -> Any:
     return real(record, msgspec.structs.replace(fault, step=fault.step - 1))
 
@@ -230,7 +227,7 @@ _WITHOUT_THE_FIX = {
     worker_moves_to_a_rival_while_etcd_is_away: Bug(Coordinator, "disconnect", lambda *_: None, "healthy: "),
     update_always_raises: Bug(blame.Blame, "note", _hold_against_the_step_itself, "healthy: |in vain"),
     worker_and_coordinator_die_while_a_layout_drops_that_worker: Bug(
-        Rendezvous, "inherit", _forget_the_left_out, "unreported: "
+        SightingTable, "merge", lambda *_: [], "unreported: "
     ),
     latecomer_is_slow_to_find_a_second_successor: Bug(Rendezvous, "overdue", _evict_the_awaited_at_once, "healthy: "),
     upload_outlasts_its_aborted_checkpoint: BUGS["uploads to an aborted checkpoint are not awaited"],
@@ -288,7 +285,7 @@ def still_failing(bug: str, *seeds: int) -> list[object]:
     "seed",
     [
         *(6000000764, 8000000583, 8000002322, 10000001634),
-        *still_failing("seeds-with-wrong-evictions", 6000000340, 8000004552, 8000008065, 22000000177, 48000000535),
+        *(6000000340, 8000004552, 8000008065, 22000000177, 48000000535),
     ],
 )
 @pytest.mark.usefixtures("no_room_for_witnesses")

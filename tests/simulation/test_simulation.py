@@ -196,7 +196,7 @@ def test_a_report_that_comes_late_does_not_put_off_an_eviction(monkeypatch: pyte
 
 
 def test_an_eviction_for_stamps_that_are_hardly_old_is_caught(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("unbroken.coordinator.membership._STALE", 0.4)
+    monkeypatch.setattr("unbroken.coordinator.membership.UNSEEN", 0.33)
     assert any("had just made a new one" in simulate(seed).detail for seed in range(50))
 
 

@@ -32,7 +32,6 @@ class Transport:
         self._addresses: Mapping[str, str] = {}
         self._heard: dict[str, float] = {}
         self._connected_at = -DEADLINE
-        self._answering: set[str] = set()
         self._held_up: list[tuple[Worker, Key, Message]] = []
 
     # The interface of the real transport, for the training thread.
@@ -48,7 +47,7 @@ class Transport:
     def connect(self, generation: int, addresses: Mapping[str, str], peers: Iterable[str]) -> None:
         self.watch(generation, peers)
         self._connected_at = self._worker.clock.now
-        self._addresses, self.probed, self._answering = addresses, [], set()
+        self._addresses, self.probed = addresses, []
         self.unreachable = self.reached = ()
 
     def watch(self, generation: int, peers: Iterable[str]) -> None:
@@ -103,18 +102,13 @@ class Transport:
         for peer in self.peers + self.probed:
             if peer.running and (not self._network.cuts or self._is_pinged_by(peer)):
                 heard[peer.name] = now
-                self._answering.add(peer.name)
         judged = self.peers if now - self._connected_at >= _UNHEARD / 2 else []
         self.unreachable = tuple([peer.name for peer in judged if now - heard[peer.name] >= _UNHEARD])
-        self._answering.difference_update(self.unreachable)
         self.reached = tuple([p.name for p in self.probed if now - heard.get(p.name, -DEADLINE) < _UNHEARD / 2])
 
     def silences(self) -> dict[str, float]:
         now, heard = self._worker.clock.now, self._heard
         return {peer.name: now - heard[peer.name] for peer in self.peers if now - heard[peer.name] >= _MISSED}
-
-    def live_peers(self) -> tuple[str, ...]:
-        return tuple(peer.name for peer in self.peers if peer.name in self._answering)
 
     def _deliver(self, receiver: "Worker", key: Key, message: Message) -> None:
         if self._network.cuts and not self._network.reaches(self._worker, receiver):

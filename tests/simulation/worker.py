@@ -1,6 +1,7 @@
 """A stand-in for the threads of worker/process.py. They run the real `WorkerProtocol` and the real `Trainer`."""
 
 from collections import deque
+from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -27,7 +28,7 @@ if TYPE_CHECKING:
 
 _PING = DEADLINE / 10
 _FETCH = 0.1
-_OVERRUN = 0.97 * DEADLINE
+OVERRUN = 0.97 * DEADLINE
 
 
 class Worker(Process):
@@ -38,6 +39,7 @@ class Worker(Process):
         self.run = run
         self.protocol = WorkerProtocol(m.Peer(name, host, 0, name, run.scenario.memory))
         self.line: Leader | None = None
+        self.tell_host_of_death: Callable[[], None] = lambda: None
         self.transport = Transport(self)
         self.clock = Stopwatch(DEADLINE)
         self.misses_commands = self.crashed = self.dismissed = False
@@ -78,6 +80,7 @@ class Worker(Process):
     def kill(self, quietly: bool = False) -> None:
         if self.alive and not quietly:
             self.follow(None)
+            self.tell_host_of_death()
         super().kill()
 
     def take_stamped(self, sender: "Leader", message: m.ToWorker, stamp: m.Stamp, sent: float) -> None:
@@ -187,7 +190,7 @@ class Worker(Process):
             self._ping_at = now + 0.99 * _PING
             self.transport.ping(now)
             self.trainer.writer.timeout_scale = timings.timeout_scale(self._world_size())
-        self._stuck = "a layer" if self.hung_since is not None and self.awake - self.hung_since > _OVERRUN else ""
+        self._stuck = "a layer" if self.hung_since is not None and self.awake - self.hung_since > OVERRUN else ""
         if peer := self.transport.lost:
             problem = m.Problem("broken", "a message was lost", self.transport.generation, sender=peer)
             self.protocol.report_problem(problem)
@@ -195,12 +198,8 @@ class Worker(Process):
         self.report()
 
     def _report(self) -> m.Report:
-        deaf, live_peers = (
-            self._now() - self._heard,
-            self.transport.live_peers() if self.protocol.reports_live_peers else (),
-        )
         health = self.transport.unreachable, self.transport.reached, self._stuck
-        return self.protocol.report(*health, deaf, live_peers, self.transport.silences())
+        return self.protocol.report(*health, self._now() - self._heard, self.transport.silences())
 
     def _world_size(self) -> int:
         return m.size_of(self.protocol.layout)

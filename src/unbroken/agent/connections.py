@@ -1,18 +1,24 @@
 """An agent's sockets towards the coordinator, direct or through relays, and the relay that it may run for others."""
 
+import math
 from collections.abc import Callable, Iterator
 
 import msgspec
 import zmq
 
 from unbroken.agent.relay import RelayProcess
+from unbroken.agent.roll_calls import RollCalls
 from unbroken.agent.routes import RouteSelector
+from unbroken.agent.watcher import Watcher
 from unbroken.comm import messages as m
+from unbroken.comm.listener import Listener, open_listener
 from unbroken.comm.settings import Settings
 from unbroken.comm.sockets import Connection, Network
 
 _HEAD_START = 0.12
 """If the second relay reports a new coordinator, the current one is suspected sooner, by this share of the deadline."""
+_UNRELAYED = 0.4
+"""After this share of the deadline with neither an answer nor a roll call from a relay, a host dials the watchers."""
 
 
 class AgentConnections:
@@ -26,9 +32,11 @@ class AgentConnections:
         settings: Settings,
         warn: Callable[[str], None],
         start_relay: Callable[[], RelayProcess],
+        listen: Callable[[Network], tuple[Listener, str]] = open_listener,
     ) -> None:
         self.jitter = jitter  # In [0, 1). It keeps a large run's hosts from all acting at once.
         self.poller = zmq.Poller()
+        self.watcher = Watcher(host, settings.deadline)
         self.coordinator = ""  # The address of the direct connection. Empty while relays carry everything.
         self.own_coordinator = ""  # The address of the last coordinator that this host started.
         self.may_relay = True
@@ -37,6 +45,8 @@ class AgentConnections:
         self._selector = RouteSelector(host, jitter, settings.deadline)
         self._lines: dict[str, Connection[m.ToHost]] = {}
         self._relay: RelayProcess | None = None
+        self._roll_calls = RollCalls(self.watcher, network, self.poller, *listen(network), settings.deadline)
+        self._called_at = -math.inf  # When a relay last passed on a roll call.
         self._overdue = False
         self._answered = 0.0
         """When the current route last answered a heartbeat. Events do not count: they prove only the way down."""
@@ -71,9 +81,11 @@ class AgentConnections:
         self.coordinator, self.heartbeat_due = coordinator, True
         self._update_sockets()
 
-    def send(self, heartbeat: m.HostHeartbeat, now: float) -> None:
-        selector, self.heartbeat_due = self._selector, False
+    def send(self, heartbeat: m.HostHeartbeat, now: float, is_lost: bool) -> None:
+        selector, watcher, self.heartbeat_due = self._selector, self.watcher, False
         heartbeat = msgspec.structs.replace(heartbeat, relay=self._relay_offer(), ways=selector.known.edition)
+        stays_direct = selector.known.edition and not selector.relays
+        heartbeat = watcher.add_to(heartbeat, self._roll_calls.address if stays_direct else "", is_lost)
         targets = {self.coordinator, selector.address, *selector.to_try(now, now - self._answered)}
         for address in sorted(targets & self._lines.keys()):
             self._lines[address].send(heartbeat)
@@ -87,8 +99,15 @@ class AgentConnections:
                     self.heartbeat_due = True
                     if address in self._selector.relays and self.route and address != self.route.address:
                         self._answered = min(self._answered, now - _HEAD_START * self._settings.deadline)
+                elif isinstance(message, m.RollCall):  # The relay has answered it.
+                    self.watcher.answer(message)
+                    self._called_at = now
                 elif address in self._lines:
                     yield address, message
+
+    def tend_roll_calls(self, now: float, is_lost: bool) -> None:
+        is_unrelayed = now - max(self._answered, self._called_at) > _UNRELAYED * self._settings.deadline
+        self._roll_calls.tend(self._relay, self.is_direct or is_unrelayed, is_lost)
 
     def answered(self, address: str, batch: m.EventBatch, now: float) -> bool:
         """Updates the route from a batch that arrived from `address`. False if the batch is outdated."""
@@ -100,7 +119,7 @@ class AgentConnections:
             return True
         if batch.ways:
             selector.choose(batch.ways, self._needs_direct_route(batch.ways))
-            self.heartbeat_due |= bool(selector.relays)
+            self.heartbeat_due = True
         selector.answered(route, direct, now - (self._answered or now))
         self._answered = now if selector.taken == route else self._answered or now
         if selector.taken == route and not direct and not selector.stranded(0):

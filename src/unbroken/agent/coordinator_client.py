@@ -7,7 +7,6 @@ standing.py says when a host replaces a live coordinator whose claim is not weak
 A coordinator that lacks etcd cannot see that another has been elected, so its hosts watch etcd in its place.
 """
 
-import math
 import random
 import threading
 import time
@@ -21,7 +20,6 @@ import zmq
 from unbroken.agent.connections import AgentConnections
 from unbroken.agent.election_backoff import ElectionBackoff, backoff
 from unbroken.agent.fork_client import CandidateRole, Child, ForkClient
-from unbroken.agent.roster_copy import RosterCopy
 from unbroken.agent.standing import Standing
 from unbroken.comm import messages as m
 from unbroken.comm import timings
@@ -71,7 +69,7 @@ class CoordinatorClient:
         self._election, self._fork_client, self._warn = election, fork_client, warn
         self._candidacy = candidacy
         self._deadline = candidacy.settings.deadline
-        self._roster = RosterCopy(self._deadline)
+        self._watcher = connections.watcher
         self._connected_to = ""  # The address that last answered, until its connection closes.
         self._answered = ""  # The same, but also after that.
         self._incumbent = ""  # The address of a coordinator that may be alive without a claim.
@@ -83,6 +81,7 @@ class CoordinatorClient:
         self._challenge_backoff = 0.0
         self._challenged = 0  # The generation of the last claim that this host has set out to replace.
         self._doubted_revision, self._doubted_since = 0, 0.0
+        self._side = 0  # A copy of `Watcher.side`, for the thread that polls etcd.
         self._etcd_is_away = False
         self._lost, self._needs_etcd = threading.Event(), threading.Event()
         self._lost.set()
@@ -105,15 +104,8 @@ class CoordinatorClient:
         return self._candidacy.hosts
 
     @property
-    def roster(self) -> m.Roster | None:
-        """For the next heartbeat, in case it reaches a new coordinator."""
-        return self._roster.for_successor(self._now) if self._lost.is_set() else None
-
-    @property
     def heartbeat_seconds(self) -> float:
-        """Heartbeats must be answered well within the doubt timeout."""
-        hurried = self._doubt_timeout < timings.doubt_seconds(self._deadline)
-        return min(_HEARTBEAT * self._deadline, self._doubt_timeout / 3 if hurried else math.inf)
+        return _HEARTBEAT * self._deadline
 
     @property
     def lacks_etcd(self) -> bool:
@@ -122,11 +114,7 @@ class CoordinatorClient:
 
     @property
     def _doubt_timeout(self) -> float:
-        usual = timings.doubt_seconds(self._deadline, self._candidacy.hosts)
-        # A large run could neither bear more heartbeats nor elect in time. A host behind a relay does not elect.
-        if self.connections.relays and (self._roster.is_large_run or not self.connections.is_direct):
-            return usual
-        return self._roster.doubt_seconds(usual, self._now)
+        return timings.doubt_seconds(self._deadline, self._candidacy.hosts)
 
     @property
     def _backoff(self) -> ElectionBackoff:
@@ -158,11 +146,15 @@ class CoordinatorClient:
         if connections.is_lost(now, dropped or self.silence > self._doubt_timeout) and not self._lost.is_set():
             self._lost_at = now
             self._lost.set()
-        if self._lost.is_set() or (self._roster.lacks_etcd and connections.is_direct):  # Others follow their relays.
+        if self._lost.is_set() or (self._watcher.lacks_etcd and connections.is_direct):  # Others follow their relays.
+            self._side = self._watcher.side
             self._needs_etcd.set()
         else:
             self._needs_etcd.clear()
-        return events
+        connections.tend_roll_calls(now, self.is_lost)
+        if evictions := self._watcher.take_evictions():
+            connections.heartbeat_due = True
+        return [*events, *evictions]
 
     def try_first(self, address: str) -> None:
         """For a host that starts. A live coordinator's claim can lapse, and its own hosts would not notice that."""
@@ -192,15 +184,10 @@ class CoordinatorClient:
             raise Refused(message.message)
         if not self.connections.answered(address, message, self._now):
             return ()
-        self._heard, self._incumbent = self._now, ""
-        self._connected_to = address
-        if address == self.connections.coordinator:
-            self._answered = address
-        self._challenged = 0
-        self._roster.take(message, self._now)
+        self._watcher.hear_coordinator(message)
         self._record_hosts(message.hosts)
-        self._lost.clear()
-        self._etcd_is_away = False  # It is asked anew at the next loss.
+        if message.catching_up:  # Other batches do not show that the coordinator hears this host.
+            self._note_answer(address)
         if message.after != self.seen and not message.catching_up:
             return ()
         same = message.after.generation == self.seen.generation
@@ -208,6 +195,15 @@ class CoordinatorClient:
         known = max(self.seen.number - message.after.number, 0) if same else 0
         self.seen = m.SequenceNumber(message.after.generation, message.after.number + max(len(message.events), known))
         return message.events[known:]
+
+    def _note_answer(self, address: str) -> None:
+        self._heard, self._incumbent = self._now, ""
+        self._connected_to = address
+        if address == self.connections.coordinator:
+            self._answered = address
+        self._challenged = 0
+        self._lost.clear()
+        self._etcd_is_away = False  # It is asked anew at the next loss.
 
     def _tend_candidates(self) -> None:
         """Reads from this host's candidates. Each sends its claim when it wins, and an empty address if it resigns."""
@@ -277,24 +273,24 @@ class CoordinatorClient:
                     self._election.look()
 
     def _watch_for_a_rival(self, post: Callable[[Callable[[], None]], object]) -> None:
-        """A later coordinator would evict this host's workers, so the host goes over to it if it can reach it.
+        """Another coordinator would evict this host's workers, so the host goes over to it if it can reach it.
 
         Otherwise it doubts the claim, which a coordinator that misses most workers lets stand. If the doubt is cleared
         the host stays, so that a newcomer that nobody can reach does not stop the run.
         """
         leadership, route = self._election.look(), self.connections.route
-        if not ((claim := leadership.claim) and route and claim.generation > route.generation):
+        if not ((claim := leadership.claim) and route and claim.generation != route.generation):
             return
         if self._lost.is_set():
             return
         if self._accepts(claim.address):
-            post(partial(self._leave_for, claim))
+            post(partial(self._leave_for, claim, route.generation))
         elif self._doubt_stands(claim, leadership.revision, self._now - self._deadline):
-            post(partial(self._leave_for, claim, leadership.revision))
+            post(partial(self._leave_for, claim, route.generation, leadership.revision))
 
-    def _leave_for(self, claim: Claim, replace_at: int | None = None) -> None:
-        """The workers stay with the present coordinator until the next one answers."""
-        if not self._lost.is_set() and not self._follows_newer(claim) and claim.address != self.connections.coordinator:
+    def _leave_for(self, claim: Claim, left: int, replace_at: int | None = None) -> None:
+        """The workers stay with the coordinator of generation `left` until the next one answers."""
+        if not self._lost.is_set() and claim.address != self.connections.coordinator and self.seen.generation == left:
             self._record_term(claim)
             self._connect(claim.address)
             self._lost.set()
@@ -333,7 +329,7 @@ class CoordinatorClient:
 
     def _doubt_stands(self, claim: Claim, revision: int, earliest: float) -> bool:
         if not claim.doubted:
-            self._election.doubt(claim, revision)
+            self._election.doubt(claim, revision, self._side)
         # A wiped etcd restarts its revisions, so the doubt that this host recorded may be an earlier one.
         if not claim.doubted or revision != self._doubted_revision or self._doubted_since < earliest:
             self._doubted_revision = revision if claim.doubted else 0
@@ -364,6 +360,7 @@ class CoordinatorClient:
                 return self._connect(claim.address)
         frozen = self.connections.coordinating and self.silence > _LOCAL_SILENCE_LIMIT * self._deadline
         if claim is None or dead or frozen:
+            self._watcher.hear_of_vacancy()
             self._stand(leadership.revision)
         elif not self._may_challenge(claim):
             self._warn_if_unreached(claim)

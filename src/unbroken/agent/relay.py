@@ -1,5 +1,7 @@
 """A relay: a process that batches the messages between the coordinator and some other hosts and their workers.
 
+It also answers the watchers' roll calls for those hosts, from their heartbeats.
+
 It holds no state that matters. If it stalls or dies, those hosts switch to their second relay (routes.py). It is a
 separate process that exits when no longer needed, so a host that has relayed gets all the memory back.
 """
@@ -12,23 +14,27 @@ from contextlib import suppress
 
 import msgspec
 import zmq
+from msgspec.structs import replace
 
 from unbroken.agent.fork_client import ForkClient, RelayRole
 from unbroken.comm import messages as m
 from unbroken.comm.batching import Bundler, DownstreamBatch
-from unbroken.comm.listener import Listener
+from unbroken.comm.listener import Listener, RoutingId, open_listener
 from unbroken.comm.settings import Credentials, Settings
-from unbroken.comm.sockets import Codec, Connection, Keys, Network, encode
+from unbroken.comm.sockets import Codec, Connection, Keys, Network, encode, pack
 
 _BATCH = 256
+_LARGEST = 1 << 18  # Bytes in a message between a relay and its agent.
 _RESEND = encode(m.Resend())
 # As multiples of the deadline.
 _TICK = 0.05
 _PAUSE, _BACKLOG = 0.15, 0.02  # After a pause this long, reports are treated as stale while the backlog drains.
+_PULSE_LASTS = 0.25
+_CALL_INTERVAL = 0.15  # The least time between two roll calls that are passed on to the hosts, unless one has news.
 _IDLE_LIMIT = 4  # A relay that is neither listed nor used exits after this long.
 
 
-class _RelayStatus(msgspec.Struct, frozen=True):
+class _RelayStatus(msgspec.Struct, frozen=True, tag=True):
     address: str = ""
     in_use: bool = False
 
@@ -43,6 +49,7 @@ class RelayProcess:
         self._route: m.Route | None = None
         self._needed_at = self._checked_at = 0.0
         self._frozen = False
+        self._attendances: list[m.Attendance] = []
 
     def follow(self, route: m.Route | None) -> None:
         """Points the relay at the coordinator. `route` is never another relay, so no message can loop."""
@@ -50,14 +57,25 @@ class RelayProcess:
             self._route = route
             self._child.tell(encode(route))
 
+    def call_roll(self, call: m.RollCall) -> None:
+        self._child.tell(encode(call))
+
+    def take_attendances(self) -> list[m.Attendance]:
+        attendances, self._attendances = self._attendances, []
+        return attendances
+
     def tend(self, now: float, listed: bool) -> None:
         """Reads the relay's status, and ends an idle or frozen relay. `listed` means in the route table."""
         if listed or self.in_use or not self.address:
             self._needed_at = now
         elif now - self._needed_at > _IDLE_LIMIT * self._deadline:
             self._child.hang_up()
-        while data := self._child.listen():
-            self.address, self.in_use = msgspec.structs.astuple(msgspec.msgpack.decode(data, type=_RelayStatus))
+        while data := self._child.listen(_LARGEST):
+            message = msgspec.msgpack.decode(data, type=_RelayStatus | m.Attendance)
+            if isinstance(message, m.Attendance):
+                self._attendances.append(message)
+            else:
+                self.address, self.in_use = message.address, message.in_use
         if now - self._checked_at > self._deadline:
             was, self._frozen, self._checked_at = self._frozen, self._child.frozen, now
             if was and self._frozen:  # Otherwise this host would keep offering it, and no other would replace it.
@@ -68,9 +86,8 @@ class RelayProcess:
 def relay_for_others(settings: Settings, credentials: Credentials, host: socket.socket) -> None:
     """The relay process's main function. The agent sends each new `Route` on `host`, and closes that to end it."""
     network = Network(Keys(credentials.token, credentials.run, credentials.launch), settings)
-    router, address = network.listen(zmq.ROUTER)
     with suppress(ConnectionError):  # The agent has died.
-        Relay(Listener(router), address, network, settings.deadline).serve(host)
+        Relay(*open_listener(network), network, settings.deadline).serve(host)
 
 
 class Relay:
@@ -83,7 +100,10 @@ class Relay:
         self._codec = Codec[m.ToCoordinator](m.ToCoordinator)
         self._upstream: Connection[DownstreamBatch] | None = None
         self._poller = zmq.Poller()
-        self._now = self._stale_until = 0.0
+        self._now = self._stale_until = self._called_at = 0.0
+        self._pulses: dict[RoutingId, tuple[m.Pulse, float]] = {}
+        self._announced: set[tuple[str, str]] = set()
+        """The workers and keys of the evictions that the hosts were last told of."""
 
     @property
     def in_use(self) -> bool:
@@ -98,9 +118,13 @@ class Relay:
                 host.send(encode(reported := status))
             ready = dict(self._poller.poll(math.ceil(1000 * (0.001 if self._listener.calling else self.wait))))
             if host.fileno() in ready:
-                if not (data := host.recv(1024)):
+                if not (data := host.recv(_LARGEST)):
                     return
-                self.dial(msgspec.msgpack.decode(data, type=m.Route | None))
+                message = msgspec.msgpack.decode(data, type=m.Route | m.RollCall | None)
+                if isinstance(message, m.RollCall):
+                    host.send(encode(self.answer(message, time.monotonic())))
+                else:
+                    self.dial(message)
             if self._listener.monitor in ready:
                 self._listener.note_hang_ups(time.monotonic())
             self.forward(time.monotonic)
@@ -118,8 +142,22 @@ class Relay:
             self._stale_until = self._now + _BACKLOG * self._deadline
         if self._now < self._stale_until:
             self._bundler.forget_reports()
+            self._pulses.clear()
         if (bundle := self._bundler.bundle(self._now)) and self._upstream:
             self._upstream.send(bundle)
+
+    def answer(self, call: m.RollCall, now: float) -> m.Attendance:
+        """Also passes some calls on, so that the hosts learn of evictions, and that this relay answers for them."""
+        evictions = {(event.worker, event.key) for event in call.missing.unwritten}
+        if evictions - self._announced or now - self._called_at > _CALL_INTERVAL * self._deadline:
+            entries = {worker: entry for worker, entry in call.missing.workers.items() if entry.is_gone}
+            data = pack(replace(call, missing=replace(call.missing, workers=entries)))
+            self._announced, self._called_at = evictions, now
+            for client in self._pulses:
+                self._listener.send(client, data)
+        aged = (replace(pulse, age=now - heard_at) for pulse, heard_at in self._pulses.values())
+        recent = tuple(pulse for pulse in aged if pulse.age < _PULSE_LASTS * self._deadline)
+        return m.Attendance(call.watcher, call.missing.time, recent)
 
     def _forward_downward(self, now: float) -> None:
         for batch in self._upstream.receive() if self._upstream else ():
@@ -132,8 +170,11 @@ class Relay:
         for client, data in self._listener.receive(_BATCH):
             if message := self._codec.decode(data):
                 self._bundler.take(client, message, data, self._now)  # It may date from the last pass.
+            if isinstance(message, m.HostHeartbeat):
+                self._pulses[client] = message.pulse, self._now
         for client in self._listener.closed(now, _RESEND):
             self._bundler.close(client, now)
+            self._pulses.pop(client, None)
 
     def dial(self, route: m.Route | None) -> None:
         """Connects to a new coordinator, and asks every client to send its state again."""

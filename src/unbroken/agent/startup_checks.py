@@ -62,7 +62,7 @@ def check_ports(settings: Settings) -> None:
     if settings.ports is None:
         return
     low, high = settings.ports
-    need, free = settings.workers + 1, 0  # One is for a coordinator.
+    need, free = settings.workers + 2, 0  # One is for the agent, and one for a coordinator.
     for port in range(low, high + 1):
         with socket.socket() as probe:
             probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)  # So that the probe blocks no other process.

@@ -241,6 +241,7 @@ class Supervisor:
         incidents = self.workers.tend(now)
         self.checkers.tend(now, self.workers.children, ready)
         self._tend_checks(now)
+        self._tend_watcher(now)
         for event in self.client.tend(now, ready):
             self._handle_event(event)
         self._tend_setbacks(now)
@@ -253,6 +254,14 @@ class Supervisor:
         self.workers.follow(self.client.connections.route)
         if incidents or now >= self._heartbeat_at or self.client.connections.heartbeat_due:
             self._send_heartbeat(now, incidents)
+
+    def _tend_watcher(self, now: float) -> None:
+        watcher, silences = self.client.connections.watcher, self.workers.silences(now)
+        if watcher.pulse.silences.keys() - silences.keys():
+            self._heartbeat_at = now  # A restore may be waiting for this host to confirm the death.
+        if self._ended:
+            watcher.watchers = {}  # Workers now exit on purpose.
+        watcher.tick(time.monotonic(), time.time(), silences, self.workers.hung_calls())
 
     def _tend_setbacks(self, now: float) -> None:
         client, setbacks, owns_etcd = self.client, self.workers.setbacks, self.candidacy.owns_etcd
@@ -282,6 +291,7 @@ class Supervisor:
         tick, until_heartbeat = min(self._deadline / _TICKS, 0.05), self._heartbeat_at - self._clock.now
         answered = self.client.silence <= self.client.heartbeat_seconds - until_heartbeat
         idle = answered and len(self.workers.children) == self.candidacy.settings.workers <= 1
+        idle = idle and not self.client.connections.watcher.is_urgent
         return max(min(_IDLE_TICK_FACTOR * tick, until_heartbeat), tick) if idle else tick
 
     def _handle_event(self, event: events.Event) -> None:
@@ -312,7 +322,7 @@ class Supervisor:
             self.workers.name, len(self.workers.children), self.client.seen, tuple(self._incidents)
         )
         heartbeat = replace(heartbeat, setbacks=self.workers.setbacks.current)
-        self.client.connections.send(replace(heartbeat, checks=self._checks, roster=self.client.roster), now)
+        self.client.connections.send(replace(heartbeat, checks=self._checks), now, self.client.is_lost)
 
 
 def _first_in_doubt(event: events.Event | None) -> float:

@@ -43,11 +43,17 @@ class _Slot:
     loads: int = 0  # How many layouts the worker had begun to load at the last check.
     load_began: float = 0.0  # The last check before the latest of those.
     seen: float = 0.0
+    ticks: int = 0
+    ran_at: float = 0.0  # The last check before the worker's latest tick.
     due: float = 0.0
     backoff: float = _FIRST_BACKOFF
     overrun: int = 0  # How many whole timeouts the worker's current call had taken at the last check.
     start_timeouts: int = 1  # How many a start may take. It doubles with each that was killed, which may just be slow.
     rates_file: int = field(default_factory=lambda: os.memfd_create("unbroken-rates"))  # See numerics/own_rates.py.
+
+    @property
+    def worker(self) -> str:
+        return f"{self.name}-{self.starts - 1}"
 
     def vacate(self, now: float) -> None:
         self.backoff = min(2 * self.backoff, _MAX_BACKOFF) if now - self.started < _SHORT_LIFE else _FIRST_BACKOFF
@@ -87,6 +93,15 @@ class WorkerProcesses:
     @property
     def may_hold_state(self) -> bool:
         return any(slot.child and slot.loads for slot in self._slots)
+
+    def silences(self, now: float) -> dict[str, float]:
+        """For `Pulse.silences`. A dying process closes its socket well before it can be reaped."""
+        return {slot.worker: now - slot.ran_at for slot in self._slots if slot.child and not slot.child.has_hung_up}
+
+    def hung_calls(self) -> dict[str, str]:
+        """By worker, the call that has exceeded its timeout."""
+        hung = ((slot.worker, slot.watchdog) for slot in self._slots if slot.overrun)
+        return {worker: watchdog.read().name or BETWEEN_CALLS for worker, watchdog in hung if watchdog}
 
     def tend(self, now: float) -> list[Incident]:
         """Restarts dead workers. Returns new crashes and call timeouts, to be reported to the coordinator."""
@@ -150,6 +165,8 @@ class WorkerProcesses:
         status, call = child.poll(), watchdog.read()
         if (loads := watchdog.loads) != slot.loads:
             slot.loads, slot.load_began = loads, slot.seen
+        if (ticks := watchdog.ticks) != slot.ticks:
+            slot.ticks, slot.ran_at = ticks, slot.seen
         slot.seen = now
         if status == DataNotReproducible.worker_status and slot.starts == 1 and not call.name:
             raise child.error or DataNotReproducible("")

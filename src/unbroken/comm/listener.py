@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import zmq
 from zmq.utils.monitor import parse_monitor_message
 
-from unbroken.comm.sockets import Socket, drain
+from unbroken.comm.sockets import Network, Socket, drain
 
 RoutingId = bytes
 """ZeroMQ's routing id for one connection. A client that reconnects gets a new one."""
@@ -88,3 +88,9 @@ class Listener:
             self._closed.append(route := self._closing.pop())
             if route in self._descriptors:
                 self._routes[self._descriptors.pop(route)].remove(route)
+
+
+def open_listener(network: Network) -> tuple[Listener, str]:
+    """A listener on a free port, and the address at which others reach it."""
+    router, address = network.listen(zmq.ROUTER)
+    return Listener(router), address

@@ -74,12 +74,6 @@ def slot_of(worker: str) -> str:
     return worker.rsplit("-", 1)[0]
 
 
-def next_in_slot(worker: str) -> str | None:
-    """The id that the worker gets if it is restarted."""
-    slot, _, starts = worker.rpartition("-")
-    return f"{slot}-{int(starts) + 1}" if starts.isdecimal() else None
-
-
 def size_of(layout: Layout | None) -> int:
     return sum(map(len, layout.dp_groups)) if layout else 0
 
@@ -681,8 +675,6 @@ class Report(_Message, frozen=True):
     leaving: bool
     coordinator_silence: float = 0.0
     """Seconds since it last heard from the coordinator."""
-    live_peers: tuple[str, ...] = ()
-    """Peers that respond. Sent only to a large run's new coordinator, which must judge workers it has not heard yet."""
     stamp: Stamp | None = None
     """From the last `Ping` that it received."""
     slow_call: SlowCall | None = None
@@ -774,40 +766,78 @@ class HostChecks(msgspec.Struct, frozen=True, omit_defaults=True):
     """Set once the host has marked `finding` in the store."""
 
 
-class Roster(msgspec.Struct, frozen=True):
-    """The workers that are neither leaving nor reported as evicted. Hosts keep it for the next coordinator."""
+class Sighting(NamedTuple):
+    """A worker's entry in the table of coordinator/sightings.py. Of two entries, the greater is the later."""
 
-    generation: int = 0
-    """The first generation of the coordinator that made it. Times are by that coordinator's clock."""
-    responsive: frozenset[str] = frozenset()
-    silent: dict[str, float] = {}
-    """When each of the other workers fell silent."""
-    outnumbered: bool = False
-    """Whether most workers are missing."""
-    complete: bool = True
-    """False while the coordinator has neither assigned a layout nor met a host that knew of an earlier one."""
+    incarnation: int
+    is_gone: bool
+    time: float
+    """When it was last known to be running and in touch, or else when it went."""
+
+
+class Charge(NamedTuple):
+    """A fault that only a coordinator can see. Its worker's deadline runs from `since`, until it is withdrawn."""
+
+    since: float
+    reason: str
+
+
+class Sightings(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A copy of that table, or of a part. All times are by the sender's clock, which showed `time`."""
+
     time: float = 0.0
-    age: float = 0.0
-    """Set by a host: when it last heard that coordinator, and how many seconds ago that was."""
-    keys: dict[str, str] = {}
+    workers: dict[str, Sighting] = {}
+    charges: dict[str, Charge] = {}
     unwritten: tuple[Evicted, ...] = ()
-    """See coordinator/eviction_handover.py."""
-    cut_since: float | None = None
-    """When the oldest cut between two responsive workers began."""
-    back_since: dict[str, float] = {}
-    """When workers came back that have yet to hear a peer, or to be heard by one. No cut counts from before that."""
-    lacks_etcd: bool = False
+
+
+class Watch(msgspec.Struct, frozen=True):
+    """What the coordinator tells a host's failure detector: see agent/watcher.py."""
+
+    sightings: Sightings
+    watchers: dict[str, str]
+    """Their addresses, by host."""
+    misses_workers: bool
+    """Whether the watchers should call the roll, since the coordinator may not be hearing some healthy workers."""
+    lacks_etcd: bool
     """Whether the coordinator would not notice that another has been elected. Its hosts then look for it."""
-    long_silent: frozenset[str] = frozenset()
-    """Awaited workers that an earlier coordinator had heard, and then long missed. They are not just slow to arrive."""
-
-    @property
-    def due_since(self) -> list[float]:
-        """The times from which the deadlines of the coming evictions count."""
-        return [*self.silent.values(), *([] if self.cut_since is None else [self.cut_since])]
+    is_whole: bool = True
+    """False if `sightings` has only the host's own workers."""
 
 
-class HostHeartbeat(_Message, frozen=True):
+class Pulse(msgspec.Struct, frozen=True, array_like=True):
+    """A host's own word on its workers."""
+
+    host: str = ""
+    silences: dict[str, float] = {}
+    """For each worker whose process lives, the seconds since it last ran."""
+    following: int = 0
+    """The first generation of the coordinator that the host hears, or 0."""
+    age: float = 0.0
+    """Seconds for which a relay has kept this."""
+
+
+class RollCall(_Message, frozen=True):
+    """From the watcher at the address `watcher` to every host."""
+
+    watcher: str
+    missing: Sightings
+    """The workers that it misses, or has evicted."""
+    side: int
+    """How many workers are on the hosts that answer it."""
+
+
+class Attendance(_Message, frozen=True):
+    """The answer to a `RollCall`, from a host or from a relay for all its hosts."""
+
+    watcher: str
+    called_at: float = 0.0
+    pulses: tuple[Pulse, ...] = ()
+    sightings: Sightings = Sightings()
+    """Of the missing workers."""
+
+
+class HostHeartbeat(_Message, frozen=True, omit_defaults=True):
     """From an agent to the coordinator."""
 
     host: str
@@ -820,9 +850,16 @@ class HostHeartbeat(_Message, frozen=True):
     ways: int = 0
     """The edition of the `RouteTable` that it has."""
     checks: HostChecks = HostChecks()
-    roster: Roster | None = None
-    """Set while the host is looking for a coordinator."""
     setbacks: tuple[Setback, ...] = ()
+    sent: float = 0.0
+    """By the host's clock. The answer echoes it."""
+    pulse: Pulse = Pulse()
+    watcher_address: str = ""
+    """Where the host would listen as a watcher. Empty if it is behind a relay."""
+    sightings: Sightings | None = None
+    """This and the next two are set only if the host may know something that the coordinator does not."""
+    stamp: Stamp | None = None
+    watchers: dict[str, str] = {}
 
 
 class RouteTable(msgspec.Struct, frozen=True):
@@ -845,10 +882,11 @@ class EventBatch(_Message, frozen=True):
     ways: RouteTable | None = None
     """Set if this agent's table is outdated."""
     start_relay: bool = False
-    roster: Roster | None = None
-    """Set if it has changed."""
+    watch: Watch | None = None
     time: float = 0.0
     """By the coordinator's clock."""
+    echo: float | None = None
+    """`HostHeartbeat.sent` of the heartbeat that this answers."""
 
 
 class Refusal(_Message, frozen=True):
@@ -875,4 +913,4 @@ class Proof(_Message, frozen=True):
 ToCoordinator = Report | Heartbeat | Disconnect | HostHeartbeat | StoreReply | ProofRequest
 _AboutTheStore = Permit | CopyShards | Written | EmergencySave | TryStore | StoreRequest
 ToWorker = Quiesce | Assign | Work | Learn | Agreed | Probe | _AboutTheStore | Ping | Resend | Shutdown
-ToHost = EventBatch | Refusal | Resend
+ToHost = EventBatch | Refusal | Resend | RollCall

@@ -35,11 +35,6 @@ def doubt_seconds(deadline: float, hosts: int = 0) -> float:
     return max(usual, min(usual * timeout_scale(hosts), 0.2 * deadline))
 
 
-def shortest_doubt_seconds(deadline: float) -> float:
-    """What `doubt_seconds` may shrink to just before an eviction is due."""
-    return min(max(0.05 * deadline, 0.25), doubt_seconds(deadline))
-
-
 class Stopwatch:
     """Counts only time in which the process ran, so that after a freeze it does not think that its peers timed out."""
 

@@ -313,11 +313,6 @@ class Transport:
             missed = (peer for peer in self._watched if not self._heard_within(peer, _MISSED))
             return {peer: self._now - self._heard[peer] for peer in missed}
 
-    def live_peers(self) -> tuple[str, ...]:
-        """The watched peers from which something has recently arrived."""
-        with self._lock:
-            return tuple(sorted(peer for peer in self._watched - self._presumed if self._heard_within(peer, _UNHEARD)))
-
     def reached(self) -> tuple[str, ...]:
         return tuple(peer for peer in self._probed if self._heard_within(peer, _UNHEARD / 2))
 

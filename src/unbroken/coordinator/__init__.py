@@ -7,6 +7,8 @@
     votes.py          whether a step's votes count; disputes.py does the same for the replicas' hashes
     stopping.py       a stop that was asked for; ending.py has the run's last event
     membership.py     which workers are alive (the states are in liveness.py); rendezvous.py waits for them at a start
+    sightings.py      when each worker was last seen; watchers.py replicates that to the hosts
+    mandate.py        whether a coordinator that misses most workers may report them, or must make way
     admission.py      when newcomers join; catch_up.py brings their state up to date
     balancer/         worker speeds, micro-batch quotas and better layouts
     recovery.py       how the run continues after a fault, with repair.py and restore.py

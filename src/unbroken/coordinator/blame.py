@@ -226,8 +226,9 @@ class Blame:
         closed = self._close(lambda fault: fault.step <= step and fault.kind != "unwritten")
         self._forget(step)
         # An exception that these workers had too, in the same call and step, says nothing about another host.
+        # Nor does one in a step that nobody has completed yet.
         shared = {(f.call, f.step) for f in self.faults if f.kind == "raised" and f.worker in placed}
-        own = [f for f in self.faults if f.kind != "raised" or (f.call, f.step) not in shared]
+        own = [f for f in self.faults if f.kind != "raised" or (f.step <= step and (f.call, f.step) not in shared)]
         recent, bars = by_scope(own), []
         for scope, faults in sorted(by_scope(closed).items()):
             # The gravest kind decides, since a bar for wrong results must not give way to one for an exception.

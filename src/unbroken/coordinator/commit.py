@@ -36,7 +36,7 @@ from unbroken.coordinator.catch_up import CatchUpTracker, up_to_date
 from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.disputes import Referee
-from unbroken.coordinator.effects import EffectQueue, FindDead
+from unbroken.coordinator.effects import EffectQueue
 from unbroken.coordinator.ending import Ending
 from unbroken.coordinator.evaluations import Evaluations
 from unbroken.coordinator.liveness import Eviction, Reason
@@ -444,8 +444,6 @@ class CommitProtocol:
         held = {worker: own.digests for worker, own in hashes.items() if own.digests and own.step >= step - 1}
         if step > self.log.saved and set(chain(*held.values())).issuperset(self.config.profile.layer_states()):
             self.membership.recalled = evicted.keys() & held.keys()
-        for worker, address in self.membership.closed_unexplained().items():
-            self.out.request(FindDead(worker, address))
         return bool(self.membership.recalled)
 
     def _take(self, action: Action, held: m.StateHashes | None) -> None:
@@ -518,7 +516,6 @@ class CommitProtocol:
         transfers, results = self.catch_up.transfers(layout, state, reports, self.recovery.restore.readers)
         self.round.members = {*layout.workers, *(transfer.sender for transfer in transfers)}
         left_out = set(previous.workers if previous else ()) - set(layout.workers)
-        self.rendezvous.assigned()
         self.recovery.loops.began_loading(self.round.generation)
         self.open_checks.left(left_out, state.step)
         if previous is None:
@@ -597,7 +594,7 @@ class CommitProtocol:
     def evict_awaited(self) -> None:
         """Evicts the previous coordinator's workers that are dead or out of time, and reports withheld evictions."""
         membership, known = self.membership, len(self.membership.evictions.announced)
-        membership.give_up(self.rendezvous.replaced(), Eviction(Reason.RESTARTED))
+        membership.give_up(filter(membership.is_dead, membership.awaited), Eviction(Reason.RESTARTED))
         membership.give_up(self.rendezvous.overdue(), Eviction(Reason.NEVER_REPORTED))
         membership.evictions.release(membership.is_returning)
         if len(membership.evictions.announced) > known and isinstance(self.round.command, m.Work):

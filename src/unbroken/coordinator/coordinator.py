@@ -4,6 +4,7 @@ It returns their effects for the server to carry out. It does no I/O itself, so 
 """
 
 import math
+from collections import deque
 from collections.abc import Iterable
 from functools import cache
 from itertools import chain
@@ -35,17 +36,17 @@ from unbroken.coordinator.effects import (
 )
 from unbroken.coordinator.ending import Ending
 from unbroken.coordinator.evaluations import Evaluations
-from unbroken.coordinator.eviction_handover import EvictionHandover
 from unbroken.coordinator.liveness import Eviction, Reason
+from unbroken.coordinator.mandate import Mandate
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.open_checks import OpenCheckTracker
 from unbroken.coordinator.recovery import Recovery
 from unbroken.coordinator.rendezvous import Rendezvous
 from unbroken.coordinator.round import Round
-from unbroken.coordinator.self_check import SelfCheck
 from unbroken.coordinator.step_log import StepLog
 from unbroken.coordinator.stopping import Stop
 from unbroken.coordinator.votes import VoteCounter
+from unbroken.coordinator.watchers import Watchers
 from unbroken.errors import JobFailed, UnbrokenError
 
 _MAX_CHECK_SECONDS = 0.05
@@ -59,8 +60,6 @@ _LATE_TICK = 0.06
 """A longer gap between two ticks means that the coordinator itself was delayed."""
 _MAX_BUSY = 0.3
 """At most this much of one computation counts as elapsed time. With more, unread reports would appear late."""
-_HURRY = 0.4
-"""From so far into a worker's silence, hosts may shorten their doubt timeouts: see agent/roster_copy.py."""
 _PAUSED_POLL_INTERVAL = 4
 """How often a paused coordinator asks the store whether a rival has finished the run and exited."""
 
@@ -68,6 +67,10 @@ _TRIERS = 3
 """Workers that are asked at a time whether they can write."""
 _TIMEOUT_GROWTH = 1.5
 """The factor by which a call timeout must grow to be worth another warning."""
+_MINORITY = (
+    "The coordinator reaches neither etcd nor most workers, so it may be cut off itself. "
+    "It goes on without those workers, and reports their evictions once etcd is back."
+)
 
 
 class Coordinator:
@@ -77,9 +80,9 @@ class Coordinator:
         self.config = config
         self.out = out = EffectQueue(config.deadline, lambda: self.membership.now)
         self.membership: Membership = Membership(config.deadline, self._emit_eviction)
-        self._handover = EvictionHandover(config.generation, out)
-        self.self_check = SelfCheck(config.deadline, self.membership)
-        self.membership.evictions.may_report = self.self_check.may_report
+        self.mandate = Mandate(config.deadline, config.vacancy, self.membership)
+        self.membership.evictions.may_report = self.mandate.may_report
+        self.watchers = Watchers(config.agent or config.process.host, config.deadline, self.membership, self.mandate)
         self.round = Round(self.membership, out, config.generation)
         self.log = StepLog(config.profile.order)
         self.rendezvous = Rendezvous(config, self.membership)
@@ -115,8 +118,9 @@ class Coordinator:
             stop=self.stop,
             ending=self.ending,
         )
-        self._roster, self._roster_is_current = m.Roster(config.generation), False
-        self._hurry_until, self._turns = 0.0, 0
+        self._turns = self._evictions_written = 0
+        self._evictions_logged: deque[events.Evicted] = deque()
+        """Those that the history is yet to get."""
         self._marked: events.Failed | None = None
         """A failed spot check that a host has marked in the store."""
         self._clock, self._reading = Stopwatch(config.deadline), math.inf
@@ -136,30 +140,6 @@ class Coordinator:
     def weak(self) -> bool:
         """Whether a host that cannot reach this coordinator might be able to coordinate more workers."""
         return self.commit.paused is not None or self.membership.outnumbered()
-
-    @property
-    def yielding(self) -> bool:
-        return self.self_check.should_yield(self.hurried)
-
-    @property
-    def hurried(self) -> bool:
-        """Whether an eviction is so near that hosts may have shortened their doubt timeouts."""
-        return self.membership.now < self._hurry_until
-
-    @property
-    def roster(self) -> m.Roster:
-        """It stays the same object while nothing changes."""
-        if not self._roster_is_current:
-            membership, silent = self.membership, self.membership.silences()
-            responsive = frozenset(membership.live.keys() - membership.leaving - silent.keys())
-            roster = m.Roster(self.config.generation, responsive, silent, self.self_check.is_outnumbered())
-            roster = replace(roster, complete=self.rendezvous.knows_the_run, cut_since=membership.cut_since)
-            roster = replace(roster, back_since=membership.back_since(), long_silent=self.rendezvous.long_silent())
-            roster = self._handover.add_to(replace(roster, lacks_etcd=self.self_check.lacks_etcd))
-            self._roster, self._roster_is_current = self._roster if roster == self._roster else roster, True
-            if any(_HURRY < (membership.now - since) / self.config.deadline < 1 for since in roster.due_since):
-                self._hurry_until = membership.now + (1 - _HURRY) * self.config.deadline
-        return self._roster
 
     @property
     def _idle(self) -> bool:
@@ -186,13 +166,13 @@ class Coordinator:
         `busy` is the seconds since the last tick that the coordinator spent computing, as opposed to frozen.
         """
         membership, before, deadline = self.membership, self.membership.now, self.config.deadline
-        paused, self._reading = reading - self._reading - busy, reading
-        busy = min(busy, _MAX_BUSY * deadline)
+        passed, self._reading = reading - self._reading, reading
+        paused, busy = passed - busy, min(busy, _MAX_BUSY * deadline)
         now = membership.now = self._clock.advance(reading, busy)
-        if (skipped := paused + busy - (now - before)) > _CHECK_INTERVAL * deadline:
-            membership.skipped += min(skipped, _MAX_BUSY * deadline)
-        self.self_check.was_paused(paused)
+        membership.skipped += max(passed - (now - before), 0.0)
+        membership.attention.note_presence(membership.elapsed)
         membership.was_paused(paused)
+        self.mandate.was_paused(paused)
         self.out.wall = wall
         frozen = max(now - before - busy, 0) if now - before > _LATE_TICK * deadline else 0.0
         self.rendezvous.was_frozen(frozen)
@@ -202,7 +182,7 @@ class Coordinator:
         interval = min(_CHECK_INTERVAL * deadline, _MAX_CHECK_SECONDS) * min(timeout_scale(membership.world_size), 2)
         if self.ended or now - self._checked_at < interval:
             return
-        self._checked_at, self._roster_is_current = now, False
+        self._checked_at = now
         self._detect_failures(frozen)
         self.commit.hurry_stop()
         self.ending.fail_if_overdue()
@@ -234,12 +214,16 @@ class Coordinator:
 
     def _detect_failures(self, frozen: float) -> None:
         membership = self.membership
-        self.self_check.review(self.rendezvous.last_return)
+        self.mandate.review(self.rendezvous.last_return)
         self.commit.evict(membership.stalled(unread=frozen))
         self._evict_cut_off()
         self.commit.evict_awaited()
-        if self.self_check.should_ask_the_store():
+        membership.review_charges()
+        self.watchers.review()
+        if self.mandate.should_ask_the_store():
             self.out.request(FindRival(membership.now))
+        if self.mandate.is_muted:
+            self.out.warn("minority", _MINORITY)
         for learner in membership.unresponsive(self.catch_up.being_fed()):
             self.catch_up.drop(learner)
         unresponsive = membership.unresponsive(self.round.members)
@@ -284,7 +268,7 @@ class Coordinator:
         was_live, was_suspected = worker in membership.live, worker in membership.suspected
         if self._resign_for_rival(report.seq.generation):
             return
-        if self.self_check.is_starved(report) and not (self.ended or self.stop.closing or self.ending.finding):
+        if self.mandate.is_starved(report) and not (self.ended or self.stop.closing or self.ending.finding):
             self.out.request(Resign(m.term_of(self.config.generation)))
         if not (left_behind := self._is_left_behind(report.seq.generation)):
             self.commit.halt_for(report.finding)
@@ -294,8 +278,6 @@ class Coordinator:
             self.stop.hear(report)
             if not was_live:
                 self.rendezvous.arrived(report)
-                self._handover.forget_key(worker)
-                self._roster_is_current = False
             if was_suspected and worker not in membership.suspected and self.round.is_quiesce:
                 # The others have not moved on yet, so the worker keeps its place and its finished passes.
                 self.round.add({worker}.intersection(self.balancer.layout.workers if self.balancer.layout else ()))
@@ -316,10 +298,6 @@ class Coordinator:
             self.commit.evict({worker: Eviction(Reason.CLOSED) for worker in workers if worker in self.membership.live})
         self.commit.advance()
 
-    def found_dead(self, worker: str) -> None:
-        self.membership.found_dead(worker)
-        self.commit.advance()
-
     def disconnect(self, disconnect: m.Disconnect) -> None:
         """A worker is switching connections. This reveals a rival coordinator even while etcd is unreachable."""
         self._resign_for_rival(disconnect.generation)
@@ -328,13 +306,32 @@ class Coordinator:
         """The hosts have started this many workers."""
         self.rendezvous.expect(workers)
 
-    def hear_host(self, host: str, roster: m.Roster | None) -> None:
-        """Takes a host's heartbeat, with its copy of the previous coordinator's roster if it has just arrived."""
-        self.self_check.hear_host(host)
-        if roster and self.rendezvous.inherit(roster):
-            self.self_check.inherit(roster)
-            self._handover.inherit(roster, self.membership.awaited)
-            self._roster_is_current = False
+    def hear_host(self, heartbeat: m.HostHeartbeat) -> None:
+        """Takes what a host's heartbeat says about the workers."""
+        self.mandate.hear_host(heartbeat.host)
+        self.watchers.hear(heartbeat)
+        self.membership.hear_host(heartbeat.pulse)
+        if heartbeat.sightings and not self.ended:
+            # A host that has not heard this coordinator yet made its copy at some time after the election.
+            stamp = heartbeat.stamp
+            self._merge(heartbeat.sightings, stamp.time if stamp and stamp.generation == self.config.generation else 0)
+        if self.membership.recalled:
+            self.commit.advance()
+
+    def _merge(self, sightings: m.Sightings, made_at: float) -> None:
+        membership = self.membership
+        news = membership.merge(sightings, min(made_at, membership.elapsed))
+        self.rendezvous.heard_sightings()
+        for event in news:
+            self._evictions_logged.append(event)
+            self.out.emit(replace(event, is_copy=True))
+        # A worker that this coordinator hears has been back since, and begins a new incarnation with its next report.
+        condemned = (membership.live.keys() & membership.sightings.gone.keys()) - membership.leaving
+        silent = set(filter(membership.is_long_unseen, condemned))
+        membership.evictions.announced |= silent
+        self.commit.evict({worker: Eviction(Reason.SILENT) for worker in sorted(silent)})
+        if news and isinstance(self.command, m.Work):
+            self.balancer.follow_eviction()
 
     def hear_checks(self, host: str, checks: m.HostChecks, workers: int) -> None:
         """Takes the state of a host's spot checks, from its heartbeat."""
@@ -357,8 +354,11 @@ class Coordinator:
             self.commit.fail_after_saving(JobFailed(message))
 
     def _emit_eviction(self, worker: str, reason: str) -> None:
-        self._handover.report(worker, reason)
-        self._roster_is_current = False  # Hosts get both together, so that no successor reports the worker again.
+        table, now = self.membership.sightings, self.membership.elapsed
+        if worker not in table.present:  # It was leaving, or is evicted again before its next report.
+            table.admit(worker, now)
+        self._evictions_logged.append(event := table.evict(worker, reason, now, self.out.wall))
+        self.out.emit(event)
 
     def _resign_for_rival(self, generation: int) -> bool:
         if superseded := m.coordinator_of(generation) > m.coordinator_of(self.config.generation):
@@ -425,7 +425,9 @@ class Coordinator:
     def recorded(self, step: int, evictions: int = 0) -> None:
         """The history has this coordinator's events up to that step, and so many of its evictions."""
         self.log.recorded(step)
-        self._handover.written(evictions)
+        written = {self._evictions_logged.popleft() for _ in range(evictions - self._evictions_written)}
+        table, self._evictions_written = self.membership.sightings, max(evictions, self._evictions_written)
+        table.unwritten = [event for event in table.unwritten if event not in written]
 
     def must_reproduce(self, recorded: RecordedResults, saved: int) -> None:
         """`recorded` was read after the checkpoint of step `saved` was found."""
@@ -462,7 +464,7 @@ class Coordinator:
 
     def found_rival(self, request: FindRival, generation: int) -> None:
         if m.coordinator_of(generation) <= m.coordinator_of(self.config.generation):
-            self.self_check.hear_of_no_rival(request.asked_at)
+            self.mandate.hear_of_no_rival(request.asked_at)
 
     def found_doubt(self, failure: events.Failed) -> None:
         """The store has the mark of a failed spot check, which this coordinator, another, or a host has put there."""

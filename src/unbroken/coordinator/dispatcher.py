@@ -105,8 +105,8 @@ class Dispatcher:
                 self._connections.send(route, message)
 
     def tell_hosts(self, now: float, at_once: bool) -> None:
-        self.subscribers.take_roster(self._coordinator.roster, self._membership.now)
-        self.subscribers.flush(now, at_once)
+        self.subscribers.time = self._membership.elapsed
+        self.subscribers.flush(now, at_once, self._coordinator.watchers.news)
 
     def flush(self, now: float, at_once: bool) -> None:
         self.tell_hosts(now, at_once)
@@ -125,7 +125,7 @@ class Dispatcher:
         if self._predecessor < report.seq.generation < coordinator.config.generation:
             self._lease.predecessor = self._predecessor = report.seq.generation
         coordinator.hear(report)
-        unstamped = report.stamp is None or self._membership.now - report.stamp.time > _MAX_STAMP_AGE * deadline
+        unstamped = report.stamp is None or self._membership.elapsed - report.stamp.time > _MAX_STAMP_AGE * deadline
         if unstamped or report.coordinator_silence > _MAX_DEAF * deadline:
             self._connections.send(route, ping)
 
@@ -141,10 +141,9 @@ class Dispatcher:
             self._connections.send(route, m.Refusal(message))
         else:
             present = tuple(filter(None, (coordinator.commit.paused or coordinator.commit.laid_out, coordinator.ended)))
-            coordinator.hear_host(heartbeat.host, heartbeat.roster)
-            if heartbeat.roster:  # The answer replaces the host's copy, so it must not lack what that had.
-                self.subscribers.take_roster(coordinator.roster, self._membership.now)
-            self.subscribers.hear(route, heartbeat, self._membership.now, present)
+            coordinator.hear_host(heartbeat)
+            self.subscribers.time, watch = self._membership.elapsed, coordinator.watchers.answer(heartbeat)
+            self.subscribers.hear(route, heartbeat, self._membership.now, present, watch)
             coordinator.expect(self.subscribers.workers)
             coordinator.hear_checks(heartbeat.host, heartbeat.checks, heartbeat.workers)
             coordinator.hear_setbacks(heartbeat.host, heartbeat.setbacks)
@@ -152,4 +151,5 @@ class Dispatcher:
                 coordinator.incident(incident)
 
     def _ping(self) -> m.Ping:
-        return m.Ping(self._membership.world_size, m.Stamp(self._coordinator.config.generation, self._membership.now))
+        stamp = m.Stamp(self._coordinator.config.generation, self._membership.elapsed)
+        return m.Ping(self._membership.world_size, stamp)

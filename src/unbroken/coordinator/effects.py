@@ -28,6 +28,7 @@ Topic = Literal[
     "finding",
     "evidence",
     "kills",
+    "minority",
 ]
 """What a warning is about. Each topic has its own rate limit, so that one cause does not hide another."""
 _WARNING_INTERVAL = 6
@@ -66,13 +67,6 @@ class FindRival(Struct, frozen=True):
     """Look up the latest generation that has written a status. Answered by `found_rival`."""
 
     asked_at: float
-
-
-class FindDead(Struct, frozen=True):
-    """Try the address of a worker whose connection has closed. Answered by `found_dead`, unless it still listens."""
-
-    worker: str
-    address: str
 
 
 class CommitCheckpoint(Struct, frozen=True):
@@ -120,7 +114,7 @@ class BorrowStore(Struct, frozen=True):
     worker: str
 
 
-_Lookup = FindCheckpoint | FindRival | FindDead
+_Lookup = FindCheckpoint | FindRival
 _StoreRequest = Record | RecordEvidence | CommitCheckpoint | CleanUp | MakeRoom | MarkInDoubt
 _Request = _Lookup | _StoreRequest | BorrowStore | Resign
 Effect = Send | Emit | _Request

@@ -58,6 +58,8 @@ class Claim(msgspec.Struct, frozen=True):
     """The coordinator is paused, or has lost touch with most workers. A host that cannot reach it may replace it."""
     doubted: bool = False
     """Set by a host that hears nothing from the coordinator. A live coordinator that reaches etcd clears it."""
+    doubters: int = 0
+    """How many workers that host knows to be on its side."""
     hosts: int = 0
     """The number of hosts, rounded down so that it seldom changes. It tells a new host whether the run is large."""
     refusal: str = ""
@@ -100,12 +102,12 @@ class Election:
         """Raises `EtcdAway` if no election could be won now, although `look` may still work."""
         self.etcd.check_writable(self._key)
 
-    def doubt(self, claim: Claim, revision: int) -> None:
+    def doubt(self, claim: Claim, revision: int, doubters: int = 0) -> None:
         """Marks the claim as doubted. This finds a frozen or cut-off coordinator sooner than its lease would.
 
         The claim keeps its lease. With a long deadline that expires first, and a new lease would delay the election.
         """
-        self.take(msgspec.structs.replace(claim, doubted=True), revision, None)
+        self.take(msgspec.structs.replace(claim, doubted=True, doubters=doubters), revision, None)
 
 
 def has_claim(etcd: Etcd, run: str) -> bool:

@@ -1,5 +1,6 @@
 """A coordinator's side of the election: wins the leadership, renews its etcd lease, and watches for rivals."""
 
+import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -9,29 +10,25 @@ import msgspec
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.messages import term_of
 from unbroken.comm.system import REAL_SYSTEM
-from unbroken.comm.timings import doubt_seconds, shortest_doubt_seconds, timeout_scale
+from unbroken.comm.timings import doubt_seconds, timeout_scale
 from unbroken.coordinator.election import Claim, Election, lease_seconds
 
 _WRITE_TRIALS = 5  # Per deadline.
 
 
 class Lease:
-    def __init__(self, election: Election, claim: Claim, deadline: float, hasty: Election | None = None) -> None:
-        """`hasty` is the same election with a short timeout."""
-        self._hasty = hasty or election
+    def __init__(self, election: Election, claim: Claim, deadline: float) -> None:
         self.weak, self.hosts = False, 0
         self.workers: int | None = 0
         self.predecessor = 0
         """Published in the claim. See `Claim`."""
-        self.yielding = False
-        """Set when losing touch with most workers. A host that doubts the claim is then probably right, and may win."""
+        self.yields_to = math.inf
+        """A doubt by more workers than this is left standing, so that their side can elect another coordinator."""
         self.replaceable = True
         """Whether etcd takes reads and writes. If not, stepping down would leave the run with no coordinator."""
         self._refuses_writes = False
         self.lapsed = False
         """The claim has been missing from etcd, so a rival may have come and gone. The server clears this."""
-        self.hurried = False
-        """Set while hosts may have shortened their doubt timeouts, so that a doubt must be cleared sooner."""
         self.confirmed, self.confirmations = True, 1
         """Whether the last renewal left the claim in etcd and undoubted, and how many have."""
         self._election, self._claim, self._deadline = election, claim, deadline
@@ -40,7 +37,7 @@ class Lease:
 
     @property
     def renewal_seconds(self) -> float:
-        return (shortest_doubt_seconds if self.hurried else doubt_seconds)(self._deadline) / 3
+        return doubt_seconds(self._deadline) / 3
 
     def win(self, revision: int, challenged: int = 0) -> bool:
         """A claim of the generation `challenged` is replaced even if doubts have changed its revision meanwhile."""
@@ -93,7 +90,7 @@ class Lease:
             seconds = self._seconds * (2 if timeout_scale(self.hosts) > 1 else 1)
             if new_lease := seconds != self._granted or not self._election.etcd.renew(self._lease):
                 self._lease, self._granted = self._election.etcd.grant(seconds), seconds
-            if new_lease or not (self.yielding and claim and claim.doubted and not lapsed):
+            if new_lease or not (claim and claim.doubted and claim.doubters > self.yields_to and not lapsed):
                 unchanged = claim == own and not new_lease
                 # A write also fails if a host has just renewed its doubt. The next renewal shows if it was a rival.
                 confirmed = unchanged or self._election.take(own, leadership.revision, self._lease) or self.confirmed
@@ -101,15 +98,8 @@ class Lease:
         return 0
 
     def rival_after_pause(self, seconds: float) -> int:
-        """Like `rival`, if the process has just not run for long enough to be replaced. Hurried hosts need less."""
-        if seconds > self._deadline / 2:
-            return self.rival()
-        is_quick = self.hurried and self.replaceable and timeout_scale(self.hosts) == 1
-        if is_quick and seconds > 2 * shortest_doubt_seconds(self._deadline):
-            with suppress(EtcdAway):  # An eviction is nearly due, and cannot wait for etcd.
-                if (claim := self._hasty.look().claim) and claim.generation > self._claim.generation:
-                    return term_of(claim.generation)
-        return 0
+        """Like `rival`, if the process has just not run for long enough to be replaced."""
+        return self.rival() if seconds > self._deadline / 2 else 0
 
     def doubt(self) -> int:
         """Like `rival`, but returns this coordinator's term if its claim has lapsed: anyone may have led meanwhile."""

@@ -32,9 +32,10 @@ TRANSITIONS = {
     (Liveness.EVICTED, Liveness.ACTIVE),  # It is healthy again, and its backoff is over.
     (Liveness.EVICTED, Liveness.UNKNOWN),  # It has been silent for so long that it is forgotten.
     # After a failover:
-    (Liveness.UNKNOWN, Liveness.AWAITED),  # A host's roster names it.
+    (Liveness.UNKNOWN, Liveness.AWAITED),  # A host's table names it.
+    (Liveness.GIVEN_UP, Liveness.AWAITED),  # It has been back, with a rival coordinator.
     (Liveness.AWAITED, Liveness.ACTIVE),  # It finds this coordinator.
-    (Liveness.AWAITED, Liveness.UNKNOWN),  # It had left on purpose, or a later roster replaces that one.
+    (Liveness.AWAITED, Liveness.UNKNOWN),  # It had left on purpose, or was evicted before.
     (Liveness.AWAITED, Liveness.GIVEN_UP),  # Its time is up.
     (Liveness.GIVEN_UP, Liveness.ACTIVE),  # It reports after all.
 }
@@ -91,6 +92,9 @@ class Eviction(NamedTuple):
     reason: Reason
     detail: str | float = ""
 
+    def describe(self) -> str:
+        return self.reason.value.format(self.detail)
+
 
 class EvictionLog:
     """What the user has been told about evictions. A worker gets at most one `evicted` event between two layouts."""
@@ -110,9 +114,13 @@ class EvictionLog:
         if not self.may_report(worker, eviction.reason):
             self.withheld[worker] = eviction
             return
-        self.announced.add(worker)
-        self.missing[worker] = eviction.reason.value.format(eviction.detail)
+        self.note_reported(worker, eviction.describe())
         self._emit(worker, self.missing[worker])
+
+    def note_reported(self, worker: str, reason: str) -> None:
+        self.announced.add(worker)
+        self.missing[worker] = reason
+        self.withheld.pop(worker, None)
 
     def release(self, is_returning: Callable[[str], bool]) -> None:
         """Announces the withheld evictions that may now be reported."""

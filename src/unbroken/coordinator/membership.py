@@ -1,24 +1,27 @@
 """Failure detection: which workers are alive, which must be evicted, and which may return.
 
-This module knows nothing about steps. It is the only one that changes a worker's state in liveness.py.
+This module knows nothing about steps. It is the only one that changes a worker's state in liveness.py. What must
+outlive this coordinator, it keeps in the table of sightings.py.
 """
 
 import math
 import statistics
 from collections import Counter
-from collections.abc import Callable, Collection, Container, Iterable, Mapping, Sequence, Set
+from collections.abc import Callable, Collection, Container, Iterable, Sequence, Set
 from dataclasses import dataclass, field
 from typing import Any
 
-from unbroken.comm.messages import Report, StateHashes, host_of, slot_of
+from unbroken.comm.messages import Charge, Pulse, Report, Sightings, StateHashes, host_of, slot_of
 from unbroken.comm.timings import heartbeat, timeout_scale
 from unbroken.coordinator.liveness import SILENCES, Eviction, EvictionLog, Liveness, LivenessTable, Reason
+from unbroken.coordinator.sightings import UNSEEN, Attention, SightingTable
+from unbroken.events import Evicted
 
 # Durations, as multiples of --deadline.
 SILENCE, _HEARTBEAT = 0.8, 0.1
 """The silence for which a worker is evicted, and the longest gap between reports. Both fit within the deadline."""
-_STALE = 0.97
-"""The age of a report's stamp at which its worker is evicted. A stamp is a heartbeat or two older than its report."""
+_STAMP_AGE = 0.07
+"""A report counts as a sighting at most so long after its stamp, which is usually a heartbeat or two old."""
 _DEAF = 0.7
 """How long a worker may keep reporting without taking the command that each of its reports is answered with."""
 _RECENT = 0.4
@@ -35,10 +38,8 @@ _FIRST_BACKOFF, _MAX_BACKOFF = 0.04, 12
 _JUST_NOW = 0.002
 _ABSENCE = 3
 """How long it usually takes until an evicted worker is back, or has been restarted."""
-_LISTED = 0.07
-"""A worker is listed as silent once its heartbeat is this late."""
-_BACKLOG, _MAX_WAITED = 0.05, 0.15
-"""How long the coordinator reads the reports that waited through its pause, and how much of a pause counts."""
+_LATE = 0.07
+"""A heartbeat that is this late counts as missed."""
 
 _MAX_RESTARTS = 3
 """A complaint that an end's stalls have restarted so often is due."""
@@ -53,14 +54,17 @@ class _Record:
 
     report: Report
     heard_at: float
+    arrived_at: float
+    """When its last report arrived, by `Membership.elapsed`. For `heard_at`, it must hear the coordinator too."""
     in_touch_since: float = -math.inf
     """The end of the last gap in its reports, to this coordinator or the previous one."""
     missed_since: dict[str, float] = field(default_factory=dict)
     """When it last heard each of the peers in `Report.peer_silences`."""
-    skipped: float = 0.0
-    """`Membership.skipped` when it last reported."""
-    waited: float = 0.0
-    """The seconds for which that report lay unread while the coordinator was paused."""
+    seen_at: float = -math.inf
+    """This coordinator's own last sighting of it. The watchers may also see a worker that is cut off from here."""
+    back_at: float = -math.inf
+    seen_before: float = -math.inf
+    """When its reports last resumed after a gap, by `Membership.elapsed`, and what `seen_at` then was."""
     evicted_at: list[float] = field(default_factory=list)
     eviction: Eviction | None = None
     """Set while the worker is evicted."""
@@ -68,8 +72,6 @@ class _Record:
     """The peers that it was cut off from. It may return only once it reaches them."""
     lagging_since: float = math.inf
     relay_died_at: float = math.inf
-    is_dead: bool | None = None
-    """While it is evicted for a closed connection. None until that is looked into, and False unless it is shown."""
 
 
 def _alarm_counter(alarms: Sequence[str]) -> Callable[[str], int]:
@@ -93,6 +95,7 @@ class Membership:
         self.resumed_at = 0.0
         """When the coordinator last resumed after a delay of its own. No worker is suspected for that delay."""
         self.liveness, self.evictions = LivenessTable(), EvictionLog(emit)
+        self.sightings, self.attention = SightingTable(deadline), Attention(deadline)
         self.suspected = self.liveness.workers(Liveness.SUSPECTED)
         self.live: dict[str, Report] = {}
         """The latest report of each active or suspected worker."""
@@ -103,28 +106,29 @@ class Membership:
         self.turned_away: dict[str, str] = {}
         """Hosts that must exit, with the message for each. None of their workers is heard again."""
         self.awaited: dict[str, float] = {}
-        """A previous coordinator's workers that have not reported yet, each with the time at which it fell silent."""
+        """A previous coordinator's workers that have not reported yet, each with `elapsed` when the wait began."""
         self.world_size = 0
         """The most workers that the run is known to have had. It never falls, since workers would learn that late."""
         self._deadline = deadline
-        self._woke_at, self._pause_seconds = -math.inf, 0.0
+        self._living: dict[str, tuple[Set[str], float]] = {}
+        """By host: the workers whose processes it last said were alive, and when."""
         self._records: dict[str, _Record] = {}
         self._false_alarms: list[tuple[float, str]] = []
         """When a suspected worker came back, and its id."""
         self._lost_at: dict[str, float] = {}
         """When each worker was evicted for silence. It is kept for a deadline, or until the eviction is reported."""
         self._missed_since: dict[str, float] = {}
-        """Since when a responsive peer has missed each of the awaited workers."""
-        self.came_back_at: dict[str, float] = {}
-        """The previous coordinator's `back_since`."""
+        """Since when, by `elapsed`, a responsive peer has missed each of the awaited workers."""
+        self.watched_at = -math.inf
+        """The latest sighting in any table that a host has brought."""
         self._cuts: dict[tuple[str, str], float] = {}
         """For each pair of workers of which one cannot hear the other, when that was first reported."""
         self._aging: set[tuple[str, str]] = set()
         """The cuts whose ends were both on time at the last check."""
         self._restarts: Counter[tuple[str, str]] = Counter()
         """For each complaint that still stands, how often a stall has restarted it."""
-        self.cut_since: float | None = None
-        """When the oldest cut between two responsive workers began."""
+        self._inherited_charges: dict[str, Charge] = {}
+        self._cut_charges: dict[str, Charge] = {}
         self.recalled: set[str] = set()
         """The evicted workers whose state a quiesce waits for. They return despite a backoff or a cut."""
         self.recalls = Counter[str]()
@@ -133,6 +137,11 @@ class Membership:
     @property
     def is_large_run(self) -> bool:
         return timeout_scale(self.world_size) > 1
+
+    @property
+    def elapsed(self) -> float:
+        """Seconds since the election, pauses included. Stamps and sightings go by this clock."""
+        return self.now + self.skipped
 
     # Transitions.
 
@@ -143,11 +152,13 @@ class Membership:
             return False
         record = self._records.get(worker)
         if record is None:
-            record = self._records[worker] = _Record(report, self.now)
-            if self.now - self.awaited.get(worker, -math.inf) > _GAP_IN_FAILOVER * self._deadline:
+            record = self._records[worker] = _Record(report, self.now, self.elapsed)
+            seen = self.sightings.present.get(worker)
+            gap = max(self.watched_at - seen.time, report.coordinator_silence) if seen else math.inf
+            if gap > _GAP_IN_FAILOVER * self._deadline:
                 record.in_touch_since = self.now
-            elif max(report.peer_silences.values(), default=0.0) > self._deadline:
-                # So old a cut would have been ended. The peer may have been frozen with the last coordinator.
+            elif max(report.peer_silences.values(), default=0.0) > _RECENT * self._deadline:
+                # A peer's stall may have just ended, so this worker gets a moment to hear it again.
                 record.in_touch_since = self.now - (SILENCE - _COMPLAINTS) * self._deadline
         elif report.serial <= record.report.serial:
             return False
@@ -158,20 +169,23 @@ class Membership:
         sent_by = min(self.now - stale, self._latest_sending(record, report))
         if record.eviction or self.now - record.heard_at > _GAP * self._deadline:
             record.in_touch_since = self.now
+        if self.elapsed - record.arrived_at > _GAP * self._deadline:
+            record.back_at, record.seen_before = self.elapsed, record.seen_at
         record.missed_since = {peer: self.now - silence for peer, silence in report.peer_silences.items()}
         for peer in () if self.is_large_run else record.missed_since.keys() & self.awaited.keys():
-            self._missed_since.setdefault(peer, max(record.missed_since[peer], record.in_touch_since))
+            self._missed_since.setdefault(peer, self._cut_began(worker, peer, record.in_touch_since) + self.skipped)
         record.report, record.heard_at, record.relay_died_at = report, max(record.heard_at, sent_by), math.inf
-        record.skipped, record.waited = self.skipped, self._waited(report)
+        record.arrived_at = self.elapsed
         if worker not in self.live:
             if record.eviction and not self._may_return(record, needed):
                 return False
             if worker in self.recalled:
                 self.recalled.remove(worker)
                 self.recalls[worker] += 1
-            record.eviction, record.must_reach, record.is_dead = None, frozenset(), None
+            record.eviction, record.must_reach = None, frozenset()
             for missing in (self.awaited, self._lost_at, self.evictions.withheld):
                 missing.pop(worker, None)
+            record.seen_at = record.seen_before = self.elapsed
             self.liveness.move(worker, Liveness.ACTIVE, self.now)
         elif worker in self.suspected and not stale:
             self.liveness.move(worker, Liveness.ACTIVE, self.now)
@@ -181,7 +195,48 @@ class Membership:
         self.world_size = max(self.world_size, len(self.live))
         if report.leaving:
             self.leaving.add(worker)
+        self._note_sighting(worker, record)
         return True
+
+    def _note_sighting(self, worker: str, record: _Record) -> None:
+        stamped_at = self.elapsed - self._age(record.report)
+        is_deaf = record.report.coordinator_silence > self._reply_interval() + _LATE * self._deadline
+        if record.report.stamp is None:
+            record.seen_at = max(record.seen_at, record.heard_at + self.skipped)
+        elif stamped_at < record.back_at and is_deaf:
+            record.seen_at = record.seen_before  # It has woken into a one-way cut, which starts no new deadline.
+        else:
+            record.seen_at = max(record.seen_at, min(self.elapsed, stamped_at + _STAMP_AGE * self._deadline))
+        if record.report.leaving:
+            self.sightings.remove(worker, self.elapsed)  # Nobody else must report it once it has gone.
+        elif worker in self.sightings.present:
+            self.sightings.see(worker, record.seen_at)
+        elif not record.report.hung_call and not self.is_long_unseen(worker):
+            self.sightings.admit(worker, record.seen_at)
+
+    def hear_host(self, pulse: Pulse) -> None:
+        self._living[pulse.host] = pulse.silences.keys(), self.now
+
+    def merge(self, copy: Sightings, made_at: float) -> list[Evicted]:
+        """Takes a host's table. Returns the evictions by watchers or other coordinators that are news."""
+        table = self.sightings
+        news = table.merge(copy, made_at, self.elapsed)
+        seen = (made_at + entry.time - copy.time for entry in copy.workers.values() if not entry.is_gone)
+        self.watched_at = max(self.watched_at, *seen, -math.inf)
+        for event in news:
+            if event.worker in table.gone:
+                self.evictions.note_reported(event.worker, event.reason)
+        for worker in self.evictions.withheld.keys() & table.gone.keys():
+            del self.evictions.withheld[worker]
+        self.stop_waiting_for(self.awaited.keys() & table.gone.keys())
+        self.wait_for(table.present.keys() - self.live.keys())
+        for worker in sorted(copy.charges.keys() & self.awaited.keys()):
+            since, reason = copy.charges[worker]
+            charge = Charge(since + made_at - copy.time, reason)
+            # A host that has long been away may have missed that the charge was withdrawn.
+            if self.elapsed - charge.since < self._deadline:
+                table.charges[worker] = self._inherited_charges[worker] = max(charge, table.charges.get(worker, charge))
+        return news
 
     def suspect(self, worker: str) -> None:
         if worker not in self.suspected:
@@ -193,58 +248,57 @@ class Membership:
         record.eviction, record.evicted_at = eviction, [*(t for t in record.evicted_at if t > forgiven), self.now]
         record.must_reach = frozenset(a if b == worker else b for a, b in self._cuts if worker in (a, b))
         self._cuts = {pair: since for pair, since in self._cuts.items() if worker not in pair}
-        if eviction.reason in SILENCES:
-            self._lost_at[worker] = self.now
+        self._note_loss(worker, eviction)
         del self.live[worker]
         self.leaving.discard(worker)
 
-    def closed_unexplained(self) -> dict[str, str]:
-        """The addresses of the recalled workers that may have died. Each is returned once."""
-        closed = {w: self._records[w] for w in sorted(self.recalled) if self.evicted_for(w, Reason.CLOSED)}
-        addresses = {worker: r.report.peer.address for worker, r in closed.items() if r.is_dead is None}
-        for worker in addresses:
-            closed[worker].is_dead = False
-        return addresses
-
-    def found_dead(self, worker: str) -> None:
-        if self.evicted_for(worker, Reason.CLOSED):
-            self._records[worker].is_dead = True
-
-    def wait_for(self, silent_since: Mapping[str, float]) -> None:
-        """Awaits those of a previous coordinator's workers that are not accounted for, in place of any others."""
-        self.stop_waiting_for(list(self.awaited))
-        for worker in sorted(silent_since.keys() - self.departed - self.evictions.announced):
-            if self.liveness.of(worker) is Liveness.UNKNOWN:
+    def wait_for(self, workers: Iterable[str], seen_at: float = 0.0) -> None:
+        """Awaits those of another coordinator's workers that are not accounted for."""
+        table = self.sightings
+        for worker in sorted(set(workers) - self.departed - table.gone.keys() - self.evictions.withheld.keys()):
+            if self.liveness.of(worker) in (Liveness.UNKNOWN, Liveness.GIVEN_UP):
                 self.liveness.move(worker, Liveness.AWAITED, self.now)
-                self.awaited[worker] = silent_since[worker]
+                self.awaited[worker] = self.elapsed
+                if worker not in table.present:
+                    table.admit(worker, seen_at)
 
     def stop_waiting_for(self, workers: Iterable[str]) -> None:
         for worker in workers:
             if self.awaited.pop(worker, None) is not None:
                 self.liveness.move(worker, Liveness.UNKNOWN, self.now)
+                self.sightings.remove(worker, self.elapsed)
 
     def give_up(self, awaited: Iterable[str], eviction: Eviction) -> None:
         for worker in sorted(awaited):
             self.evictions.announce(worker, eviction)
             self.liveness.move(worker, Liveness.GIVEN_UP, self.now)
             del self.awaited[worker]
-            if eviction.reason in SILENCES:
-                self._lost_at[worker] = self.now
+            self._note_loss(worker, eviction)
+
+    def _note_loss(self, worker: str, eviction: Eviction) -> None:
+        if eviction.reason in SILENCES:
+            self._lost_at[worker] = self.now
+        if worker not in self.evictions.withheld:  # Otherwise the watchers may yet report it.
+            self.sightings.remove(worker, self.elapsed)
 
     def have_left(self, workers: Collection[str]) -> None:
         self.departed.update(workers)
         self.stop_waiting_for(workers)
 
     def laid_out(self, workers: Sequence[str], previous: Sequence[str]) -> None:
+        # Another process has evicted these, and they have not been back since.
+        condemned = (self.evictions.announced & self.live.keys() & self.sightings.gone.keys()) - self.leaving
         self.evictions.laid_out(workers, previous)
+        self.evictions.announced |= condemned
         self.departed.clear()
 
     # Failure detection.
 
     def was_paused(self, seconds: float) -> None:
-        """Notes that the coordinator has just not run for so long."""
-        if seconds > _HEARTBEAT * self._deadline:
-            self._woke_at, self._pause_seconds = self.now, seconds
+        """The coordinator has not run for so long. Workers that were paused with it must not count as cut off."""
+        if seconds > _GAP_IN_FAILOVER * self._deadline:
+            for record in self._records.values():
+                record.in_touch_since = self.now
 
     def lags(self, worker: str) -> None:
         """Notes that the worker's latest report shows that it has not taken its command."""
@@ -283,20 +337,23 @@ class Membership:
         """
         withheld, recent = self.evictions.withheld, self.now - self._deadline
         self._lost_at = {worker: time for worker, time in self._lost_at.items() if time > recent or worker in withheld}
+        self._living = {host: said for host, said in self._living.items() if said[1] > recent}
         found, replies, usual = {}, self._reply_interval(), _HEARTBEAT * self._deadline
+        may_judge = self.attention.may_judge(self.elapsed)
         for worker, record in list(self._records.items()):
             # In a large run heartbeats are further apart, so a cut may be older than it looks. That counts as silence.
             older = max(min(record.report.coordinator_silence, replies) - usual, 0)
-            paused = self._silence_in_pauses(record)
-            silence = (self.now - unread - record.heard_at + paused + older) / self._deadline
+            silence = (self.now - unread - record.heard_at + older) / self._deadline
+            unseen = self.elapsed - unread - record.seen_at if may_judge else 0.0
             if record.eviction:
                 if silence > _EVICTION_MEMORY:
                     self.liveness.move(worker, Liveness.UNKNOWN, self.now)
                     del self._records[worker]
             elif silence > SILENCE:
-                found[worker] = Eviction(Reason.SILENT, self.now - record.heard_at + paused)
-            elif (age := self._age(record.report)) - unread > _STALE * self._deadline:
-                found[worker] = Eviction(Reason.STALE, age)
+                found[worker] = Eviction(Reason.SILENT, self.now - record.heard_at)
+            elif unseen > UNSEEN * self._deadline:
+                has_reported = record.arrived_at - record.seen_at > _GAP * self._deadline
+                found[worker] = Eviction(Reason.STALE if has_reported else Reason.SILENT, unseen)
             elif record.report.hung_call:
                 found[worker] = Eviction(Reason.STUCK, record.report.hung_call)
             elif record.heard_at - record.lagging_since > _DEAF * self._deadline - (replies - usual):
@@ -304,6 +361,19 @@ class Membership:
             elif self.now - unread - self._deaf_since(record) > SILENCE * self._deadline:
                 found[worker] = Eviction(Reason.DEAF)  # It has fallen silent since, which starts no new deadline.
         return found
+
+    def review_charges(self) -> None:
+        """Notes in the table which evictions are coming that the watchers could not foresee by themselves."""
+        table = self.sightings
+        charges = {worker: charge for worker, charge in table.charges.items() if worker in self.awaited}
+        for worker in self.live:
+            record = self._records[worker]
+            if record.heard_at - record.lagging_since > _GAP * self._deadline:
+                charges[worker] = Charge(record.lagging_since + self.skipped, Reason.DEAF.value)
+        table.charges = {w: charge for w, charge in (charges | self._cut_charges).items() if w in table.present}
+        if self.now > self._deadline:
+            self._inherited_charges.clear()
+        table.forget_old(self.elapsed)
 
     @property
     def cuts(self) -> Collection[tuple[str, str]]:
@@ -320,20 +390,24 @@ class Membership:
         aging = {pair: since for pair, since in self._cuts.items() if not any(map(self._is_late, pair))}
         self._cuts = {pair: aging.get(pair, self.now) for pair in sorted(pairs)}
         stutterers, lasting = self._note_restarts(), self._lasting_cuts(workers)
-        if not lasting:
-            self.cut_since = None
-        elif self.cut_since is None or min(lasting.values()) > self.cut_since + _LISTED * self._deadline:
-            self.cut_since = min(lasting.values())  # It is kept steady, since each change is sent to all hosts.
+        ends = self._ends_to_evict(set(lasting), stutterers, rank)
+        began = {worker: min(since for pair, since in lasting.items() if worker in pair) for worker in ends}
+        self._cut_charges = {w: Charge(began[w] + self.skipped, eviction.describe()) for w, eviction in ends.items()}
         if any(self.now - since > SILENCE * self._deadline for since in lasting.values()):
             self._cuts = dict.fromkeys(sorted(lasting), self.now) | self._cuts
         elif not stutterers and all(self.now - since < _COMPLAINTS * self._deadline for since in self._cuts.values()):
             return {}
-        found, pairs = {}, set(self._cuts)
+        return self._ends_to_evict(set(self._cuts), stutterers, rank)
+
+    def _ends_to_evict(
+        self, pairs: set[tuple[str, str]], stutterers: set[str], rank: Callable[[str], Any]
+    ) -> dict[str, Eviction]:
+        found, reported = {}, self.evictions.announced
         while pairs:
             counts = Counter(worker for pair in pairs for worker in pair)
             counts.update(w for w in list(counts) for peer in self.live[w].peer_silences if peer in self.awaited)
             spare = {worker for worker in stutterers if rank(worker)[-1] > 1}  # Each has a replica.
-            worst = max(counts, key=lambda worker: (counts[worker], worker in spare, rank(worker), worker))
+            worst = max(counts, key=lambda w: (counts[w], w in reported, w in spare, rank(w), w))
             others = sorted(a if b == worst else b for a, b in pairs if worst in (a, b))
             found[worst] = Eviction(Reason.CUT_OFF, ", ".join(others[:3]))
             pairs = {pair for pair in pairs if worst not in pair}
@@ -353,24 +427,25 @@ class Membership:
         """Since when each pair has been cut off while both reported, whatever layouts and coordinators came between."""
         if not any(self._records[worker].missed_since for worker in workers):
             return {}
-        recent = self.now - self._reply_interval() - _LISTED * self._deadline
+        recent = self.now - self._reply_interval() - _LATE * self._deadline
         heard = {w: record for w in workers if (record := self._records[w]).heard_at > recent}
         cuts: dict[tuple[str, str], float] = {}
         for worker, record in heard.items():
             for peer in record.missed_since.keys() & heard.keys():
-                since = max(record.missed_since[peer], self._in_touch_since(worker), self._in_touch_since(peer))
+                since = self._cut_began(worker, peer, max(record.in_touch_since, heard[peer].in_touch_since))
                 if self.now - since > _RECENT * self._deadline:
                     pair = min(worker, peer), max(worker, peer)
                     cuts[pair] = min(since, cuts.get(pair, math.inf))
         return cuts
 
-    def _is_late(self, worker: str) -> bool:
-        return (
-            self.now - self.last_heard(worker) > heartbeat(self._deadline, self.world_size) + _LISTED * self._deadline
-        )
+    def _cut_began(self, worker: str, peer: str, in_touch_since: float) -> float:
+        """A cut counts only while both ends are in touch with a coordinator. An earlier one's charge shows that."""
+        if charge := self._inherited_charges.get(worker) or self._inherited_charges.get(peer):
+            in_touch_since = min(in_touch_since, charge.since - self.skipped)
+        return max(self._records[worker].missed_since[peer], in_touch_since)
 
-    def _in_touch_since(self, worker: str) -> float:
-        return max(self._records[worker].in_touch_since, self.came_back_at.get(worker, -math.inf))
+    def _is_late(self, worker: str) -> bool:
+        return self.now - self.last_heard(worker) > heartbeat(self._deadline, self.world_size) + _LATE * self._deadline
 
     def eviction_is_near(self) -> bool:
         long_ago = self.now - (SILENCE - _COMPLAINTS) * self._deadline
@@ -383,38 +458,23 @@ class Membership:
         others = self.live.keys() - members - self.suspected
         return others - self.unresponsive(others)
 
-    def silences(self) -> dict[str, float]:
-        """The silent workers that have not been reported as evicted, each with the time at which it fell silent.
-
-        This coordinator's pauses count here, since a successor will find out for itself whether the worker is back.
-        """
-        late = self.now - heartbeat(self._deadline, self.world_size) - _LISTED * self._deadline
-        records = ((worker, self._records[worker]) for worker in self.live if worker not in self.leaving)
-        live = {
-            worker: min(r.heard_at - r.waited, self._deaf_since(r)) - (self.skipped - r.skipped)
-            for worker, r in records
-            if r.heard_at < late
-        }
-        return live | self.awaited | {w: self._lost_at[w] - SILENCE * self._deadline for w in self.evictions.withheld}
-
-    def back_since(self) -> dict[str, float]:
-        """When workers came back whose links have been silent since before. A successor must not take that for cuts."""
-        links = ((w, *missed) for w in self.live for missed in self._records[w].missed_since.items())
-        ends = ((end, since) for worker, peer, since in links if peer in self.live for end in (worker, peer))
-        return {end: back for end, since in ends if (back := self._in_touch_since(end)) > since}
-
     def head_count(self, seconds: float) -> tuple[int, int]:
         """How many workers were heard in the last `seconds`, and how many are missing or were just evicted for that."""
         present = sum(self.now - self._records[worker].heard_at < seconds for worker in self.live)
         return present, len(self.live) - present + len(self.awaited) + len(self._lost_at)
 
-    def awaited_since(self) -> dict[str, float]:
-        """Like `awaited`. But one may be cut off from this coordinator's host, and have been so before the election."""
-        return {worker: min(since, self._missed_since.get(worker, since)) for worker, since in self.awaited.items()}
+    def deadline_began(self, awaited: str) -> float:
+        """By `elapsed`. The worker may have been cut off from this coordinator's host before the election."""
+        return min(self.sightings.deadline_began(awaited), self._missed_since.get(awaited, math.inf))
 
-    def is_long_missed(self, awaited: str) -> bool:
-        """Whether a peer has missed this worker for longer than a call may hold the GIL."""
-        return self.now - self._missed_since.get(awaited, math.inf) > (SILENCE - _COMPLAINTS) * self._deadline
+    def is_long_unseen(self, worker: str) -> bool:
+        """By this coordinator itself."""
+        return worker in self._records and self.elapsed - self._records[worker].seen_at > _GAP * self._deadline
+
+    def is_dead(self, worker: str) -> bool:
+        """Whether its host has said so. A closed connection proves nothing, since a firewall can close one too."""
+        living = self._living.get(host_of(worker))
+        return living is not None and worker not in living[0]
 
     def last_heard(self, worker: str) -> float:
         return record.heard_at if (record := self._records.get(worker)) else -math.inf
@@ -427,7 +487,7 @@ class Membership:
 
     def is_returning(self, worker: str) -> bool:
         """Whether a worker that was evicted as silent is in touch again, though not yet readmitted."""
-        if not self.evicted_for(worker, Reason.SILENT) or (record := self._records[worker]).report.hung_call:
+        if not self.evicted_for(worker, *SILENCES) or (record := self._records[worker]).report.hung_call:
             return False
         return max(self.now - record.heard_at, record.report.coordinator_silence) < _RECENT * self._deadline
 
@@ -441,7 +501,7 @@ class Membership:
         """The evicted workers that could be back at once, since their connections may only have been reset."""
         recent, evicted = self.now - _RECENT * self._deadline, self.liveness.workers(Liveness.EVICTED)
         records = {w: self._records[w] for w in evicted if self.recalls[w] < _RECALLS}
-        closed = {w: r for w, r in records.items() if self.evicted_for(w, Reason.CLOSED) and not r.is_dead}
+        closed = {w: r for w, r in records.items() if self.evicted_for(w, Reason.CLOSED) and not self.is_dead(w)}
         return {worker: record.report for worker, record in closed.items() if record.evicted_at[-1] > recent}
 
     def to_probe(self, worker: str) -> dict[str, str]:
@@ -462,7 +522,10 @@ class Membership:
 
     def losing_touch(self) -> bool:
         """Whether most live workers are `out_of_touch`."""
-        return 2 * sum(self.out_of_touch([worker]) for worker in self.live) > len(self.live)
+        return 2 * self.count_in_touch() < len(self.live)
+
+    def count_in_touch(self) -> int:
+        return sum(not self.out_of_touch([worker]) for worker in self.live)
 
     def out_of_touch(self, workers: Iterable[str]) -> bool:
         """Whether any of `workers` has lacked contact for so long that its host may have found another coordinator."""
@@ -476,28 +539,9 @@ class Membership:
         record = self._records[worker]
         return self.now - record.heard_at + record.report.coordinator_silence <= _JUST_NOW * self._deadline
 
-    def vouched_for(self) -> set[str]:
-        """The workers that more peers hear than miss. A vote is needed because a starved peer notices silence late."""
-        voters = [r for w, r in self.live.items() if self.now - self._records[w].heard_at < _RECENT * self._deadline]
-        live_peers = Counter(peer for report in voters for peer in report.live_peers)
-        return set(live_peers - Counter(peer for report in voters for peer in report.unreachable))
-
     def _deaf_since(self, record: _Record) -> float:
         """Infinite unless it has kept reporting without its command. One report may just have crossed that command."""
-        return record.lagging_since if record.heard_at - record.lagging_since > _LISTED * self._deadline else math.inf
-
-    def _waited(self, report: Report) -> float:
-        """A worker heard nothing in the coordinator's pause, so its silence tells how far into that it reported."""
-        has_heard_since = report.stamp and report.stamp.time >= self._woke_at
-        if has_heard_since or self.now - self._woke_at > _BACKLOG * self._deadline:
-            return 0.0
-        return min(max(self._pause_seconds - report.coordinator_silence, 0.0), _MAX_WAITED * self._deadline)
-
-    def _silence_in_pauses(self, record: _Record) -> float:
-        """Seconds that the clock has left out, and that count. Few may, since the worker may have been paused too."""
-        has_read_backlog = self.now - self.resumed_at > _BACKLOG * self._deadline and not self.is_large_run
-        skipped = self.skipped - record.skipped if has_read_backlog else 0.0
-        return min(record.waited + skipped, _MAX_WAITED * self._deadline)
+        return record.lagging_since if record.heard_at - record.lagging_since > _LATE * self._deadline else math.inf
 
     def _latest_sending(self, record: _Record, report: Report) -> float:
         """A new worker has no stamp that would expose a delayed report. Its own clock dates that from the last one."""
@@ -507,12 +551,7 @@ class Membership:
 
     def _age(self, report: Report) -> float:
         """Upper bound on this report's age, in seconds."""
-        if not report.stamp:
-            return 0.0
-        # The last pause counts too, for a worker that ran through it and has heard nothing for much longer.
-        ran = report.coordinator_silence > self._pause_seconds + _RECENT * self._deadline
-        paused = min(self._pause_seconds, _RECENT * self._deadline) - _HEARTBEAT * self._deadline
-        return self.now - report.stamp.time + (paused if ran and report.stamp.time < self._woke_at else 0.0)
+        return self.elapsed - report.stamp.time if report.stamp else 0.0
 
     def _reply_interval(self) -> float:
         """The longest that a healthy worker goes without hearing from the coordinator, in seconds."""

@@ -23,10 +23,9 @@ from unbroken.checkpoint.store.timeouts import request_seconds
 from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.etcd import Etcd
-from unbroken.comm.knocking import Knock, knock
 from unbroken.comm.listener import Listener
 from unbroken.comm.sockets import Keys, Network, Socket, encode
-from unbroken.comm.system import REAL_SYSTEM, Inbox
+from unbroken.comm.system import Inbox
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.dispatcher import CHECK_SECONDS, Dispatcher
@@ -36,7 +35,6 @@ from unbroken.coordinator.effects import (
     CommitCheckpoint,
     Emit,
     FindCheckpoint,
-    FindDead,
     FindRival,
     MakeRoom,
     MarkInDoubt,
@@ -66,8 +64,6 @@ _BATCH = 256
 _LINGER_SECONDS = 0.3
 """How long the coordinator stays after its host begins to stop, in case all hosts do and a checkpoint is needed."""
 _LAST_LENDERS = 3  # So many hosts may be asked in turn to record the end of a run that borrows its store.
-_KNOCK_SECONDS, _KNOCK_PAUSES = 0.1, (0.0, 0.01, 0.05, 0.2)
-"""A worker that accepts no connection so soon counts as dead. One that is dying may still accept the first."""
 
 
 def stand(candidacy: Candidacy, agent: socket.socket) -> None:
@@ -87,8 +83,7 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
         return
     election = Election(Etcd(settings.etcd, timeout=max(1.0, settings.deadline / 5)), credentials.run, keys)
     claim = candidacy.claim(generation, address)
-    hasty = Election(Etcd(settings.etcd, timeout=settings.deadline / 50), credentials.run, keys)
-    lease = Lease(election, claim, settings.deadline, hasty)
+    lease = Lease(election, claim, settings.deadline)
     if lease.win(candidacy.revision, candidacy.challenged):
         agent.send(encode(Claim(generation, address)))
         if timings.timeout_scale(candidacy.hosts) > 1:  # A large run slows etcd and the store, and that time counts.
@@ -194,7 +189,7 @@ class _Server:
             self._resumed_at, last = now if now - last > _FREEZE * deadline else self._resumed_at, now
             if now - self._resumed_at > deadline:
                 self._lease.lapsed = False
-            coordinator.self_check.hear_lease(self._lease.confirmations, self._lease.confirmed, self._lease.replaceable)
+            coordinator.mandate.hear_lease(self._lease.confirmations, self._lease.confirmed, self._lease.replaceable)
             coordinator.tick(now, time.time(), busy.since_last())
             if self._agent.fileno() in ready:
                 poller.unregister(self._agent.fileno())
@@ -211,8 +206,8 @@ class _Server:
             self._carry_out(now)
             if now >= lease_due:
                 lease_due = now + _LEASE_UPDATE * deadline
-                self._lease.weak, self._lease.yielding = coordinator.weak, coordinator.yielding
-                self._lease.hosts, self._lease.hurried = self._subscribers.size, coordinator.hurried
+                self._lease.weak, self._lease.yields_to = coordinator.weak, coordinator.mandate.yields_to()
+                self._lease.hosts = self._subscribers.size
             if taken < _BATCH and (timeout_scale := timings.timeout_scale(coordinator.membership.world_size)) > 1:
                 time.sleep(_NAP_SECONDS * timeout_scale)
         if not self._resigned:
@@ -283,8 +278,6 @@ class _Server:
                     self._storage.submit(effect)
                 case FindRival():
                     self._storage.find_rival(effect)
-                case FindDead():
-                    REAL_SYSTEM.start("knock", partial(self._find_dead, effect))
                 case CleanUp():
                     self._storage.clean_up(effect)
                 case MakeRoom():
@@ -297,14 +290,6 @@ class _Server:
         self._dispatcher.flush(now, at_once=self._resigned or self._leave_at is not None)
         if self._lease.replaceable and not self._coordinator.stop.closing:
             self._store.lender, self._is_borrowing = "", False  # A host that has the store is the better coordinator.
-
-    def _find_dead(self, request: FindDead) -> None:
-        """Runs on a thread of its own."""
-        for pause in _KNOCK_PAUSES:
-            time.sleep(pause)
-            if knock(request.address, _KNOCK_SECONDS) is not Knock.ACCEPTED:
-                return self._inbox.post(partial(self._coordinator.found_dead, request.worker))
-        return None
 
     def _take_reply(self, reply: m.StoreReply) -> None:
         self._store.take(reply)

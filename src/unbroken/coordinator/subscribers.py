@@ -7,7 +7,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from unbroken.comm.messages import EventBatch, HostHeartbeat, Roster, SequenceNumber
+from unbroken.comm.messages import EventBatch, HostHeartbeat, SequenceNumber, Watch
 from unbroken.comm.timings import timeout_scale
 from unbroken.coordinator.relays import Relays
 from unbroken.events import Event, Stepped
@@ -38,8 +38,9 @@ class Subscribers:
         self._backlog: deque[Event] = deque(maxlen=_BACKLOG)
         self._count = 0
         self._unsent: list[Event] = []
-        self._due = self._time = 0.0
-        self._roster = self._sent_roster = Roster()
+        self._due = 0.0
+        self.time = 0.0
+        """For `EventBatch.time`."""
         self._hosts: dict[str, _Host] = {}
         self._expected = size if relays.table.relays else 0
         """Hosts that have yet to find this coordinator. If it exited, each would elect another to learn of the end."""
@@ -51,23 +52,28 @@ class Subscribers:
     def publish(self, event: Event) -> None:
         self._unsent.append(replace(event, examples=None) if isinstance(event, Stepped) else event)
 
-    def take_roster(self, roster: Roster, time: float) -> None:
-        """`time` is by the coordinator's clock."""
-        self._roster, self._time = roster, time
-
-    def flush(self, now: float, at_once: bool = False) -> None:
-        roster = None if self._roster is self._sent_roster else self._roster
-        if not (self._unsent or roster) or (now < self._due and not at_once):
+    def flush(self, now: float, at_once: bool = False, news: Callable[[], Watch | None] = lambda: None) -> None:
+        """Hosts get `news` together with the events, so that none shows an eviction that its table lacks."""
+        if now < self._due and not at_once:
             return
-        after, self._sent_roster = SequenceNumber(self._generation, self._count), self._roster
-        batch = EventBatch(after, tuple(self._unsent), hosts=self.size, roster=roster, time=self._time)
+        if not ((watch := news()) or self._unsent):
+            return
+        batch = EventBatch(SequenceNumber(self._generation, self._count), tuple(self._unsent), hosts=self.size)
+        batch = replace(batch, time=self.time)
+        with_news = replace(batch, watch=watch)
         self._backlog += self._unsent
         self._count += len(self._unsent)
         self._unsent, self._due = [], now + _BATCH_SECONDS * (timeout_scale(self.size) - 1)
         for host in self._hosts.values():
-            self._send(host.route, batch)
+            if host.heartbeat.watcher_address:
+                self._send(host.route, with_news)
+        for host in self._hosts.values():  # In a loop of their own, so that each batch is encoded once.
+            if batch.events and not host.heartbeat.watcher_address:
+                self._send(host.route, batch)
 
-    def hear(self, route: bytes, heartbeat: HostHeartbeat, now: float, present: tuple[Event, ...]) -> None:
+    def hear(
+        self, route: bytes, heartbeat: HostHeartbeat, now: float, present: tuple[Event, ...], watch: Watch | None = None
+    ) -> None:
         """Answers a heartbeat with the events that the host has missed. A new host gets the `present` events."""
         known = self._hosts.get(heartbeat.host)
         self.workers += heartbeat.workers - (known.heartbeat.workers if known else 0)
@@ -76,9 +82,8 @@ class Subscribers:
         self._hosts[heartbeat.host] = _Host(route, now, heartbeat, old)
         self.size = max(self.size, len(self._hosts))
         missed: tuple[Event, ...]
-        roster: Roster | None = self._roster
         if known and known.route == route:  # Any events that it has not seen are on their way.
-            start, missed, roster = self._count, (), None
+            start, missed = self._count, ()
         elif heartbeat.seen.generation == 0:
             missed = tuple(event for event in present if event not in self._unsent)
             start = self._count - len(missed)
@@ -89,7 +94,9 @@ class Subscribers:
         table = self._relays.table if heartbeat.ways != self._relays.table.edition else None
         start_relay = heartbeat.relay == "" and heartbeat.host in self._relays.appointed
         after = SequenceNumber(self._generation, start)
-        self._send(route, EventBatch(after, missed, True, self.size, table, start_relay, roster, now))
+        self._send(
+            route, EventBatch(after, missed, True, self.size, table, start_relay, watch, self.time, heartbeat.sent)
+        )
 
     def review_relays(self, now: float) -> None:
         self._relays.review({name: (host.heartbeat, host.heard_at) for name, host in self._hosts.items()}, now)

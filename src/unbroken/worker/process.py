@@ -226,9 +226,8 @@ class _NetworkThread:
                 heartbeat_due = _next_multiple(timings.heartbeat(self._deadline, self._world_size()), now)
                 has_news = True
             if coordinator.connection and (has_news or coordinator.report_requested or health != reported):
-                live_peers = transport.live_peers() if self._protocol.reports_live_peers else ()
                 silence = now - coordinator.last_heard
-                coordinator.send(self._protocol.report(*health[:3], silence, live_peers, transport.silences()))
+                coordinator.send(self._protocol.report(*health[:3], silence, transport.silences()))
             reported = health
 
     def _handle_local_events(self, ready: dict[object, int]) -> bool:

@@ -8,7 +8,6 @@ abandoned when their generation ends.
 from dataclasses import dataclass, field
 
 from unbroken.comm import messages as m
-from unbroken.comm import timings
 from unbroken.events import Stepped
 from unbroken.plan.layout import Layout, Quotas
 
@@ -197,19 +196,12 @@ class WorkerProtocol:
         if self._writing is None or writing.seq >= self._writing.seq:
             self._writing = writing
 
-    @property
-    def reports_live_peers(self) -> bool:
-        """Whether reports should list the peers that respond. The new coordinator of a large run needs that."""
-        is_new = m.coordinator_of(self.seq.generation) != self._layout_known_to
-        return is_new and timings.timeout_scale(m.size_of(self.layout)) > 1
-
     def report(
         self,
         unreachable: tuple[str, ...] = (),
         reached: tuple[str, ...] = (),
         hung_call: str = "",
         coordinator_silence: float = 0.0,
-        live_peers: tuple[str, ...] = (),
         peer_silences: dict[str, float] | None = None,
     ) -> m.Report:
         """The worker's whole state, for the coordinator. `Report` describes the arguments."""
@@ -227,7 +219,6 @@ class WorkerProtocol:
             hung_call,
             self.leaving,
             coordinator_silence,
-            live_peers,
             slow_call=self.slow_call,
             finding=self.finding,
             peer_silences=peer_silences or {},

@@ -62,7 +62,12 @@ class CallWatchdog:
     @property
     def has_started(self) -> bool:
         """Whether the worker has loaded the job, and its network thread runs."""
-        return bool(_TICK.unpack_from(self._page)[0])
+        return bool(self.ticks)
+
+    @property
+    def ticks(self) -> int:
+        """Stands still while the worker's network thread does."""
+        return int(_TICK.unpack_from(self._page)[0])
 
     @property
     def polls(self) -> int:

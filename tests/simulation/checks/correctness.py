@@ -22,6 +22,7 @@ from unbroken.errors import Damaged
 
 if TYPE_CHECKING:
     from tests.simulation.coordinator import Leader
+    from tests.simulation.host import Host
     from tests.simulation.run import Run
 
 _REASONS = (
@@ -108,8 +109,6 @@ class Checks:
     def effect(self, leader: "Leader", effect: Effect) -> None:
         if isinstance(effect, Emit):
             self._event(leader, effect.event)
-            if isinstance(effect.event, events.Evicted) and leader.home.timeline == self.timelines.current:
-                self.promise.evicted(leader, effect.event)
         elif isinstance(effect, CleanUp):
             self.capacity.asked(leader, effect.seq)
         elif isinstance(effect, Send) and isinstance(command := effect.message, m.Quiesce | m.Work):
@@ -119,6 +118,18 @@ class Checks:
             self._paths["restore with more readers"] += leader.machine.recovery.restore.readers > 1
             self._assigned(effect.message)
             self.timelines.assigned(effect.message)
+
+    def evicted(self, judge: "Leader | Host", event: events.Evicted) -> None:
+        self._paths[f"evicted: {_classify(event.reason, _REASONS)}"] += 1
+        on_bad_host = self._run.workers[event.worker].host == self._run.errors.bad_host
+        if has_reason(event, Reason.ERRORS) and not on_bad_host:
+            raise Violation("healthy", f"{event.worker} was evicted for errors that were only transient")
+        self.unreported.evicted(judge, event.worker)
+        self.unreported.keys[event.worker].add(event.key)
+        if self._run.faults.spared_workers():
+            raise Violation("healthy", f"{event.worker} was evicted, but no fault has touched a worker")
+        if getattr(judge, "home", judge).timeline == self.timelines.current:
+            self.promise.evicted(judge, event)
 
     def _assigned(self, command: m.Assign) -> None:
         generation, layout, paths = command.seq.generation, command.layout, self._paths
@@ -169,14 +180,11 @@ class Checks:
             case events.Restored():
                 self._restored(leader, event)
             case events.Evicted():
-                self._paths[f"evicted: {_classify(event.reason, _REASONS)}"] += 1
-                on_bad_host = self._run.workers[event.worker].host == self._run.errors.bad_host
-                if has_reason(event, Reason.ERRORS) and not on_bad_host:
-                    raise Violation("healthy", f"{event.worker} was evicted for errors that were only transient")
                 leader.eviction_check.evicted(event)
-                self.unreported.evicted(leader, event.worker)
-                if self._run.faults.spared_workers():
-                    raise Violation("healthy", f"{event.worker} was evicted, but no fault has touched a worker")
+                # A copy is the first report if its coordinator told a host, and ended before it could emit the event.
+                times = [time for time, _ in self.unreported.reports.get(event.worker, ())]
+                if not (event.is_copy and event.time in times):
+                    self.evicted(leader, event)
             case events.LaidOut():
                 self.unreported.laid_out(leader, event)
             case events.Warned():

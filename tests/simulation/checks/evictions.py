@@ -147,7 +147,7 @@ class EvictionCheck:
         run = self._leader.run
         if worker not in run.checks.unreported.reported_dead:
             return False
-        recorded = chain(*read_terms(run.storage.files), self._leader.machine.roster.unwritten)
+        recorded = chain(*read_terms(run.storage.files), self._leader.machine.membership.sightings.unwritten)
         return any(isinstance(e, Evicted) and e.worker == worker for e in recorded)
 
     def _check_deaf(self) -> None:
@@ -162,6 +162,8 @@ class EvictionCheck:
     def evicted(self, event: Evicted) -> None:
         self._evicted.add(event.worker)
         self._lagging = {key: since for key, since in self._lagging.items() if key[0] != event.worker}
+        if event.is_copy:
+            return
         if has_reason(event, Reason.DEAF) and self._commanded[event.worker] < self._heard[event.worker][1]:
             raise Violation("healthy", f"{event.worker} was evicted as deaf, but its last report got no command")
         if has_reason(event, Reason.SILENT) and self._leader.awake - self._in_touch[event.worker] < DEADLINE / 3:

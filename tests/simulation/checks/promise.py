@@ -150,7 +150,7 @@ class PromiseCheck:
         for name in sorted(gone - self._settled - self._owed.keys()):
             worker = run.workers[name]
             if name in membership.live and name not in membership.evictions.announced and not worker.protocol.leaving:
-                witnesses = [h for h in run.hosts if h.running and name in h.roster._roster.responsive]
+                witnesses = [h for h in run.hosts if h.running and name in h.watcher.table.present]
                 self._owed[name] = _Owed(now - _LOOK if worker.running else worker.stopped_at, leader, witnesses)
             else:
                 self._settled.add(name)

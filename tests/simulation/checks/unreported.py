@@ -3,6 +3,7 @@
 evictions.py holds one coordinator to the deadline. This check looks for evictions that get lost in a failover.
 """
 
+from collections import defaultdict
 from typing import TYPE_CHECKING
 
 from tests.simulation.world import DEADLINE, Violation
@@ -22,6 +23,7 @@ class UnreportedCheck:
         self._run = run
         self.reports: dict[str, list[tuple[float, Leader]]] = {}
         """By worker, when each of its `evicted` events came, and from whom."""
+        self.keys: dict[str, set[str]] = defaultdict(set)
         self._leader: Leader | None = None
         self._placed: set[str] = set()
         self._generation = 0
@@ -31,7 +33,6 @@ class UnreportedCheck:
         """The workers that were dead when they were evicted, each with the coordinator that evicted it."""
         self._owed: dict[str, tuple[float, float]] = {}
         """For each eviction that is due: when the worker stopped, and when a layout first lacked it."""
-        self._withheld_at: dict[str, float] = {}
 
     def evicted(self, leader: "Leader", worker: str) -> None:
         self._run.world.paths["eviction reported again"] += worker in self._reported and self._is_dead(worker)
@@ -62,9 +63,8 @@ class UnreportedCheck:
         if leader is not self._leader:
             return
         now, withheld = leader.awake - leader.eviction_check.lost_time, leader.machine.membership.evictions.withheld
-        self._withheld_at = {name: self._withheld_at.get(name, now) for name in withheld}
         for name in self._owed.keys() & withheld.keys():
-            if self._may_be_cut_off(leader, withheld[name].reason, now - self._withheld_at[name]):
+            if self._may_be_cut_off(leader, withheld[name].reason):
                 stopped, since = self._owed[name]
                 self._owed[name] = stopped, max(since, now + _SETTLING - DEADLINE)
         for name, (stopped, since) in self._owed.items():
@@ -72,7 +72,7 @@ class UnreportedCheck:
             if late and not worker.running and worker.stopped_at == stopped:
                 raise Violation("unreported", f"{name} has long been stopped and left out, and nobody has evicted it")
 
-    def _may_be_cut_off(self, leader: "Leader", reason: Reason, withheld_for: float) -> bool:
+    def _may_be_cut_off(self, leader: "Leader", reason: Reason) -> bool:
         """Whether the coordinator cannot yet tell a worker's fault from its own: the known issue of etcd's absence.
 
         Each case has an expected failure in test_known_issues.py.
@@ -80,12 +80,10 @@ class UnreportedCheck:
         run, machine = self._run, leader.machine
         if run.network.connects(leader, run.etcd):
             return False
-        if reason is Reason.NEVER_REPORTED and leader is not run.checks.promise.findable:
-            return True
-        if not leader.storage_thread.reaches_the_store:
-            present, missing = machine.membership.head_count(DEADLINE / 4)
-            return missing >= present
-        return machine.membership.outnumbered() and withheld_for < DEADLINE / 2
+        present, missing = machine.membership.head_count(DEADLINE / 4)
+        is_unfound = reason is Reason.NEVER_REPORTED and leader is not run.checks.promise.findable
+        is_even = missing == present and (is_unfound or not leader.storage_thread.reaches_the_store)
+        return missing > present or is_even
 
     def _is_dead(self, worker: str) -> bool:
         return not self._run.workers[worker].alive

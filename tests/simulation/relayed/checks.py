@@ -69,12 +69,15 @@ class RelayChecks(Checks):
         kinds = ["direct" if route.address in leaders else "relay" for route in (old, new)]
         return world.note(host.name, "host moved: " + " to ".join(kinds), new.address)
 
+    def evicted(self, judge: "RelayedLeader | RelayedHost", event: events.Evicted) -> None:
+        if self._run.faults.spares(self._run.workers[event.worker], judge):
+            raise Violation("healthy", f"{event.worker} was evicted for another's fault: {event.reason}")
+        super().evicted(judge, event)
+
     def _event(self, leader: "RelayedLeader", event: events.Event) -> None:
         published = replace(event, examples=None) if isinstance(event, events.Stepped) else event
         self._published[leader.machine.config.generation].append(published)
         faults = self._run.faults
-        if isinstance(event, events.Evicted) and faults.spares(self._run.workers[event.worker], leader):
-            raise Violation("healthy", f"{event.worker} was evicted for another's fault: {event.reason}")
         if isinstance(event, events.Finished) and self.ending and faults.spares_the_end(leader):
             raise Violation("end", f"{leader.host} was not told that the run had finished, and elected a coordinator")
         super()._event(leader, event)

@@ -71,6 +71,9 @@ class RelayedLeader(Leader):
     def _count_workers(self) -> None:
         self.dispatcher.check_connections(self.world.now)
 
+    def _tell_hosts(self) -> None:
+        pass  # The dispatcher does.
+
     def _read(self) -> None:
         self.dispatcher.take_messages(self.world.now, _BATCH)
         if term := self.dispatcher.take_closed(self.world.now, self.world.now - self._woke < DEADLINE):

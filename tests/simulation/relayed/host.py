@@ -6,8 +6,6 @@ from functools import partial
 from types import SimpleNamespace
 from typing import TYPE_CHECKING
 
-from msgspec.structs import replace
-
 from tests.simulation.coordinator import STOP_TIMEOUT
 from tests.simulation.host import Host
 from tests.simulation.relayed.coordinator import RelayedLeader
@@ -48,6 +46,7 @@ class RelayThread(Process):
         self.relay = Relay(self.sockets.listen(self.name), self.name, self.sockets, DEADLINE)
         self.address, self._due = self.name, 0.0
         self._route: m.Route | None = None
+        self._attendances: list[m.Attendance] = []
         self.sockets.notify()
 
     @property
@@ -58,6 +57,13 @@ class RelayThread(Process):
         if route != self._route:
             self._route = route
             self.world.after(0, self, self.relay.dial, route)
+
+    def call_roll(self, call: m.RollCall) -> None:
+        self.world.after(0, self, lambda: self._attendances.append(self.relay.answer(call, self.world.now)))
+
+    def take_attendances(self) -> list[m.Attendance]:
+        attendances, self._attendances = self._attendances, []
+        return attendances
 
     def tend(self, now: float, listed: bool) -> None:
         pass
@@ -156,8 +162,15 @@ class RelayedHost(Host):
         self._sockets = Sockets(run, self, self._poll_once)
         settings = SimpleNamespace(deadline=DEADLINE, workers=workers, fan_in=run.scenario.fan_in, advertise=name)
         self.connections = AgentConnections(
-            name, self.world.random.random(), self._sockets, settings, self.warn, self._start_relay
+            name,
+            self.world.random.random(),
+            self._sockets,
+            settings,
+            self.warn,
+            self._start_relay,
+            lambda sockets: (sockets.listen(name), name),
         )
+        self.watcher = self.connections.watcher
         candidacy = Candidacy(settings, Credentials("run", "token"), run.profile, 0, 0, None, 0.5)
         self._coordinator_client = _CoordinatorClient(self, candidacy)
         self._clock, self._heartbeat_due = Stopwatch(DEADLINE), 0.0
@@ -205,6 +218,10 @@ class RelayedHost(Host):
     def _accepts(self, leader: RelayedLeader) -> bool:
         return super()._accepts(leader) and not self._refuses(leader)
 
+    def _hurry_heartbeat(self) -> None:
+        self.connections.heartbeat_due = True
+        self._poll_once()
+
     def _poll_once(self) -> None:
         try:
             self._loop_once()
@@ -219,6 +236,9 @@ class RelayedHost(Host):
             self._coordinator_client,
             self.connections,
         )
+        if self.ended:
+            self.watcher.watchers = {}
+        self._tick_watcher()
         if any(isinstance(event, Finished | Failed) for event in coordinator_client.tend(now, {})):
             self.ended, self._heartbeat_due, coordinator_client.may_stand = True, 0.0, False
         coordinator_client.seek()
@@ -230,7 +250,7 @@ class RelayedHost(Host):
         if now >= self._heartbeat_due or connections.heartbeat_due:
             self._heartbeat_due = now + coordinator_client.heartbeat_seconds
             heartbeat = m.HostHeartbeat(self.name, len(self.workers), coordinator_client.seen)
-            connections.send(replace(heartbeat, roster=coordinator_client.roster), now)
+            connections.send(heartbeat, now, coordinator_client.is_lost)
         if next(self._life, True):
             self.world.note(self.name, "host exited")
             self.kill()

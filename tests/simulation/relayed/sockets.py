@@ -167,7 +167,7 @@ class Router:
     """A stand-in for `Listener`."""
 
     def __init__(self, sockets: Sockets) -> None:
-        self.sockets = sockets
+        self.sockets, self.router = sockets, self
         self.connections: dict[RoutingId, _Connection] = {}
         self._admitted = 0
         self._unread: deque[tuple[RoutingId, bytes]] = deque()
@@ -206,6 +206,9 @@ class Router:
             connection.down.put(data)
         else:
             self._closing.append(route)
+
+    def note_hang_ups(self, now: float) -> None:
+        pass
 
     def closed(self, now: float, harmless: bytes) -> list[RoutingId]:
         if self._unread:

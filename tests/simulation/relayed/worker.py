@@ -31,6 +31,7 @@ class RelayedWorker(Worker):
     def kill(self, quietly: bool = False) -> None:
         if self.alive:
             self._sockets.close(quietly)
+            self.tell_host_of_death()
         Process.kill(self)
 
     def report(self) -> None:

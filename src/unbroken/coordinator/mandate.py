@@ -1,15 +1,17 @@
-"""A coordinator's checks on itself. One that hears few workers, or keeps being paused, may be the one at fault.
+"""A coordinator that misses half of its workers cannot tell their fault from its own cut. etcd decides that.
 
-Such a coordinator still trains with the workers that it has. But it tells nobody of evictions for silence until etcd
-or the store shows that it still leads, and it makes way for a host that may do better.
+Such a coordinator still trains with the workers that it has. But it reports no eviction for silence until etcd shows
+that it still leads, and it makes way for a larger side. Without etcd, a minority reports nobody. In an even split, the
+store then has the casting vote: it would show a coordinator that the other half had elected.
 """
 
 import math
 
-from unbroken.comm.messages import Report, Roster, host_of
+from unbroken.comm.messages import Report, host_of
 from unbroken.comm.timings import DISCOVERY_SECONDS, doubt_seconds, timeout_scale
 from unbroken.coordinator.liveness import SILENCES, Reason
 from unbroken.coordinator.membership import SILENCE, Membership
+from unbroken.coordinator.sightings import TURNS
 
 # Durations, as multiples of --deadline.
 _IN_TOUCH = 0.25
@@ -17,34 +19,31 @@ _IN_TOUCH = 0.25
 reports only a worker that it had missed for over half a deadline before that."""
 _ETCD_AWAY = 0.5
 _PAUSE, _MIN_PAUSE_SECONDS = 0.15, 0.5
-"""A shorter pause of the coordinator's process hardly delays an eviction, and is common on a busy machine."""
-_LONG_PAUSE = 0.4
-"""After a longer one, only a successor can evict in time. Usually there is one by then."""
+"""A shorter pause of the coordinator's process is common on a busy machine."""
 _STARVED = 0.6
 """Two pauses within so much running time show that the coordinator is starved."""
 _JUST_NOW = 0.05
-_FRESH_ROSTER = 2
-"""An older roster says nothing about why the previous coordinator was replaced."""
 _SETTLING = 3
 """Doubt timeouts within which hosts that cannot reach the coordinator find its claim in etcd, and doubt it."""
 _RIVAL, _MIN_RIVAL_SECONDS = 0.8, 4.0
 """So long after a cut, a coordinator that the other side has elected has written its status to the store."""
 _ASK_AGAIN = 0.2
+_TURN_MARGIN = 0.012
 
 
-class SelfCheck:
-    def __init__(self, deadline: float, membership: Membership) -> None:
+class Mandate:
+    def __init__(self, deadline: float, vacancy: float, membership: Membership) -> None:
         self._deadline, self._membership, self._doubt_seconds = deadline, membership, doubt_seconds(deadline)
-        self._is_last_resort = False
-        """Whether the previous coordinator was outnumbered too. If each made way for the next, none would stay."""
-        self._on_trial_until = self._settling = _SETTLING * self._doubt_seconds
+        self._settling = _SETTLING * self._doubt_seconds
+        was_away = vacancy > self._settling  # For longer than an election takes.
+        self._on_trial_until = max(self._settling, SILENCE * deadline * was_away)
         """Until then, a coordinator that most workers have not reached assumes that it won while it was cut off."""
         self._confirmations, self._confirmed_at, self._is_replaceable = 0, math.inf, True
         self._unconfirmed_at = self._blind_at = -math.inf
         """When etcd last failed to confirm the leadership, and when half of the workers were missing as well."""
         self._was_findable = False
         """Whether etcd has named this coordinator for long enough that every healthy host must have found it."""
-        self._outnumbered_since, self._gathering = math.inf, True
+        self._outnumbered_since, self._gathering, self._present = math.inf, True, 0
         self._etcd_seen_at, self._halved_since = 0.0, math.inf
         """When etcd last confirmed the leadership, and since when half of the workers have been missing."""
         self._asked_at = self._unrivalled_at = -math.inf
@@ -52,15 +51,7 @@ class SelfCheck:
         self._hosts: dict[str, tuple[float, float]] = {}
         """By host: since when it has been heard without a break, and when it was last heard."""
         self._pause_seconds = max(_PAUSE * deadline, _MIN_PAUSE_SECONDS)
-        self._long_pause_seconds = max(_LONG_PAUSE * deadline, 2 * self._doubt_seconds)
         self._paused_at = self._starved_at = -math.inf
-        self._proof_seconds = 0.0
-        """A worker that has heard nothing for so long shows that it ran during the last pause."""
-
-    def inherit(self, roster: Roster) -> None:
-        self._is_last_resort = roster.outnumbered and roster.age < _FRESH_ROSTER * self._deadline
-        was_away = roster.age > self._settling  # For longer than an election takes.
-        self._on_trial_until = max(self._settling, SILENCE * self._deadline * was_away)
 
     def hear_lease(self, confirmations: int, confirmed: bool, replaceable: bool) -> None:
         """`Lease` describes the arguments."""
@@ -73,6 +64,16 @@ class SelfCheck:
     def lacks_etcd(self) -> bool:
         return self._membership.now - self._etcd_seen_at > max(_IN_TOUCH * self._deadline, self._doubt_seconds)
 
+    @property
+    def lacks_majority(self) -> bool:
+        return self._halved_since < math.inf
+
+    @property
+    def is_muted(self) -> bool:
+        """Whether evictions are overdue that only etcd could allow."""
+        is_long = self._membership.now - self._outnumbered_since > self._deadline
+        return is_long and self.lacks_etcd and bool(self._membership.evictions.withheld)
+
     def hear_of_no_rival(self, asked_at: float) -> None:
         self._unrivalled_at = asked_at
 
@@ -84,7 +85,7 @@ class SelfCheck:
     def review(self, last_return: float) -> None:
         """Call this before evicting. `last_return` is when a worker of the previous coordinator last arrived."""
         now, (present, missing) = self._membership.now, self._membership.head_count(_IN_TOUCH * self._deadline)
-        self._gathering = now - last_return < self._doubt_seconds / 2
+        self._gathering, self._present = now - last_return < self._doubt_seconds / 2, present
         self._outnumbered_since = min(self._outnumbered_since, now) if missing > present else math.inf
         self._halved_since = min(self._halved_since, now) if missing >= max(present, 1) else math.inf
         if now - self._confirmed_at > _ETCD_AWAY * self._deadline:
@@ -97,17 +98,31 @@ class SelfCheck:
         """Whether an eviction is known to be the worker's fault, and not that of the coordinator's own network."""
         now, settling = self._membership.now, self._settling
         since, last = self._hosts.get(host_of(worker), (now, -math.inf))
-        if reason not in SILENCES or (now - since > settling and now - last < _IN_TOUCH * self._deadline):
+        if self._is_a_watcher_s_turn(worker):
+            return False
+        if reason not in SILENCES:
+            return True
+        if now - self._paused_at < _TURN_MARGIN * self._deadline:
+            return False  # A watcher's verdict may be waiting to be read.
+        if now - since > settling and now - last < _IN_TOUCH * self._deadline:
             return True
         may_be_searching = reason is Reason.NEVER_REPORTED and (self._membership.is_large_run or not self._was_findable)
         if may_be_searching and now - self._unconfirmed_at < DISCOVERY_SECONDS:
             return False  # A host needs etcd to find a new coordinator.
         # It is usual for most of a large run to be still on the way.
-        is_explained = self._is_last_resort or (self._gathering and self._membership.is_large_run)
+        is_explained = self._gathering and self._membership.is_large_run
         if now < self._on_trial_until and self._outnumbered_since <= now and not is_explained:
             return False
         is_unrivalled = not may_be_searching and self._unrivalled_at >= self._rival_due(worker)
         return is_unrivalled or now - self._blind_at > settling
+
+    def _is_a_watcher_s_turn(self, worker: str) -> bool:
+        """If both reported at once, each host would still show one event, but not all hosts the same."""
+        membership = self._membership
+        if worker not in membership.sightings.present or not self._hosts:
+            return False
+        deadlines = (membership.elapsed - membership.sightings.deadline_began(worker)) / self._deadline
+        return TURNS[0] - _TURN_MARGIN < deadlines < TURNS[-1] + _TURN_MARGIN
 
     def should_ask_the_store(self) -> bool:
         """Whether to look for a rival now. Without one, this coordinator leads the whole run, even if etcd is away."""
@@ -121,40 +136,27 @@ class SelfCheck:
         """When the store would show a rival, if the missing half of the workers, or this one, had elected one."""
         deadline, cut_at = self._deadline, self._halved_since - _IN_TOUCH * self._deadline
         seconds = max(_RIVAL * deadline, _MIN_RIVAL_SECONDS) * timeout_scale(self._membership.world_size)
-        # To lose most workers and etcd at once is what a cut looks like. The other side's etcd may need a leader first.
-        looks_cut_off = self._outnumbered_since < math.inf and abs(self._etcd_seen_at - cut_at) < _IN_TOUCH * deadline
-        return max(cut_at + seconds * (2 if looks_cut_off else 1), self._membership.last_heard(worker) + seconds)
+        is_minority = self._outnumbered_since < math.inf
+        return math.inf if is_minority else max(cut_at, self._membership.last_heard(worker)) + seconds
 
-    def is_outnumbered(self) -> bool:
-        """Whether most workers have been missing for long enough to rule out that they are just slow to arrive."""
-        return self._membership.now - self._outnumbered_since > self._doubt_seconds / 2
-
-    def should_yield(self, hurried: bool) -> bool:
-        """Whether a host that cannot reach this coordinator is probably on the larger side, and may replace it."""
-        membership, stays = self._membership, self._gathering or self._is_last_resort
-        if hurried and 2 * len(membership.silences().keys() & membership.live.keys()) > len(membership.live):
-            return True
-        return membership.losing_touch() or (self.is_outnumbered() and not stays)
+    def yields_to(self) -> float:
+        """For `Lease.yields_to`. Each coordinator makes way only for a larger side, so elections come to an end."""
+        is_outnumbered = self._membership.now - self._outnumbered_since > self._doubt_seconds / 2
+        if self._membership.losing_touch():
+            return self._membership.count_in_touch()
+        return self._present if is_outnumbered and not self._gathering else math.inf
 
     def was_paused(self, seconds: float) -> None:
-        """Notes that the process has just not run for so long. Its clock skips most of that, which delays evictions."""
+        """Notes that the process has just not run for so long."""
         if seconds > self._pause_seconds:
             now = self._membership.now
-            if now - self._paused_at < _STARVED * self._deadline or self._has_missed_an_eviction():
-                self._starved_at, self._proof_seconds = now, self._pause_seconds
-            elif seconds > self._long_pause_seconds and not self._membership.is_large_run:
-                self._starved_at, self._proof_seconds = now, 2 * self._doubt_seconds
+            if now - self._paused_at < _STARVED * self._deadline:
+                self._starved_at = now
             self._paused_at = now
-
-    def _has_missed_an_eviction(self) -> bool:
-        """Whether a pause has kept back an eviction that is due. One more would leave no time for an election."""
-        membership = self._membership
-        silences = (membership.now - since for w, since in membership.silences().items() if w in membership.live)
-        return not membership.is_large_run and max(silences, default=0) > SILENCE * self._deadline
 
     def is_starved(self, report: Report) -> bool:
         """Whether to step down. If the workers were paused too, or etcd is away, a successor would do no better."""
         now = self._membership.now
-        if now - self._starved_at > _JUST_NOW * self._deadline or report.coordinator_silence < self._proof_seconds:
+        if now - self._starved_at > _JUST_NOW * self._deadline or report.coordinator_silence < self._pause_seconds:
             return False
         return self._is_replaceable and now - self._etcd_seen_at < _ETCD_AWAY * self._deadline

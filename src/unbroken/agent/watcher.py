@@ -1,0 +1,248 @@
+"""A host's part of the failure detector, which goes on evicting while there is no coordinator. It does no I/O.
+
+The coordinator makes three hosts *watchers*, and keeps their tables (coordinator/sightings.py) current. That costs no
+packet, since it answers their heartbeats anyway. If it falls silent, or an eviction is overdue, each watcher calls the
+roll: every host answers which of its workers are running. A watcher that a majority answers evicts the workers that
+nobody has seen, and tells the hosts. The next coordinator obeys that, and writes it to the history.
+"""
+
+import math
+from collections.abc import Mapping, Set
+
+from msgspec.structs import replace
+
+from unbroken.comm import messages as m
+from unbroken.coordinator.liveness import Reason
+from unbroken.coordinator.sightings import TURNS, UNSEEN, Attention, SightingTable, has_ended
+from unbroken.events import Evicted
+
+# Durations, as multiples of --deadline.
+_LOST = 0.15
+"""A coordinator that is silent for so long has left a heartbeat unanswered."""
+_FOLLOWING = 0.2
+"""The same, allowing for the delay in a relay."""
+_UNCONFIRMED = 0.05
+"""The coordinator's sightings count up to so long after the last heartbeat that it has answered."""
+_CALL_INTERVAL = 0.1
+_OVERDUE = UNSEEN - 0.02
+"""A healthy coordinator has usually evicted a worker by then, so that no roll is called for it."""
+_MISSING = 0.3
+"""A roll call asks the other hosts for their sightings of the workers that have not been seen for so long."""
+_RUNNING = 0.15
+"""A host vouches for a worker that has run so recently."""
+_ANSWER_LASTS = 0.25
+_UNANSWERED = 0.012
+"""How long a host leaves the eviction of its hung worker to the coordinator. Little of the timeout is left by then."""
+_VACANCY_LASTS = 0.3
+
+
+class Watcher:
+    """Every host has one, but only those of the appointed hosts call the roll. Call `tick` before any other method."""
+
+    def __init__(self, host: str, deadline: float) -> None:
+        self.table = SightingTable(deadline)
+        self.watchers: dict[str, str] = {}
+        """The address of each appointed host."""
+        self.lacks_etcd = False
+        """Whether the coordinator has said that it does."""
+        self.now = 0.0
+        self._host, self._deadline, self._wall = host, deadline, 0.0
+        self._attention = Attention(deadline)
+        self._own_silences: dict[str, float] = {}
+        self._hung_since: dict[str, float] = {}
+        self._evictions: list[Evicted] = []
+        self._coordinator = m.Stamp(0, 0.0)
+        """The coordinator that was last heard, and what its clock showed."""
+        self._heard_at = self._vacant_at = -math.inf
+        self._needs_roll_calls = self._is_whole = False
+        self._news_at = self._told_at = -math.inf
+        """When the table last got something that the coordinator may lack, and the last heartbeat that it answered."""
+        self._called_at = -math.inf
+        self._answered_at: dict[str, float] = {}
+        self._led_elsewhere: set[str] = set()
+        """The hosts that last followed a coordinator which this one does not hear. That may have other watchers."""
+        self._callers: dict[str, tuple[int, float]] = {}
+        """By watcher's address: `RollCall.side` of its last call, and when that came."""
+        self._unannounced: list[str] = []
+        """The workers that this host has evicted since its last roll call."""
+
+    def tick(self, now: float, wall: float, silences: dict[str, float], hung_calls: Mapping[str, str]) -> None:
+        """`now` is a monotonic clock's. `silences` says for how long each living worker of this host has not run."""
+        self.now, self._wall, self._own_silences = now, wall, silences
+        self._hung_since = {worker: self._hung_since.get(worker, now) for worker in hung_calls}
+        is_relayed = self._following and not self._is_whole  # A relay delays the coordinator's answers.
+        for worker, since in () if is_relayed else self._hung_since.items():
+            if worker in self.table.present and self._told_at < since < now - _UNANSWERED * self._deadline:
+                self._evict(worker, Reason.STUCK.value.format(hung_calls[worker]))
+        if not self.is_calling:
+            self._attention.note_presence(now)
+        elif self._has_quorum():
+            self._attention.note_presence(now)
+            self._take_pulse(self.pulse, now)
+            self._evict_the_unseen()
+
+    def take_evictions(self) -> list[Evicted]:
+        """Those that this host should now show."""
+        evictions, self._evictions = self._evictions, []
+        return evictions
+
+    @property
+    def pulse(self) -> m.Pulse:
+        return m.Pulse(self._host, self._own_silences, self._following)
+
+    # The coordinator.
+
+    def add_to(self, heartbeat: m.HostHeartbeat, address: str, is_lost: bool) -> m.HostHeartbeat:
+        """The heartbeat of a host that `is_lost` may reach a coordinator that knows nothing yet."""
+        heartbeat = replace(heartbeat, sent=self.now, pulse=self.pulse, watcher_address=address)
+        if not ((self._is_whole or self.table.unwritten) and (is_lost or self._news_at > self._told_at)):
+            return heartbeat
+        generation, time = self._coordinator
+        stamp = m.Stamp(generation, time + self.now - self._heard_at)
+        return replace(heartbeat, sightings=self.table.copy(self.now), stamp=stamp, watchers=self.watchers)
+
+    def hear_coordinator(self, batch: m.EventBatch) -> None:
+        """Only an answer to a heartbeat shows that the coordinator is in touch. It may be sending, and hear nothing."""
+        generation = batch.after.generation
+        if batch.echo is not None:
+            if generation != self._coordinator.generation:
+                self._news_at = self.now
+            self._coordinator, self._heard_at, self._told_at = m.Stamp(generation, batch.time), self.now, batch.echo
+            self._led_elsewhere.clear()
+        if batch.watch and generation == self._coordinator.generation:
+            self._take_watch(batch.watch)
+
+    def _take_watch(self, watch: m.Watch) -> None:
+        self.watchers, self.lacks_etcd, self._needs_roll_calls = watch.watchers, watch.lacks_etcd, watch.misses_workers
+        if not watch.is_whole:  # Nobody would tell this host what becomes of the other hosts' workers.
+            self.table = SightingTable(self._deadline)
+        self._is_whole = watch.is_whole
+        table, copy, shift = self.table, watch.sightings, self._told_at - self._coordinator.time
+        # The coordinator's stream of events brings its evictions, so they are not shown from here.
+        table.merge(copy, min(copy.time + shift, self._told_at + _UNCONFIRMED * self._deadline, self.now), self.now)
+        shift = min(shift, self.now - copy.time)
+        table.charges = {worker: m.Charge(since + shift, reason) for worker, (since, reason) in copy.charges.items()}
+        unknown = (event for event in table.unwritten if not has_ended(copy.workers.get(event.worker), event))
+        table.unwritten = [*copy.unwritten, *unknown]
+        table.forget_old(self.now)
+
+    def hear_of_vacancy(self) -> None:
+        """etcd shows that no coordinator leads."""
+        self._vacant_at = self.now
+
+    # Roll calls.
+
+    @property
+    def is_calling(self) -> bool:
+        if self._host not in self.watchers:
+            return False
+        is_lost = self.now - self._heard_at > _LOST * self._deadline
+        return is_lost or self._needs_roll_calls or bool(self._unannounced or self._unseen_for(_OVERDUE))
+
+    @property
+    def is_urgent(self) -> bool:
+        """Whether an eviction may be near, so that `tick` is needed a hundred times per deadline."""
+        return bool(self._hung_since or (self._host in self.watchers and self._unseen_for(_OVERDUE - _CALL_INTERVAL)))
+
+    @property
+    def side(self) -> int:
+        """How many workers this host knows to be on its side of any cut."""
+        if self._following and not self._needs_roll_calls:
+            return len(self.table.present)
+        told = (side for side, time in self._callers.values() if self.now - time < _ANSWER_LASTS * self._deadline)
+        return max([self._workers_in_touch(), *told])
+
+    def roll_call(self) -> m.RollCall | None:
+        """The call to send to all hosts now, if one is due."""
+        is_due = self._unannounced or self.now - self._called_at >= _CALL_INTERVAL * self._deadline
+        if not (is_due and self.is_calling):
+            return None
+        self._called_at, self._unannounced = self.now, []
+        asked = [*self._unseen_for(_MISSING), *(event.worker for event in self.table.unwritten)]
+        return m.RollCall(self.watchers[self._host], self.table.excerpt(self.now, asked), self._workers_in_touch())
+
+    def answer(self, call: m.RollCall) -> m.Attendance:
+        if not self._is_whole:  # This host cannot tell which are news, so its feed drops the repeats.
+            self._evictions += call.missing.unwritten
+        self._merge(call.missing, made_at=-math.inf)
+        self._callers = {at: told for at, told in self._callers.items() if at in self.watchers.values()}
+        self._callers[call.watcher] = call.side, self.now
+        return m.Attendance(call.watcher, call.missing.time, (self.pulse,), self._excerpt_for(call))
+
+    def hear(self, attendance: m.Attendance) -> None:
+        """An answer shows only that its host was in touch when the roll was called, however late it comes."""
+        for pulse in attendance.pulses:
+            self._take_pulse(pulse, attendance.called_at)
+        self._merge(attendance.sightings, attendance.called_at)
+        self._news_at = self.now
+
+    @property
+    def _following(self) -> int:
+        return self._coordinator.generation if self.now - self._heard_at < _FOLLOWING * self._deadline else 0
+
+    def _excerpt_for(self, call: m.RollCall) -> m.Sightings:
+        """Only another watcher can have later sightings, but any host may know of an eviction."""
+        asked = call.missing.workers
+        if self._host in self.watchers:
+            return self.table.excerpt(self.now, asked)
+        return self.table.excerpt(self.now, sorted(asked.keys() & self.table.gone.keys()))
+
+    def _merge(self, copy: m.Sightings, made_at: float) -> None:
+        known = {worker for worker in copy.workers if worker in self.table.present}
+        news = self.table.merge(copy, made_at, self.now)
+        for worker in known & self.table.gone.keys():  # It must be remembered, even if the copy cannot be dated.
+            self.table.gone[worker] = self.table.gone[worker]._replace(time=self.now)
+        self._evictions += [event for event in news if event.worker in known]
+        if news:
+            self._news_at = self.now
+
+    def _take_pulse(self, pulse: m.Pulse, time: float) -> None:
+        for worker, silence in pulse.silences.items():
+            if silence < _RUNNING * self._deadline:
+                self.table.see(worker, time - pulse.age - silence)
+        own = self._coordinator.generation if self.now - self._heard_at < _MISSING * self._deadline else 0
+        if pulse.following not in (0, own):  # That coordinator may be seeing the workers that this watcher misses.
+            self._led_elsewhere.add(pulse.host)
+        else:
+            self._led_elsewhere.discard(pulse.host)
+            self._answered_at[pulse.host] = max(time - pulse.age, self._answered_at.get(pulse.host, -math.inf))
+
+    def _in_touch(self) -> Set[str]:
+        recent = self.now - _ANSWER_LASTS * self._deadline
+        self._answered_at = {host: time for host, time in self._answered_at.items() if time > recent}
+        return self._answered_at.keys() | {self._host}
+
+    def _workers_in_touch(self) -> int:
+        others = self._in_touch() - {self._host}
+        return len(self._own_silences) + sum(m.host_of(worker) in others for worker in self.table.present)
+
+    def _has_quorum(self) -> bool:
+        """Whether most hosts answer, or the hosts of most workers. In an even split, etcd has the casting vote."""
+        in_touch, by_worker = self._in_touch(), [m.host_of(worker) for worker in self.table.present]
+        is_vacant = self.now - self._vacant_at < _VACANCY_LASTS * self._deadline
+        casting_vote = is_vacant or bool(self._following and not self.lacks_etcd)
+        electorates = by_worker, {*by_worker, *self.watchers}
+        return any(2 * sum(host in in_touch for host in voters) + casting_vote > len(voters) for voters in electorates)
+
+    def _unseen_for(self, deadlines: float) -> list[str]:
+        table, limit = self.table, self.now - deadlines * self._deadline
+        return sorted(worker for worker in table.present if table.deadline_began(worker) < limit)
+
+    def _evict_the_unseen(self) -> None:
+        if not self._attention.may_judge(self.now):
+            return
+        limit = TURNS[sorted(self.watchers).index(self._host)]
+        for worker in self._unseen_for(limit):
+            # A table that came late makes a new worker look long unseen, so a few roll calls must come first.
+            is_new = self.now - self.table.merged_at[worker] < _ANSWER_LASTS * self._deadline
+            if is_new or m.host_of(worker) in self._led_elsewhere:
+                continue
+            if (silence := self.now - self.table.present[worker].time) > UNSEEN * self._deadline:
+                self._evict(worker, Reason.SILENT.value.format(silence))
+            else:
+                self._evict(worker, self.table.charges[worker].reason)
+
+    def _evict(self, worker: str, reason: str) -> None:
+        self._evictions.append(self.table.evict(worker, reason, self.now, self._wall))
+        self._unannounced.append(worker)
+        self._news_at = self.now

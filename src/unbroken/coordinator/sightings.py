@@ -1,0 +1,128 @@
+"""The failure detector's replicated state: when each worker was last seen, and which ones have been evicted.
+
+The coordinator and the hosts each keep a table, and merge the copies that they get from each other. A merge keeps the
+later of two entries, so copies may come late, twice or in any order. No process owns the clocks, and so a failover
+resets none. Clocks need not agree: a time is moved to the receiver's clock so that it can only seem older than it is.
+
+An eviction ends one *incarnation* of a worker, and a worker that returns begins the next. The incarnation is the key of
+the `evicted` event, so readers show one event however many processes have reported it.
+"""
+
+import math
+from collections.abc import Iterable
+
+from unbroken.comm.messages import Charge, Sighting, Sightings
+from unbroken.events import Evicted
+
+# Durations, as multiples of --deadline.
+UNSEEN = 0.87
+"""A coordinator evicts a worker that has not been seen for so long."""
+TURNS = (0.9, 0.912, 0.924)
+"""If it has not, the three watchers do so in turn."""
+_MEMORY = 60
+"""How long a table remembers a worker that is gone. So it must not learn of a worker that was last seen before that."""
+_ABSENCE = 0.15
+_MAX_RECOVERY, _MAX_RECOVERY_SECONDS = 0.55, 1.5
+"""The longer of these is time enough for a call to release the GIL, and for a broken connection to be made again."""
+_MAX_UNWRITTEN = 1000
+
+
+class SightingTable:
+    """Times are by the owner's monotonic clock."""
+
+    def __init__(self, deadline: float) -> None:
+        self.present: dict[str, Sighting] = {}
+        self.gone: dict[str, Sighting] = {}
+        """The workers that were evicted, or have asked to leave."""
+        self.charges: dict[str, Charge] = {}
+        self.unwritten: list[Evicted] = []
+        """The evictions that the history may lack. They are passed on until a coordinator has written them."""
+        self.merged_at: dict[str, float] = {}
+        """For the present workers that a copy has brought: when it did."""
+        self.edition = 0
+        """Rises whenever a worker comes or goes."""
+        self._deadline = deadline
+
+    def entry(self, worker: str) -> Sighting | None:
+        return self.present.get(worker) or self.gone.get(worker)
+
+    def deadline_began(self, worker: str) -> float:
+        seen = self.present[worker].time
+        return min(seen, charge.since) if (charge := self.charges.get(worker)) else seen
+
+    def see(self, worker: str, time: float) -> None:
+        if (entry := self.present.get(worker)) and time > entry.time:
+            self.present[worker] = Sighting(entry.incarnation, False, time)
+
+    def admit(self, worker: str, time: float) -> None:
+        """Begins the worker's next incarnation. Only a coordinator does that."""
+        last = self.gone.get(worker)
+        self._put(worker, Sighting(last.incarnation + 1 if last else 0, False, time))
+
+    def remove(self, worker: str, now: float) -> None:
+        if entry := self.present.get(worker):
+            self._put(worker, Sighting(entry.incarnation, True, now))
+
+    def evict(self, worker: str, reason: str, now: float, wall: float) -> Evicted:
+        event = Evicted(wall, worker, reason, key=str(self.present[worker].incarnation))
+        self.remove(worker, now)
+        self.unwritten = [*self.unwritten[-_MAX_UNWRITTEN:], event]
+        return event
+
+    def forget_old(self, now: float) -> None:
+        oldest = now - _MEMORY * self._deadline
+        self.gone = {worker: entry for worker, entry in self.gone.items() if entry.time > oldest}
+
+    def copy(self, now: float) -> Sightings:
+        return Sightings(now, self.present | self.gone, dict(self.charges), tuple(self.unwritten))
+
+    def excerpt(self, now: float, workers: Iterable[str]) -> Sightings:
+        entries = {worker: entry for worker in workers if (entry := self.entry(worker))}
+        return Sightings(now, entries, unwritten=tuple(event for event in self.unwritten if event.worker in entries))
+
+    def merge(self, copy: Sightings, made_at: float, now: float) -> list[Evicted]:
+        """Returns the evictions that are news. `made_at` is the earliest time at which the copy can have been made."""
+        shift, oldest = made_at - copy.time, now - _MEMORY * self._deadline
+        news = [event for event in copy.unwritten if not has_ended(self.entry(event.worker), event)]
+        for worker, (incarnation, is_gone, time) in copy.workers.items():
+            own, other = self.entry(worker), Sighting(incarnation, is_gone, time + shift)
+            if other > own if own else other.time > oldest:
+                self._put(worker, other)
+                if not is_gone:
+                    self.merged_at.setdefault(worker, now)
+        news = [event for event in news if self.entry(event.worker)]
+        self.unwritten = [*self.unwritten, *news][-_MAX_UNWRITTEN:]
+        return news
+
+    def _put(self, worker: str, entry: Sighting) -> None:
+        last = self.present.pop(worker, None) or self.gone.pop(worker, None)
+        (self.gone if entry.is_gone else self.present)[worker] = entry
+        if last is None or (last.incarnation, last.is_gone) != (entry.incarnation, entry.is_gone):
+            self.charges.pop(worker, None)
+            self.merged_at.pop(worker, None)
+            self.edition += 1
+
+
+def has_ended(entry: Sighting | None, eviction: Evicted) -> bool:
+    """Whether a table with this entry for the worker knows that the evicted incarnation is over."""
+    return entry is not None and (entry.incarnation, entry.is_gone) > (int(eviction.key), False)
+
+
+class Attention:
+    """Keeps a process that was itself paused or cut off from taking its own absence for the workers' silence."""
+
+    def __init__(self, deadline: float) -> None:
+        self._deadline = deadline
+        self._present_at: float | None = None
+        self._recovered_at = -math.inf
+
+    def note_presence(self, now: float) -> None:
+        """After an absence, the others get as long again to be heard, since TCP backs off for so long."""
+        absence = 0.0 if self._present_at is None else now - self._present_at
+        if absence > _ABSENCE * self._deadline:
+            longest = max(_MAX_RECOVERY * self._deadline, _MAX_RECOVERY_SECONDS)
+            self._recovered_at = max(self._recovered_at, now + min(absence, longest))
+        self._present_at = now
+
+    def may_judge(self, now: float) -> bool:
+        return now >= self._recovered_at

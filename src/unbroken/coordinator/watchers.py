@@ -1,0 +1,89 @@
+"""Appoints the watchers (agent/watcher.py), and chooses what each host is told of the sightings."""
+
+import math
+import zlib
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from unbroken.comm import messages as m
+from unbroken.coordinator.mandate import Mandate
+from unbroken.coordinator.membership import Membership
+from unbroken.coordinator.sightings import TURNS
+
+# Durations, as multiples of --deadline.
+_SILENT = 0.4
+"""A watcher that is silent for so long is replaced."""
+_REFRESH = 10
+"""Between two tables for a host that is no watcher, if no worker comes or goes."""
+
+
+@dataclass
+class _Host:
+    address: str = ""
+    heard_at: float = 0.0
+    told_at: float = -math.inf
+    edition: object = None
+
+
+class Watchers:
+    def __init__(self, own_host: str, deadline: float, membership: Membership, mandate: Mandate) -> None:
+        self._own_host, self._deadline, self._membership, self._mandate = own_host, deadline, membership, mandate
+        self._hosts: dict[str, _Host] = {}
+        self._appointed: dict[str, str] = {}
+        self._has_inherited = False
+        self._broadcast: object = None
+
+    def hear(self, heartbeat: m.HostHeartbeat) -> None:
+        now, host = self._membership.now, self._hosts.setdefault(heartbeat.host, _Host())
+        if host.address != heartbeat.watcher_address:
+            host.told_at = -math.inf
+        host.address, host.heard_at = heartbeat.watcher_address, now
+        if heartbeat.watchers and not self._has_inherited and now < self._deadline:
+            # The earlier watchers stay, since the hosts that have yet to find this coordinator answer only to them.
+            self._appointed, self._has_inherited = heartbeat.watchers, True
+            for name, address in heartbeat.watchers.items():
+                self._hosts.setdefault(name, _Host(address, heard_at=self._deadline))
+
+    def review(self) -> None:
+        now = self._membership.now
+        self._hosts = {name: h for name, h in self._hosts.items() if now - h.heard_at < _SILENT * self._deadline}
+
+        def rank(name: str) -> tuple[bool, bool, int]:
+            """By hash and not by name, so that one rack seldom has all three."""
+            return name == self._own_host, name not in self._appointed, zlib.crc32(name.encode())
+
+        able = sorted((name for name, host in self._hosts.items() if host.address), key=rank)
+        self._appointed = {name: self._hosts[name].address for name in able[: len(TURNS)]}
+
+    def news(self) -> m.Watch | None:
+        """For all the hosts that use no relay, if more than the times of the sightings has changed."""
+        if (edition := self._edition()) == self._broadcast:
+            return None
+        self._broadcast = edition
+        for host in self._hosts.values():
+            if host.address:
+                host.edition = edition
+        return self._watch(self._membership.sightings.copy(self._membership.elapsed))
+
+    def answer(self, heartbeat: m.HostHeartbeat) -> m.Watch | None:
+        """A host behind a relay hears only of its own workers, so that its costs do not grow with the run."""
+        membership, host, edition = self._membership, self._hosts[heartbeat.host], self._edition()
+        is_current = host.edition == edition and membership.now - host.told_at < _REFRESH * self._deadline
+        if is_current and heartbeat.host not in self._appointed and not heartbeat.sightings:
+            return None
+        host.edition, host.told_at = edition, membership.now
+        if host.address:
+            return self._watch(membership.sightings.copy(membership.elapsed))
+        own = membership.sightings.excerpt(membership.elapsed, heartbeat.pulse.silences)
+        others = {name: address for name, address in self._appointed.items() if name != heartbeat.host}
+        return replace(self._watch(own), watchers=others, is_whole=False)
+
+    def _watch(self, sightings: m.Sightings) -> m.Watch:
+        membership = self._membership
+        misses_workers = bool(membership.awaited or membership.evictions.withheld) or self._mandate.lacks_majority
+        return m.Watch(sightings, self._appointed, misses_workers, self._mandate.lacks_etcd)
+
+    def _edition(self) -> object:
+        table = self._membership.sightings
+        return table.edition, len(table.unwritten), set(table.charges), self._watch(m.Sightings())
