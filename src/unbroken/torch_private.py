@@ -113,6 +113,12 @@ def has_step_hooks(optimizer: object) -> bool:
     return any(own) or any(global_step_hooks())
 
 
+def register_first_post_hook(optimizer: torch.optim.Optimizer, hook: Callable[..., None]) -> hooks.RemovableHandle:
+    handle = optimizer.register_step_post_hook(hook)
+    optimizer._optimizer_step_post_hooks.move_to_end(handle.id, last=False)  # type: ignore[attr-defined]
+    return handle
+
+
 def without_step_hooks(step: Any) -> Any:
     """An optimizer's `step` as its class defines it, without the wrapper that calls the hooks."""
     while getattr(step, "hooked", False) and hasattr(step, "__wrapped__"):

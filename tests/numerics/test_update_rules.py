@@ -353,6 +353,26 @@ def test_a_run_with_an_optimizer_for_each_layer_is_checked_across_layers_at_ever
         assert hashes(resumed, first - 1, 12) == hashes(begun, first - 1, 12)
 
 
+class Holding(torch.optim.Optimizer):
+    def __init__(self, named: Any, closure: Any = None) -> None:
+        self.inner, self.closure = torch.optim.AdamW(named), closure
+        super().__init__(self.inner.param_groups, {})
+
+    def step(self) -> None:
+        self.inner.step(self.closure and functools.partial(self.closure, self.param_groups[0]["params"]))
+
+
+def test_an_audited_optimizer_within_the_job_s_own_skips_other_layers_unless_the_job_could_tell() -> None:
+    def clip(weights: list[Tensor]) -> None:
+        torch.nn.utils.clip_grad_norm_(weights, 0.01)
+
+    job = replace(load("recipes"), optimizer=Holding)
+    hashes(model := empty_model(planned(job)), 0, 1)
+    assert all(len(state.optimizer.inner.state) == len(state.trainables) for state in model.layer_states.values())
+    with pytest.raises(Refused, match="values of"):
+        planned(replace(job, optimizer=lambda named: Holding(named, clip)))
+
+
 def test_compiled_code_needs_per_layer() -> None:
     shrink = torch.compile(lambda weight: weight.mul_(0.99), backend="eager")
     job = hooked(lambda weights: [shrink(weight.detach()) for weight in weights] and None)

@@ -4,6 +4,7 @@ They need no stand-ins during an update, so they cost nothing extra.
 """
 
 from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
 from torch import Tensor, optim
@@ -11,7 +12,12 @@ from torch.optim import Optimizer, swa_utils
 from torch.optim.lr_scheduler import LRScheduler
 
 from unbroken.numerics.update.reach import Reach, patched_step
-from unbroken.torch_private import has_step_hooks, is_wrapped_by_scheduler
+from unbroken.torch_private import (
+    has_step_hooks,
+    is_wrapped_by_scheduler,
+    register_first_post_hook,
+    without_function_modes,
+)
 
 _STOCK = (
     *(optim.ASGD, optim.Adadelta, optim.Adagrad, optim.Adam, optim.AdamW, optim.Adamax, optim.NAdam, optim.RAdam),
@@ -21,6 +27,7 @@ _STOCK = (
 _OF_PYTORCH = (*_STOCK, optim.Adafactor, optim.Muon)
 _OF_OTHER_PACKAGES = ("transformers.optimization.Adafactor", "torchao.optim.adam.", "bitsandbytes.optim.")
 """How the full names of their classes begin."""
+_WAYS_TO_STATE = {"state", "state_dict", "__getstate__"}
 _WAYS_TO_PARAMETERS = {"state", "state_dict", "add_param_group", "items", "values"}
 """The attributes of an optimizer or a group that lead to its parameters, apart from the key "params"."""
 _MOST_KEPT_GROUPS = 64
@@ -29,7 +36,7 @@ _MOST_KEPT_GROUPS = 64
 
 def is_stock(optimizer: Optimizer) -> bool:
     """Whether it is one of `_STOCK` and unchanged, and so keeps everything in `state` and `param_groups`."""
-    return type(optimizer) in _STOCK and _is_unchanged(optimizer)
+    return type(optimizer) in _STOCK and _is_unchanged(optimizer) and not has_step_hooks(optimizer)
 
 
 def is_stock_scheduler(scheduler: LRScheduler) -> bool:
@@ -87,6 +94,40 @@ def drop_stand_ins(optimizers: Sequence[Optimizer], schedulers: Sequence[LRSched
                     _keep(values, is_kept)
 
 
+def may_skip_stand_ins(optimizers: Sequence[Optimizer], *codes: Reach) -> list[Optimizer]:
+    """The audited ones among those that the job's code holds, unless that code could miss a stand-in's `state`.
+
+    SparseAdam must skip them in any case, since it would refuse their gradients, which are dense.
+    """
+    may_look = any(code.computes_names or not code.names.isdisjoint(_WAYS_TO_STATE) for code in codes)
+    return [one for one in optimizers if type(one) is optim.SparseAdam or (_has_audited_step(one) and not may_look)]
+
+
+@contextmanager
+def skipping_stand_ins(optimizers: Sequence[Optimizer]) -> Iterator[None]:
+    """Hides the stand-ins' gradients from the `step` of these optimizers, but not from their hooks."""
+    hidden: dict[Tensor, Tensor | None] = {}
+
+    def hide(optimizer: Optimizer, arguments: tuple[Any, ...], options: dict[str, Any]) -> None:
+        if any(map(callable, (*arguments[1:], *options.values()))):  # A closure would run while they are hidden.
+            return
+        with without_function_modes():
+            for parameter in (p for group in optimizer.param_groups for p in group["params"] if p.is_meta):
+                hidden.setdefault(parameter, parameter.grad)
+                parameter.grad = None
+
+    def show(*_: object) -> None:
+        with without_function_modes():
+            for parameter in list(hidden):
+                parameter.grad = hidden.pop(parameter)
+
+    with ExitStack() as stack:
+        for optimizer in optimizers:
+            stack.enter_context(optimizer.register_step_pre_hook(hide))
+            stack.enter_context(register_first_post_hook(optimizer, show))
+        yield
+
+
 def lists_by_group(scheduler: LRScheduler, groups: int) -> dict[str, list[Any]]:
     """A scheduler's lists that have an item for each parameter group."""
     lists = {name: value for name, value in vars(scheduler).items() if isinstance(value, list) and len(value) == groups}
@@ -100,20 +141,24 @@ def _keep(items: list[Any], is_kept: list[bool]) -> None:
 
 def _is_kept_from_parameters(optimizers: Sequence[Optimizer], schedulers: Sequence[LRScheduler], code: Reach) -> bool:
     """Whether the optimizers are audited, and `code` holds nothing of theirs, nor a stand-in."""
-    for optimizer in optimizers:
-        name = f"{type(optimizer).__module__}.{type(optimizer).__name__}"
-        if not ((type(optimizer) in _OF_PYTORCH or name.startswith(_OF_OTHER_PACKAGES)) and _is_unchanged(optimizer)):
-            return False
+    if not all(_has_audited_step(one) and not has_step_hooks(one) for one in optimizers):
+        return False
     holders = {id(one) for optimizer in optimizers for one in _holders(optimizer)} | set(map(id, schedulers))
     seen = code.things | code.only_read
     has_weight = any(isinstance(one, Tensor) and (one.is_meta or one.requires_grad) for one in seen.values())
     return holders.isdisjoint(seen) and not has_weight
 
 
+def _has_audited_step(optimizer: Optimizer) -> bool:
+    name = f"{type(optimizer).__module__}.{type(optimizer).__name__}"
+    return (type(optimizer) in _OF_PYTORCH or name.startswith(_OF_OTHER_PACKAGES)) and _is_unchanged(optimizer)
+
+
 def _is_unchanged(optimizer: Optimizer) -> bool:
+    """It may have hooks."""
     replaced = [name for name in vars(optimizer) if callable(getattr(type(optimizer), name, None))]
     is_only_wrapped = replaced == ["step"] and is_wrapped_by_scheduler(optimizer)
-    return (not replaced or is_only_wrapped) and not has_step_hooks(optimizer) and not patched_step(type(optimizer))
+    return (not replaced or is_only_wrapped) and not patched_step(type(optimizer))
 
 
 def _holders(optimizer: Optimizer) -> Iterator[object]:

@@ -27,7 +27,7 @@ from unbroken.numerics.update.contents import (
 from unbroken.numerics.update.disguise import stand_ins_device
 from unbroken.numerics.update.frozen import bytes_in, memory_view, storage_of
 from unbroken.numerics.update.reach import Reach, Unsealed, describe
-from unbroken.numerics.update.tensor_fields import TensorFields, WeightMemory, weight_memory
+from unbroken.numerics.update.tensor_fields import TensorFields, WeightMemory, form_of, weight_memory
 
 _INLINE_BYTES = 64
 """Memory up to this size goes into the JSON. Every parameter of the whole model may have a count of steps."""
@@ -123,6 +123,9 @@ class Encoder:
             return ["known", labels[id(value)]]
         if id(value) in self._seen:
             return ["seen", self._seen[id(value)].number]
+        if kind is Tensor and _is_bare_stand_in(value):
+            self._seen[id(value)] = _Seen(len(self._seen), value)  # A shortcut, since most tensors are such.
+            return ["tensor", labels[id(kind)], True, {"@form": form_of(value)}]
         if kind is WeightMemory:
             return ["weight", value.name]
         if isinstance(value, tuple | frozenset) and id(kind) in labels and not getattr(value, "__dict__", None):
@@ -295,6 +298,11 @@ def new_instance(kind: Any, limit: int | None = None) -> Any:
     if base is deque:
         deque.__init__(made, (), limit)
     return made
+
+
+def _is_bare_stand_in(tensor: Tensor) -> bool:
+    has_more = tensor.requires_grad or tensor.grad is not None or vars(tensor)
+    return tensor.is_meta and tensor.layout == torch.strided and not has_more
 
 
 def _is_plain_tensor(tensor: Tensor) -> bool:

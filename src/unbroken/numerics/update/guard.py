@@ -56,6 +56,8 @@ class Guard(TorchDispatchMode):
         raise Unsealed(self.refusal)
 
     def _run(self, operator: Any, arguments: Any, options: Any) -> Any:
+        if _changes_only_its_first(operator) and arguments[0].is_meta and not self._notes_writes:
+            return arguments[0]  # A shortcut for most of an update's calls.
         has_stand_in = _has_stand_in(arguments) or _has_stand_in(options.values())
         if _draws(operator) and (has_stand_in or not self._allows_draws or str(options.get("device")) == "meta"):
             self.refuse(f"it draws random numbers ({operator_name(operator)}), {_DRAWS}")
@@ -75,14 +77,15 @@ class Guard(TorchDispatchMode):
         if written and written_arguments(operator)[0][0] == 0 and torch.Tag.inplace_view not in operator.tags:
             return None if _takes_lists(operator) else arguments[0]
         if form := _forms.get(key := (operator, _form(arguments), _form(tuple(options.items())))):
-            return torch.empty_strided(form[0], form[1], dtype=form[2], device="meta")
+            return list(map(_new_stand_in, form)) if _takes_lists(operator) else _new_stand_in(form)
         try:
             result = operator(*arguments, **options)
         except Exception:  # As for `item`, or for `nonzero`, whose result's shape depends on the values.
             result = None
         if not (results := _tensors([result])) or not all(tensor.is_meta for tensor in results):
             self.refuse(f"it reads values of other layers ({operator_name(operator)}). {READS}")
-        if isinstance(result, Tensor) and not written and not operator.is_view and len(_forms) < _MOST_FORMS:
+        is_usual = isinstance(result, list if _takes_lists(operator) else Tensor)
+        if is_usual and not written and not operator.is_view and len(_forms) < _MOST_FORMS:
             _forms[key] = _form(result)
         return result
 
@@ -133,6 +136,14 @@ def _draws(operator: Any) -> bool:
 
 
 @cache
+def _changes_only_its_first(operator: Any) -> bool:
+    """Whether it writes values to a single tensor, its first argument, and returns that."""
+    if _draws(operator) or "foreach" in operator_name(operator) or _takes_lists(operator):
+        return False
+    return written_arguments(operator) == [(0, "self")] and torch.Tag.inplace_view not in operator.tags
+
+
+@cache
 def _needs_no_values(operator: Any) -> bool:
     name = operator_name(operator)
     return name == "detach" or name.endswith("_like") or name.startswith("new_")
@@ -164,6 +175,10 @@ def _picked(arguments: Sequence[Any], places: list[int], size: int) -> list[Any]
     return [
         [one[n] for n in places] if isinstance(one, list | tuple) and len(one) == size else one for one in arguments
     ]
+
+
+def _new_stand_in(form: tuple[Any, ...]) -> Tensor:
+    return torch.empty_strided(form[0], form[1], dtype=form[2], device="meta")
 
 
 def _form(value: Any) -> Any:

@@ -36,7 +36,6 @@ from unbroken.torch_private import (
     hook_numbers,
     is_compiled,
     remove_hooks,
-    without_function_modes,
 )
 
 SCHEDULER = "lr_scheduler"
@@ -255,6 +254,7 @@ class SealedUpdate:
         outside = Reach(
             {"job": (optimizer_function(job), job.lr_scheduler, self._marks), **hooks}, with_constructors=True
         )
+        self._skipping = audited.may_skip_stand_ins(built.all_optimizers(), reach, outside)
         own_roots = [root for label, root in roots.items() if label not in hooks]
         made = reach.held_by(own_roots, outside.things | outside.only_read)
         self.graph = graph = Graph(reach, made, self._weights, f"{EXTRA}{self.name}.")
@@ -288,7 +288,7 @@ class SealedUpdate:
             yield
 
     def _step_optimizers(self) -> None:
-        with self._guard(), self._hiding_sparse_stand_ins() if self._stand_ins else nullcontext():
+        with self._guard(), audited.skipping_stand_ins(self._skipping) if self._stand_ins else nullcontext():
             for optimizer in self.optimizers:
                 optimizer.step()
 
@@ -299,26 +299,6 @@ class SealedUpdate:
                     group["lr"].fill_(rate)
                 else:
                     group["lr"] = rate
-
-    @contextmanager
-    def _hiding_sparse_stand_ins(self) -> Iterator[None]:
-        """SparseAdam would refuse a stand-in's gradient, which is dense. It is audited, so it need not see any."""
-        hidden: dict[Tensor, Tensor | None] = {}
-
-        def hide(optimizer: Optimizer, *_: object) -> None:
-            with without_function_modes():
-                for parameter in (p for group in optimizer.param_groups for p in group["params"] if p.is_meta):
-                    hidden[parameter], parameter.grad = parameter.grad, None
-
-        def show(*_: object) -> None:
-            for parameter in list(hidden):
-                parameter.grad = hidden.pop(parameter)
-
-        with ExitStack() as stack:
-            for optimizer in (one for one in self.built.all_optimizers() if type(one) is SparseAdam):
-                stack.enter_context(optimizer.register_step_pre_hook(hide))
-                stack.enter_context(optimizer.register_step_post_hook(show))
-            yield
 
     def _clear_gradients(self, number: int) -> None:
         """PyTorch's `zero_grad` only drops the gradients, as the step does. The job's own may do more."""

@@ -3,7 +3,7 @@
 import json
 from collections.abc import Mapping
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, lru_cache
 from typing import Any
 
 import torch
@@ -25,6 +25,16 @@ weight_memory = cache(WeightMemory)
 """One object for each name, so that two are the same if their names are."""
 
 
+def form_of(tensor: Tensor) -> str:
+    """Its type and its layout as JSON, which is quick to compare and to save."""
+    return _form_text(tensor.dtype, tensor.shape, tensor.stride(), tensor.storage_offset())
+
+
+@lru_cache(maxsize=1024)
+def _form_text(dtype: torch.dtype, shape: torch.Size, strides: tuple[int, ...], offset: int) -> str:
+    return f'["{dtype}", {list(shape)}, {list(strides)}, {offset}]'
+
+
 class TensorFields:
     """The names of the fields begin with "@", which no attribute's does."""
 
@@ -42,8 +52,7 @@ class TensorFields:
         is_weight = id(tensor) in self._weight_ids
         if is_weight and id(storage) in self.weight_memory:
             return {}
-        form = f'["{tensor.dtype}", {list(tensor.shape)}, {list(tensor.stride())}, {tensor.storage_offset()}]'
-        fields: dict[str, Any] = {"@form": form}  # As JSON, which is quick to compare and to save.
+        fields: dict[str, Any] = {"@form": form_of(tensor)}
         if storage is not None:
             fields["@memory"] = self.weight_memory.get(id(storage), storage)
         if not is_weight and tensor.requires_grad:
