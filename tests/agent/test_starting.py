@@ -48,6 +48,46 @@ def test_only_like_layers_share_a_process_and_workers_inherit_the_compiler(tmp_p
     assert {compiler for role, *_, compiler in lines if role == "ub-worker"} == {"True"}
 
 
+_WATCHED_JOB = """
+import os, pathlib, torch, unbroken
+
+class Layer(torch.nn.Linear):
+    def forward(self, x):
+        print("a pass in", pathlib.Path("/proc/self/comm").read_text().strip())
+        if pathlib.Path(__file__).with_name("flag").exists() or "FLAG" in os.environ:
+            self.calls = getattr(self, "calls", -1) + 1
+        return super().forward(x) + getattr(self, "calls", 0)
+
+def job():
+    return unbroken.Job(
+        layers=[lambda: Layer(2, 2)],
+        dataset=[(torch.ones(2), torch.ones(2))] * 8,
+        loss=lambda output, target: ((output - target).square().sum(), len(target)),
+        optimizer=lambda named: torch.optim.SGD(named),
+        global_batch=4, micro_batch=2, steps=1,
+    )
+"""
+
+
+def test_a_restart_only_surveys_the_layers_unless_something_has_changed_that_they_look_at(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """With the flag, the layer's first pass is as before, so the survey alone would not notice it."""
+
+    def start(status: int) -> str:
+        same_mark = {"UNBROKEN_TEST_MARK": str(tmp_path)}
+        return unbroken("run", job, "--dir", tmp_path / "run", "--workers", 1, status=status, env=same_mark).errors
+
+    (job := tmp_path / "watched.py").write_text(_WATCHED_JOB)
+    assert start(0).count("a pass in ub-preflight") > 10
+    assert start(0).count("a pass in ub-preflight") == 2
+    (tmp_path / "flag").touch()
+    assert "run twice on the same input" in start(2)
+    (tmp_path / "flag").unlink()
+    monkeypatch.setenv("FLAG", "")
+    assert "run twice on the same input" in start(2)
+
+
 _SLOW_JOB = """
 import pathlib, sys, time
 from unbroken.job import load_job

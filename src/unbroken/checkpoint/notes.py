@@ -37,9 +37,9 @@ class HostNotes:
     """After a request has hung, none is made before this time, or each would delay the host's start anew."""
     threads = ReadThreads()
 
-    def __init__(self, topic: str, is_patient: bool = False) -> None:
+    def __init__(self, topic: str, is_patient: bool = False, largest: int = _LARGEST) -> None:
         """Patient notes wait for a home that hangs, for as long as that takes."""
-        self._topic, self._is_patient = topic, is_patient
+        self._topic, self._is_patient, self._largest = topic, is_patient, largest
 
     @staticmethod
     def have_hung() -> bool:
@@ -48,7 +48,7 @@ class HostNotes:
 
     def get(self, name: str) -> bytes:
         """Empty if there is no such note."""
-        return self._ask(lambda: open_store(_root()).get(f"{self._topic}/{name}", _LARGEST)) or b""
+        return self._ask(lambda: open_store(_root()).get(f"{self._topic}/{name}", self._largest)) or b""
 
     def read(self) -> dict[str, bytes]:
         paths = self._ask(lambda: open_store(_root()).list(self._topic)) or []

@@ -17,13 +17,15 @@ Listener = Callable[[str, tuple[Any, ...]], None]
 TO_OTHER_PROCESSES = frozenset({"socket.connect", "subprocess.Popen", "os.posix_spawn", "os.system", "os.fork"})
 NOT_FOUND = "unbroken.not_found"
 """`os.stat` has not found a path, as in `exists`. Python has no event for that."""
+STAT = "unbroken.stat"
+"""`os.stat` is asked about a path, whether or not it exists."""
 FOLLOWED = "unbroken.followed"
 """`os.readlink` has followed a link, as in `resolve`. Nor has Python one for that."""
 PART_READ = "unbroken.part_read"
 """With the arguments of `reading_part`."""
 LISTINGS = frozenset({"os.listdir", "os.scandir"})
 _EVENTS = frozenset(
-    {*LISTINGS, "open", "mmap.__new__", "os.rename", NOT_FOUND, FOLLOWED, PART_READ, *TO_OTHER_PROCESSES}
+    {*LISTINGS, "open", "mmap.__new__", "os.rename", NOT_FOUND, STAT, FOLLOWED, PART_READ, *TO_OTHER_PROCESSES}
 )
 _WRITING = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND
 """O_RDWR is not among them, since `numpy.memmap` opens a file that way by default."""
@@ -64,6 +66,8 @@ def path_in(event: str, arguments: tuple[Any, ...]) -> tuple[str, bool] | None:
 
 
 def _stat(path: Any, *, dir_fd: int | None = None, follow_symlinks: bool = True) -> os.stat_result:
+    if dir_fd is None:
+        sys.audit(STAT, path)
     try:
         return posix.stat(path, dir_fd=dir_fd, follow_symlinks=follow_symlinks)
     except FileNotFoundError:

@@ -63,9 +63,9 @@ class LayerProbes:
         """The first layer whose probe has not been started, and its inputs."""
         self._error: UnbrokenError | None = None
 
-    def start(self) -> bool:
+    def start(self, with_probes: bool = True) -> bool:
         """Surveys the layers and starts their probes. Returns False if the survey has failed."""
-        count = len(self._model.job.layers)
+        count, self._with_probes = len(self._model.job.layers), with_probes
         try:
             while len(self.surveys) < count:
                 begin, survey = len(self.surveys), partial(self._survey, self._inputs)
@@ -92,7 +92,7 @@ class LayerProbes:
             self._inputs = surveyed.outputs
 
     def _probe_up_to(self, end: int) -> None:
-        if layers := range(self._next, end):
+        if self._with_probes and (layers := range(self._next, end)):
             probe = partial(self._probe, layers, self._inputs)
             size = max((survey.training_bytes for survey in self.surveys[layers.start : end]), default=None)
             memory = self._limits.memory if size is None else _PROBE_FACTOR * size + _PROCESS_BYTES

@@ -72,12 +72,16 @@ def running_hashes(
     """Combines the steps' hashes of a job's `schedules`. With none, the optimizers keep their `initial_rates`."""
     if not schedules:
         return RateHashes(constant=int.from_bytes(_hashes([max(initial_rates, default=0.0)]), "little"))
-    steps = min(map(len, schedules)) // _HASH.itemsize
+    steps = min(map(steps_in, schedules))
     terms = [numpy.frombuffer(schedule, _HASH, steps) for schedule in schedules]
     weights = numpy.arange(1, 2 * steps, 2, dtype=_HASH)
     table = numpy.cumsum(numpy.sum(terms, axis=0, dtype=_HASH) * weights, dtype=_HASH)
     last = tuple((int(numpy.sum(own * weights, dtype=_HASH)), int(own[-1])) for own in terms if steps)
     return RateHashes(table[-_LONGEST:].tobytes(), owners=owners, skipped=max(steps - _LONGEST, 0), last=last)
+
+
+def steps_in(schedule: bytes) -> int:
+    return len(schedule) // _HASH.itemsize
 
 
 def _kind(state: LayerState) -> str:

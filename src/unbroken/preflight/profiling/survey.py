@@ -1,11 +1,16 @@
 """Builds one layer and runs it forward, which is all that the checks of the next layer have to wait for."""
 
+from collections.abc import Sequence
+
 import msgspec
 
+from unbroken.numerics.digests import digest
 from unbroken.numerics.model import Model
 from unbroken.numerics.planned_optimizer import plan_of
 from unbroken.preflight.checks.all_rates import scheduled_kinds
 from unbroken.preflight.checks.sketches import outputs_digest
+from unbroken.preflight.definitions import define
+from unbroken.preflight.fingerprint import Definition
 from unbroken.preflight.profiling.passes import (
     Activations,
     build_layer,
@@ -19,6 +24,7 @@ class LayerSurvey(msgspec.Struct, frozen=True):
     """Sizes are in bytes. The fields that `LayerProbe` has too mean the same."""
 
     signature: str
+    definition: Definition
     outputs: str
     schedules: tuple[str, ...]
     weights: int
@@ -34,11 +40,17 @@ class LayerSurvey(msgspec.Struct, frozen=True):
         return self.weights + 4 * self.gradient + self.activations + 6 * self.output
 
 
+def survey_digest(surveys: Sequence[LayerSurvey]) -> str:
+    """Equal for two loads of one job. Their signatures are not, since those have addresses in them."""
+    return digest(ascii([(one.definition, one.outputs, one.training_bytes) for one in surveys]).encode())
+
+
 def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[str]) -> tuple[LayerSurvey, Activations]:
     """Takes an empty model, and the signatures of the `earlier` layers. Also returns the layer's outputs."""
     model.is_planning = not plan_of(model.job).whole_model
     build_layer(model, index)
     signature, states = layer_signature(model, index, inputs[0]), model.layer_states.values()
+    definition = define(model, index)
     first, losses, activation_bytes = forward_first_micro_batch(model, index, inputs[0])
     if keeps_second_input(signature, earlier) and types_of(first) == types_of(inputs[0]):
         second = inputs[1]
@@ -46,6 +58,7 @@ def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[st
         second = forward_second_micro_batch(model, index, inputs[1])[0]
     survey = LayerSurvey(
         signature=signature,
+        definition=definition,
         outputs=outputs_digest(first, losses),
         schedules=tuple(scheduled_kinds(model, states, known=())),
         weights=sum(t.nbytes for state in states for t in (state.parameters | state.buffers()).values()),

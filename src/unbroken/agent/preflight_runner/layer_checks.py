@@ -1,0 +1,143 @@
+"""Makes all checks of a job's layers. They run side by side, but their verdicts are taken in a fixed order."""
+
+import math
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing, suppress
+from dataclasses import replace
+from functools import partial
+from typing import Any, cast
+
+import msgspec
+import psutil
+
+from unbroken.agent.preflight_runner.confinement import confine
+from unbroken.agent.preflight_runner.footprint import reserved_bytes
+from unbroken.agent.preflight_runner.layer_probes import LayerProbes, Probed, unpack
+from unbroken.agent.preflight_runner.passed_checks import CheckedLayers
+from unbroken.agent.preflight_runner.plain_loop_check import PlainLoopCheck
+from unbroken.agent.preflight_runner.side_by_side import Piece, SideBySide
+from unbroken.agent.preflight_runner.subprocesses import CallLog, Limits, NoAnswer, Subprocess, in_child
+from unbroken.errors import JobFailed
+from unbroken.job import Job
+from unbroken.numerics.batches import held_out
+from unbroken.numerics.data_order import HeldOut
+from unbroken.numerics.model import empty_model, tie_names
+from unbroken.numerics.names import layer_name
+from unbroken.numerics.optimizer_plan import OptimizerPlan
+from unbroken.numerics.planned_optimizer import plan_of, with_plan
+from unbroken.preflight.checks.all_rates import steps_in
+from unbroken.preflight.checks.comparison import allowed_uses, compare_with_probes, compare_with_surveys, layer_groups
+from unbroken.preflight.checks.counters import check_counters, describe_changes
+from unbroken.preflight.checks.held_out import check_held_out
+from unbroken.preflight.checks.layers import check_no_modes
+from unbroken.preflight.checks.plain_loop import GroupResult
+from unbroken.preflight.checks.whole_model import plan_optimizers
+from unbroken.preflight.profiling.assembly import sparse_dims
+from unbroken.preflight.profiling.probe import LayerProbe
+from unbroken.preflight.profiling.survey import survey_digest
+
+_COUNTER_SECONDS, _COUNTER_PASSES = 20.0, 20  # Added up, the limit on a call while a layer's counters are tried.
+_WINDOW_DIVISOR = 3  # The plain loop holds as many layers at once as fit in a third of a worker's free memory.
+
+
+def check_layers(
+    job: Job, limits: Limits, saved_step: int, pool: SideBySide, before: Sequence[LayerProbe] = ()
+) -> CheckedLayers:
+    """`before` is as for `LayerProbes`."""
+    log, threads, call_timeout, memory = CallLog(), limits.threads, limits.call_timeout, limits.memory
+    model = empty_model(job, log.announce)
+    model.saved_step = saved_step
+    check_no_modes()
+    loaded = psutil.Process().memory_info()
+    loop_check = PlainLoopCheck(empty_model(job), limits)
+    room = (memory - max(loaded.rss, reserved_bytes(memory, loaded.data, loaded.vms))) // _WINDOW_DIVISOR
+
+    layers, found = LayerProbes(model, replace(limits, log=log), pool, before), list[Probed]()
+    is_surveyed = layers.start()
+    groups = layer_groups(job, layers.surveys, room)
+    if is_surveyed:
+        largest = max(sum(layers.surveys[index].training_bytes for index in group) for group in groups)
+        compared = {index for group in groups for index in group}
+        if held := held_out(job):
+            held_out_check = _supervise(pool, partial(_try_held_out, job, held, compared, limits), Any, largest)
+        plain_loop = _supervise(pool, partial(loop_check.compare, groups), list[GroupResult], 2 * largest)
+    try:
+        found.extend(layers.results())  # They are kept up to any error.
+    except JobFailed as error:
+        if found and not isinstance(error, NoAnswer):  # The layer may depend on an earlier one.
+            pool.close()
+            *others, final = layer_groups(job, layers.surveys[: len(found)], room)
+            loop_check.compare([*others, [*final, len(found)]])
+        raise
+    probes = [probed.probe for probed in found]
+
+    plan = plan_of(job) if plan_of(job).whole_model else _plan_optimizers(job, probes, threads, call_timeout)
+    has_other_optimizers = plan.changes_settings and plan != plan_of(job)
+    has_sparse_tie = not before and not sparse_dims(probes).keys().isdisjoint(tie_names(job).values())
+    if has_other_optimizers or has_sparse_tie:  # The probes did not know of these.
+        pool.close()
+        log.close()
+        job = with_plan(job, plan) if has_other_optimizers else job
+        return check_layers(job, limits, saved_step, pool, () if has_other_optimizers else probes)
+    (plain,) = pool.results(plain_loop)
+    compare_with_probes(job, probes, plain)
+    changing = {index: _try_counters(job, index, one, limits) for index, one in enumerate(found) if one.probe.counts}
+    if held:
+        list(pool.results(held_out_check))
+    compare_with_surveys(probes, layers.surveys)
+    warning = describe_changes({layer_name(i, probes[i].profile.kind): names for i, names in changing.items()})
+    found = [msgspec.structs.replace(probed, inputs=[]) for probed in found]
+    return CheckedLayers(found, survey_digest(layers.surveys), plan, allowed_uses(probes, plain), log.close(), warning)
+
+
+def are_unchanged(job: Job, limits: Limits, pool: SideBySide, checked: CheckedLayers) -> bool:
+    """Whether a new survey finds the layers that were `checked`. A table of rates that ends early is made anew."""
+    schedules = (schedule for probed in checked.found for schedule in probed.probe.schedules.values())
+    if any(steps_in(schedule) < job.steps for schedule in schedules):
+        return False
+    job = with_plan(job, checked.optimizers) if checked.optimizers.changes_settings else job
+    layers = LayerProbes(empty_model(job), limits, pool)
+    return layers.start(with_probes=False) and survey_digest(layers.surveys) == checked.survey
+
+
+def _supervise(pool: SideBySide, check: Callable[[], object], kind: Any, memory: int) -> Piece:
+    """Starts a check that runs and times child processes of its own."""
+    process = Subprocess(lambda _: "a check of the layers", lambda: [check()], kind, 1, math.inf)
+    return pool.add(process, memory, is_urgent=True)
+
+
+def _plan_optimizers(job: Job, probes: list[LayerProbe], threads: int, call_timeout: float) -> OptimizerPlan:
+    specs = tuple({spec.name: spec for probe in probes for spec in probe.parameters}.values())
+    with closing(CallLog()) as log:  # A log of its own, since these calls are unlike a step's.
+        model, timeout = empty_model(job, log.announce), call_timeout * len(probes)
+        find = partial(plan_optimizers, model, specs, any(probe.runs_job_code for probe in probes))
+        (plan,) = in_child(
+            lambda: "the whole model's optimizer", lambda: [find()], OptimizerPlan, threads, timeout, log
+        )
+    return cast(OptimizerPlan, plan)
+
+
+def _try_counters(job: Job, index: int, probed: Probed, limits: Limits) -> list[str]:
+    """Checks a layer that counts, and names what its passes change. A hang or a crash is left for training."""
+
+    def check() -> list[str]:
+        model = empty_model(job, log.announce)
+        model.sparse_dims = probed.probe.sparse_dims
+        return check_counters(model, index, unpack(probed.inputs, model)[0], confine)
+
+    timeout = _COUNTER_SECONDS + _COUNTER_PASSES * probed.probe.profile.seconds
+    with closing(CallLog()) as log, suppress(JobFailed):
+        limits = replace(limits, call_timeout=timeout, log=log)
+        return list(limits.subprocess(lambda _: f"layer {index}", check, str).items())
+    return []
+
+
+def _try_held_out(job: Job, held: HeldOut, layers: set[int], limits: Limits) -> None:
+    """An error, a hang or a crash is left for the first evaluation to report."""
+
+    def check() -> Iterator[None]:
+        check_held_out(empty_model(job, log.announce), held, layers)
+        yield None
+
+    with closing(CallLog()) as log, suppress(JobFailed):
+        list(replace(limits, log=log).subprocess(lambda _: "an evaluation", check, Any).items())
