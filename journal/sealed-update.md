@@ -82,6 +82,21 @@ For a model of 50 tiny layers and 291 tensors, in one process on a quiet AMD EPY
 
 The last three rows are the price of rule 1. It grows with the number of tensors and not with their size, and `per_layer` avoids it.
 
+### Lowering that price
+
+Half of it was the update, and half the three records, which describe every stand-in's state. An audited optimizer that the job's code holds now skips the stand-ins, unless that code names `state` or passes a closure.
+The guard remembers the results of `foreach` operators, whose meta kernels ran each time, and both have shortcuts for the usual stand-in.
+These are milliseconds of processor time for the same model, each the least of eight updates in one run on a busy machine, which was faster than the one above:
+
+| optimizer | before | after | what helps |
+|---|---|---|---|
+| Muon and AdamW in a wrapper | 76 | 8 | skipping |
+| own master weights | 55 | 20 | skipping |
+| an average that reads `state` | 69 | 48 | only the shortcuts |
+| Lookahead | 87 | 59 | only the shortcuts |
+
+The cost of a whole step still grows with the square of the depth. One optimizer for all of a worker's layers would divide it by their number, but a layer's record must not depend on its neighbours. That was not tried.
+
 ## Gaps that were closed later
 
 An independent reader found four ways to escape the rules by accident.
