@@ -7,6 +7,9 @@ import msgspec
 HASHES_DIFFER = "the replicas' hashes differ"
 _REMEMBERED_EVICTIONS = 4000
 
+Metrics = dict[str, float | None]
+"""By name. None stands for a value that is not finite."""
+
 
 class _Event(msgspec.Struct, frozen=True, tag_field="event", omit_defaults=True):
     time: float  # Unix seconds.
@@ -84,6 +87,7 @@ class Evaluated(_Event, frozen=True, tag="evaluated"):
     step: int
     loss: float | None  # None if it is not finite, which JSON cannot represent, or if it cannot be exact.
     count: int | float
+    metrics: Metrics = {}
 
 
 class LoneSteps(msgspec.Struct, frozen=True, array_like=True):
@@ -112,10 +116,12 @@ class Stepped(_Event, frozen=True, tag="step"):
     state: str = ""  # Hash of all state, with the optimizers'. It can stand in for a replica: see coordinator/ties.py.
     pins: Pins = {}  # Of the data files that this step was the first to use. The store has them in a log of their own.
     alone: tuple[LoneSteps, ...] = ()  # See coordinator/lone_steps.py.
+    metrics: Metrics = {}  # Those of the job's loss, and `lr`.
 
     def brief(self) -> "Stepped":
         """The event as users see it, without the fields that only the stored history needs."""
-        return Stepped(self.time, self.step, self.loss, self.grad_norm, self.count, self.hash, self.seconds)
+        figures = self.loss, self.grad_norm, self.count, self.hash, self.seconds
+        return Stepped(self.time, self.step, *figures, metrics=self.metrics)
 
 
 class Saved(_Event, frozen=True, tag="saved"):
@@ -187,6 +193,13 @@ class Failed(_Event, frozen=True, tag="failed"):
 Event = (
     Forked | Started | LaidOut | Stepped | Evaluated | Saved | Evicted | Paused | Restored | Finished | Warned | Failed
 )
+
+
+def differing_metrics(first: Metrics, second: Metrics) -> list[tuple[str, float | None, float | None]]:
+    """Each with its two values. One that only one side has does not count, since a resume may add or drop a metric."""
+    return [
+        (f"metric {name}", value, second[name]) for name, value in first.items() if second.get(name, value) != value
+    ]
 
 
 def is_overtaken(event: Event, shown: Saved | None) -> bool:

@@ -5,12 +5,12 @@ from __future__ import annotations
 import importlib.util
 import os
 import sys
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from numbers import Integral, Real
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Literal, get_args
 
 from unbroken.batch_sizes import batch_sizes
 from unbroken.errors import Refused, user_traceback
@@ -21,7 +21,11 @@ if TYPE_CHECKING:
     from torch.optim import Optimizer
     from torch.optim.lr_scheduler import LRScheduler
 
+    Number = Tensor | int | float
+    LossResult = tuple[Tensor, Number] | tuple[Tensor, Number, Mapping[str, tuple[Number, Number]]]
+
 JOB_FILE_VARIABLE = "UNBROKEN_JOB_FILE"
+Precision = Literal["32", "bf16-mixed"]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -39,9 +43,10 @@ class Job:
     dataset: map-style data set
         Has `len(dataset)`, and `dataset[i]` returns `(input, target)`, which must not depend on earlier reads.
         Every example is used exactly once per epoch. A batch may span two epochs.
-    loss: `(output, target) -> (sum, count)`
+    loss: `(output, target) -> (sum, count)`, or `(sum, count, metrics)`
         Returns the sum of the losses, never their mean, and the number of items summed, such as tokens. A step's loss
         and gradient are the sum over the global batch divided by the total count (or by 1, if that is 0).
+        `metrics` is `{name: (sum, count)}`. Steps and evaluations report each name's total sum over its total count.
         Example: `lambda output, target: (cross_entropy(output, target, reduction="sum"), len(target))`
     optimizer: `(list of (name, parameter)) -> Optimizer`, or a list of optimizers
         Written as for the whole model, with the trainable parameters named as in `nn.Sequential(*layers)`. It is
@@ -94,11 +99,20 @@ class Job:
     unpinned_files: list of paths, default ()
         Files, folders or glob patterns that the data sets read, and that may change without changing any example.
         Example: `["/scratch/cache"]`
+    precision: `"32"` or `"bf16-mixed"`, default '32'
+        With `"bf16-mixed"`, each layer and the loss run under `torch.autocast` with bfloat16. The weights, their
+        gradients and the optimizer's state keep their types, which are usually float32.
+    activation_checkpointing: bool, default False
+        Keeps only each layer's inputs, and repeats its forward pass for the backward pass. That saves memory, and
+        costs about a third more compute.
+    compile: bool, default False
+        Calls each layer through `torch.compile`, which needs a C++ compiler. Every shape of input is compiled by
+        itself, so pad to a few lengths. A layer with a graph break, such as `current_step()`, stays eager and warns.
     """
 
     layers: Sequence[Callable[[], nn.Module]]
     dataset: Any
-    loss: Callable[[Any, Any], tuple[Tensor, Tensor | int | float]]
+    loss: Callable[[Any, Any], LossResult]
     optimizer: Callable[[list[tuple[str, nn.Parameter]]], Optimizer | list[Optimizer]]
     global_batch: int | Callable[[int], int]
     micro_batch: int
@@ -116,11 +130,17 @@ class Job:
     eval_every: int | None = None
     data_files: Sequence[str | os.PathLike[str]] = ()
     unpinned_files: Sequence[str | os.PathLike[str]] = ()
+    # These three are off as in PyTorch, since each can also slow a job down. Use bfloat16 for wide layers, checkpoints
+    # if activations do not fit, and `compile` for long runs of few shapes. journal/recipes.md has their gains.
+    precision: Precision = "32"
+    activation_checkpointing: bool = False
+    compile: bool = False
 
     def __post_init__(self) -> None:
         if (self.eval_dataset is None) != (self.eval_every is None):
             raise _invalid("eval_dataset and eval_every go together, so set both or neither")
         self._check_numbers()
+        self._check_choices()
         self._check_functions()
         _ = self.batch_sizes  # So that a function's errors are those of loading the job.
         self._check_ties()
@@ -158,12 +178,18 @@ class Job:
         if self.clip_norm is not None and not (isinstance(self.clip_norm, int | float) and self.clip_norm > 0):
             raise _invalid(f"clip_norm must be a positive number or None, not {self.clip_norm!r}")
 
+    def _check_choices(self) -> None:
+        for name in ("per_layer", "activation_checkpointing", "compile"):
+            if not isinstance(value := getattr(self, name), bool):
+                raise _invalid(f"{name} must be True or False, not {value!r}")
+        if str(self.precision) not in get_args(Precision):
+            raise _invalid(f'precision must be "32" or "bf16-mixed", not {self.precision!r}')
+        object.__setattr__(self, "precision", str(self.precision))  # `--set precision=32` may give a number.
+
     def _check_functions(self) -> None:
         for name in ("loss", "optimizer", "learning_rate", "lr_scheduler", "after_update", "collate"):
             if not callable(value := getattr(self, name)) and (value is not None or name in ("loss", "optimizer")):
                 raise _invalid(f"{name} must be a function, not {value!r}")
-        if not isinstance(self.per_layer, bool):
-            raise _invalid(f"per_layer must be True or False, not {self.per_layer!r}")
         if self.learning_rate is not None and self.lr_scheduler is not None:
             raise _invalid("learning_rate and lr_scheduler would both set the rates. Keep one of them")
         if not isinstance(self.layers, Sequence) or not self.layers:

@@ -45,6 +45,7 @@ def check_version() -> None:
 # Tensors and modules. `attrgetter` runs no Python code, which matters in every forward pass.
 
 tree_leaves, tree_map_only = _pytree.tree_leaves, _pytree.tree_map_only
+tree_flatten, tree_map = _pytree.tree_flatten, _pytree.tree_map
 version_of: Callable[[Tensor], int] = attrgetter("_version")
 """Autograd's count of the in-place changes to a tensor."""
 base_of: Callable[[Tensor], Tensor | None] = attrgetter("_base")
@@ -219,6 +220,12 @@ def active_modes() -> dict[str, bool]:
 
 def disable_torchscript_profiling() -> None:
     torch._C._set_graph_executor_optimize(False)
+
+
+def graph_break_errors() -> tuple[type[Exception], ...]:
+    """What `torch.compile` raises for code that cannot be one graph. A host's own trouble raises none of these."""
+    errors = importlib.import_module("torch._dynamo.exc")
+    return errors.Unsupported, errors.UserError
 
 
 def raise_recompile_limit() -> None:

@@ -28,7 +28,8 @@ from unbroken.coordinator.blame import Blame
 from unbroken.coordinator.failure_counter import FailureCounter
 from unbroken.coordinator.loops import LoopDetector
 from unbroken.errors import Refused
-from unbroken.numerics.step_result import evaluation_loss, totals
+from unbroken.numerics.metrics import totals
+from unbroken.numerics.step_result import evaluation_loss
 from unbroken.observe.status import status
 
 

@@ -17,6 +17,7 @@ from tests.support.harness import PATIENCE, unbroken
 from tests.support.inprocess import path
 
 PROGRESS = r"step {}/4  loss \d+\.\d{{4}}  [\d,]+ tokens/s  \d+:\d\d:\d\d left"
+METRICS = r"grad_norm [\d.]+  lr [\d.]+"
 
 
 @pytest.mark.parametrize("command", ["run", "reference"])
@@ -24,7 +25,9 @@ def test_plain_lines_without_a_terminal(command: str, tmp_path: Path) -> None:
     done = unbroken(command, path("faulty"), "--dir", tmp_path)
     lines = done.output.splitlines()
     steps = [line for line in lines if line.startswith("step")]
-    assert len(steps) == 4 and all(re.fullmatch(PROGRESS.format(n), line) for n, line in enumerate(steps, 1))
+    assert len(steps) == 4 and all(
+        re.fullmatch(PROGRESS.format(n) + "  " + METRICS, line) for n, line in enumerate(steps, 1)
+    )
     assert lines[0].startswith("started") and lines[-1].startswith("finished at step 4")
     assert "\x1b" not in done.output and done.errors == ""
 
@@ -42,7 +45,7 @@ def test_a_live_line_on_a_terminal(fault: str, status: int, step: int, tmp_path:
             while data := terminal.read(4096):
                 screen += data.decode(errors="replace")
         assert process.wait(PATIENCE) == status, screen
-    assert re.search(PROGRESS.format(step), screen) and "layout: " in screen
+    assert re.search(PROGRESS.format(step), screen) and re.search(METRICS, screen) and "layout: " in screen
     assert "\r\x1b[2K" in screen, "the line is redrawn in place"
     assert screen.rfind("\x1b[?25h") > screen.rfind("\x1b[?25l") >= 0, "the cursor is shown again"
     assert ("a bug of mine" if fault else "finished at step 4") in screen

@@ -16,6 +16,7 @@ import torch
 
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.digests import Digests, combine, digest, keyed, model_hash
+from unbroken.numerics.metrics import MetricSums
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.numerics.state import State
 from unbroken.numerics.step_result import Losses, StepResult, StepStats, combine_step_stats
@@ -259,6 +260,7 @@ class Evaluation:
 
     def __init__(self, model: Model, step: int, sampler: object = None) -> None:
         self.losses: Losses = {}
+        self.metrics: dict[int, MetricSums] = {}
         self.batch_hashes: set[tuple[int, int]] = set()
         self._model, self.step = model, step
 

@@ -45,7 +45,7 @@ def test_it_is_the_plain_loss_in_eval_mode_and_each_module_gets_its_own_mode_bac
         eval_every=1,
     )
     build_whole(model := empty_model(job))
-    loss, count = evaluate(model, 0, micro_batches=3)
+    loss, count, _ = evaluate(model, 0, micro_batches=3)
     assert [module.training for module in model.layers[1].modules()] == [True, True, True, False]
     plain = nn.Sequential(*model.layers.values()).eval()
     assert (loss, count) == (pytest.approx((plain(x) - y).square().sum().item() / 7), 7)

@@ -83,9 +83,9 @@ def reference(
 
         def evaluate_if_due(step: int) -> None:
             if (held_out := preflight.profile.held_out) and held_out.is_due(step, job.steps):
-                loss, count = evaluate(model, step, held_out.micro_batches)
+                figures = evaluate(model, step, held_out.micro_batches)
                 data.check(f"After step {step}")
-                recorded.check_evaluation(evaluated := events.Evaluated(time.time(), step, loss, count))
+                recorded.check_evaluation(evaluated := events.Evaluated(time.time(), step, *figures))
                 report(evaluated)
 
         def save(step: int) -> Manifest:
@@ -126,7 +126,7 @@ def reference(
             evidence.append(Evidence("reference", result.step, generation, *seen))
             figures = result.loss, result.grad_norm, result.count, model_hash(after), now - began
             inputs = result.data, result.rates, 0, result.rates_from
-            report(events.Stepped(now, result.step, *figures, result.examples, None, *inputs))
+            report(events.Stepped(now, result.step, *figures, result.examples, None, *inputs, metrics=result.metrics))
             if now - flushed > _FLUSH_SECONDS or result.step == job.steps:
                 evidence.flush()
                 history.flush()

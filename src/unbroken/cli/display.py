@@ -28,7 +28,8 @@ def format_event(event: msgspec.Struct) -> str:
             sizes = " + ".join(str(stages[stage]) for stage in sorted(stages))
             return f"layout: {len(stages)} stage{'s' * (len(stages) > 1)}, {sizes} workers, {event.schedule} schedule"
         case events.Evaluated():
-            return f"evaluated step {event.step}: eval loss {format_loss(event.loss)}"
+            figures = f"{format_loss(event.loss)}  {format_metrics(event.metrics)}"
+            return f"evaluated step {event.step}: eval loss {figures.strip()}"
         case events.Saved():
             return f"saved the checkpoint of step {event.step}"
         case events.Evicted():
@@ -48,6 +49,10 @@ def format_loss(loss: float | None) -> str:
     return "not finite" if loss is None else f"{loss:.4f}"
 
 
+def format_metrics(metrics: events.Metrics) -> str:
+    return "  ".join(f"{name} {'not finite' if value is None else f'{value:.4g}'}" for name, value in metrics.items())
+
+
 def format_layers(layers: Sequence[int]) -> str:
     """Ascending layer indices as ranges, such as "0-3, 8"."""
     starts, ends = ([index for index in layers if index + side not in layers] for side in (-1, 1))
@@ -59,7 +64,7 @@ def display(as_json: bool, formatter: Formatter = format_event) -> Iterator[Show
     """Yields a function that prints an event. From now on, whatever the job prints goes to standard error."""
     out = os.fdopen(os.dup(sys.stdout.fileno()), "w")
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
-    progress = _ProgressLine()
+    progress = _ProgressLine(separator="\n" if out.isatty() else "  ")
     if as_json:
         yield lambda event: _print(out, msgspec.json.encode(event).decode())
     elif out.isatty():
@@ -69,9 +74,11 @@ def display(as_json: bool, formatter: Formatter = format_event) -> Iterator[Show
 
 
 class _ProgressLine:
-    """The step, loss, throughput and time left. The last two are averaged over recent steps."""
+    """The step, loss, throughput, time left and metrics. Throughput and time are averaged over recent steps."""
 
-    def __init__(self) -> None:
+    def __init__(self, separator: str) -> None:
+        """`separator` goes before the metrics."""
+        self._separator = separator
         self.total_steps = 0
         self._recent: deque[events.Stepped] = deque(maxlen=20)
 
@@ -85,7 +92,8 @@ class _ProgressLine:
         seconds = max(sum(step.seconds for step in self._recent), 1e-9)
         rate = sum(step.count for step in self._recent) / seconds
         left = timedelta(seconds=round((self.total_steps - event.step) * seconds / len(self._recent)))
-        return f"step {event.step}/{self.total_steps}  loss {event.loss:.4f}  {rate:,.0f} tokens/s  {left} left"
+        line = f"step {event.step}/{self.total_steps}  loss {event.loss:.4f}  {rate:,.0f} tokens/s  {left} left"
+        return line + self._separator + format_metrics({"grad_norm": event.grad_norm} | event.metrics)
 
 
 def _live_display(out: TextIO, progress: _ProgressLine, formatter: Formatter) -> Iterator[Show]:

@@ -17,6 +17,7 @@ import msgspec
 from unbroken.data.pins import DataUsed
 from unbroken.events import Evaluated, Event, Evicted, Failed, LoneSteps, Pins, Stepped
 from unbroken.numerics.digests import Digests, model_hash, whole_hash
+from unbroken.numerics.metrics import MetricSums
 from unbroken.numerics.step_result import Losses, StepResult, StepStats
 from unbroken.plan.layout import Layout, Quotas, Routes
 from unbroken.plan.schedule import Pass, PassKind
@@ -118,7 +119,9 @@ class Decision(msgspec.Struct, frozen=True):
         result = self.result
         figures = result.loss, result.grad_norm, result.count, model_hash(digests), self.seconds
         inputs = result.data, result.rates, self.held_out, result.rates_from, whole_hash(digests)
-        return Stepped(time, result.step, *figures, None, self.evaluated, *inputs, self.pins, self.alone)
+        return Stepped(
+            time, result.step, *figures, None, self.evaluated, *inputs, self.pins, self.alone, metrics=result.metrics
+        )
 
 
 class RecentHistory(msgspec.Struct, frozen=True):
@@ -573,6 +576,7 @@ class Vote(_Message, frozen=True):
     held_out_batches: tuple[tuple[int, int], ...] = ()
     """The number and the hash of each micro-batch that it loaded of the held-out set."""
     data: DataUsed = DataUsed()
+    held_out_metrics: tuple[MetricSums, ...] = ()
 
 
 class Done(_Message, frozen=True):

@@ -4,13 +4,14 @@ An evaluation is part of the round that computes the next step. The last step ha
 round of its own, before the last checkpoint.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection
 from dataclasses import dataclass
 from itertools import chain
 
 from unbroken.comm.messages import Vote
 from unbroken.coordinator.step_log import StepLog
 from unbroken.events import Evaluated
+from unbroken.numerics.metrics import combine_metrics
 from unbroken.numerics.step_result import evaluation_loss
 from unbroken.preflight.profile import JobProfile
 
@@ -40,11 +41,12 @@ class Evaluations:
     def final_done(self) -> None:
         self._final_is_done, self.final_is_owed = True, False
 
-    def combine(self, step: int, votes: Iterable[Vote], wall: float) -> Evaluated:
+    def combine(self, step: int, votes: Collection[Vote], wall: float) -> Evaluated:
         """Raises `Diverged` if the run has reported another loss for `step` before."""
         shares, held_out = [vote.held_out for vote in votes], self.profile.held_out
         assert held_out and sorted(chain(*shares)) == list(range(held_out.micro_batches)), "each is evaluated once"
-        evaluated = Evaluated(wall, step, *evaluation_loss(shares))
+        metrics = combine_metrics(sums for vote in votes for sums in vote.held_out_metrics)
+        evaluated = Evaluated(wall, step, *evaluation_loss(shares), metrics)
         self.log.earlier.check_evaluation(evaluated)
         self.log.reported.check_evaluation(evaluated)
         return evaluated

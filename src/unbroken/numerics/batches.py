@@ -19,6 +19,7 @@ from unbroken.numerics.model import Model
 from unbroken.numerics.model import data_order as data_order
 from unbroken.numerics.names import COLLATE, DATA_SET, HELD_OUT_SET
 from unbroken.numerics.relations import UNRELATED, Relations, batch_relations
+from unbroken.step_number import HELD_OUT_STEP, at_step
 from unbroken.torch_private import tree_map_only
 
 _RETRY_PAUSES = (0.1, 1.0)
@@ -48,7 +49,7 @@ def load_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> B
     if batch := model.loaded_ahead(step, micro_batch):
         return batch
     when, indices, examples = f"at step {step}", [], []
-    with model.loading(), _memory(model):
+    with at_step(step), model.loading(), _memory(model):
         for position in order.positions(step, micro_batch):
             indices.append(index := order.example(position))
             token = loaded_position.set(position)
@@ -62,7 +63,7 @@ def load_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> B
 def load_held_out(model: Model, micro_batch: int, when: str) -> Batch:
     dataset, size = model.job.eval_dataset, model.job.micro_batch
     indices = list(range(micro_batch * size, min((micro_batch + 1) * size, model.held_out_size)))
-    with model.loading(), _memory(model):
+    with at_step(HELD_OUT_STEP), model.loading(), _memory(model):
         examples = [_load(model, dataset, index, HELD_OUT_SET, when, "held-out example", index) for index in indices]
         return _collate(model, examples, indices, when, "held-out", micro_batch)
 

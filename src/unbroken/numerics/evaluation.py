@@ -13,13 +13,15 @@ from torch import Tensor, nn
 from unbroken.errors import CallRaised
 from unbroken.numerics import new_memory, split_backward
 from unbroken.numerics.batches import Batch, load_held_out
+from unbroken.numerics.metrics import MetricSums
 from unbroken.numerics.model import Model
-from unbroken.numerics.outputs import checked_loss, checked_outputs
+from unbroken.numerics.outputs import checked_loss, checked_metrics, checked_outputs
 from unbroken.numerics.related_inputs import Watch, guard_of
 from unbroken.numerics.relations import UNRELATED, RelatedInputs, split_relations
 from unbroken.numerics.samples import Sampler
 from unbroken.numerics.step_result import Losses
 from unbroken.numerics.tensors import Tensors, dense
+from unbroken.step_number import at_step
 from unbroken.torch_private import tree_leaves, tree_map_only
 
 
@@ -28,6 +30,8 @@ class Evaluation:
 
     def __init__(self, model: Model, step: int, sampler: Sampler | None = None) -> None:
         self.losses: Losses = {}
+        self.metrics: dict[int, MetricSums] = {}
+        """By micro-batch."""
         self.batch_hashes: set[tuple[int, int]] = set()
         """The micro-batch and the hash of each load."""
         self._model, self._step, self._sampler = model, step, sampler
@@ -38,8 +42,9 @@ class Evaluation:
         last = len(self._model.job.layers) - 1
         where = f"in the evaluation of step {self._step}, on micro-batch {micro_batch}"
         batch = self._load(micro_batch) if layers[0] == 0 or layers[-1] == last else None
-        for index in layers:
-            inputs = self._forward(index, micro_batch, inputs, where, batch)
+        with at_step(self._step):
+            for index in layers:
+                inputs = self._forward(index, micro_batch, inputs, where, batch)
         return inputs
 
     def witness(self, micro_batches: Set[int]) -> None:
@@ -61,16 +66,19 @@ class Evaluation:
         model.evaluated_at[index] = self._step
         watch = Watch(RelatedInputs(arguments, relations), inputs) if guard and relations else None
         with model.calls(f"the forward pass of {name}", where, "evaluate", index, micro_batch), eval_mode(module):
-            output = module(*arguments)
+            output = model.forward(index)(*arguments)
         if batch and index == last:
             with model.calls("the loss", where, "held-out loss", micro_batch), torch.no_grad():
-                result = model.job.loss(output, batch.target)
+                result = model.loss(output, batch.target)
             loss, count = checked_loss(result)
             self.losses[micro_batch] = loss.item(), count
+            if metrics := checked_metrics(result):
+                self.metrics[micro_batch] = metrics
             output = ()
         outputs = checked_outputs(output, name)
         if self._sampler and (recording := self._sampler.begin(index, micro_batch)):
             recording.evaluation(inputs, outputs, self.losses[micro_batch] if index == last else None)
+            recording.metrics(self.metrics.get(micro_batch, {}) if index == last else {})
         if guard and watch:
             guard.check(watch, outputs, where)
         passed = guard.with_relations(outputs, watch) if guard else outputs
@@ -95,7 +103,7 @@ def drop_caches(model: Model, index: int, arguments: Sequence[Any], where: str) 
         return tensor.detach().requires_grad_(tensor.is_floating_point() if index else tensor.requires_grad).clone()
 
     with suppress(CallRaised), model.calls(name, where, "between evaluations", index):
-        leaves = tree_leaves(layer(*tree_map_only(Tensor, copy, tuple(arguments))))
+        leaves = tree_leaves(model.forward(index)(*tree_map_only(Tensor, copy, tuple(arguments))))
         roots = [t for t in leaves if isinstance(t, Tensor) and t.requires_grad]
         split_backward.backward(roots, [torch.zeros_like(t) for t in roots])
     layer.zero_grad()

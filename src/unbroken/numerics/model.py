@@ -18,6 +18,7 @@ from unbroken.numerics.batch_hashes import batch_hash
 from unbroken.numerics.calls import Calls
 from unbroken.numerics.data_order import ENDLESS, DataOrder, ramp_of
 from unbroken.numerics.digests import Digests
+from unbroken.numerics.execution import Forward, checkpointed, compiled, in_bfloat16
 from unbroken.numerics.extra_state import ExtraState
 from unbroken.numerics.fork_start import fork_start_of
 from unbroken.numerics.input_use import InputUses
@@ -85,6 +86,10 @@ class Model:
         """The layers whose latest call was an evaluation, with the step that it evaluated."""
         self.is_planning = False
         """Set by the preflight until it has the plan. `optimizer` may then fail on a layer by itself."""
+        self.checkpoints_activations = job.activation_checkpointing
+        """The preflight turns this off for one pass, to measure what a backward pass computes again."""
+        self.loss = self._in_precision(job.loss)
+        self._compiled: dict[int, Forward] = {}
         self._ties = tie_names(job)
         with naming("learning_rate"):
             (reach := Reach({"learning_rate": job.learning_rate})).refuse_what_is_outside()
@@ -102,6 +107,13 @@ class Model:
     def name(self, index: int) -> str:
         return layer_name(index, type(self.layers[index]).__name__)
 
+    def forward(self, index: int) -> Forward:
+        """What to call for a layer's forward pass. Unless the job has a field of execution.py, it is the module."""
+        if self.job.compile and index not in self._compiled:
+            self._compiled[index] = compiled(self.layers[index])
+        forward = self._in_precision(self._compiled.get(index, self.layers[index]))
+        return partial(checkpointed, forward) if self.checkpoints_activations else forward
+
     def digests(self) -> dict[str, Digests]:
         return dict(zip(self.layer_states, hash_states(self.layer_states.values(), self.device), strict=True))
 
@@ -113,6 +125,7 @@ class Model:
         """Adds a layer as it is before step 1. A tied weight that is already held is reset only if `at_start`."""
         module = self._initial_module(index, at_start)
         restart_variant_count()
+        self._compiled.pop(index, None)
         self.evaluated_at.pop(index, None)
         shared: set[Tensor] = set()
         for (layer, name), tie in self._ties.items():
@@ -128,6 +141,7 @@ class Model:
     def keep(self, names: Collection[str]) -> None:
         """Drops every other layer state, except the tied weights of the layers that stay."""
         self.layers = {index: module for index, module in self.layers.items() if str(index) in names}
+        self._compiled = {index: call for index, call in self._compiled.items() if index in self.layers}
         needed = {*names, *(tie for (index, _), tie in self._ties.items() if index in self.layers)}
         self.layer_states = {name: layer_state for name, layer_state in self.layer_states.items() if name in needed}
 
@@ -207,6 +221,11 @@ class Model:
         """Shows that this worker has not stalled, and lets a new command interrupt it."""
         with self.calls(f"{BUILDING} layer {index}", "at set-up"):
             pass
+
+    def _in_precision(self, function: Forward) -> Forward:
+        if self.job.precision == "32":
+            return function
+        return partial(in_bfloat16, self.device.torch_device.type, function)
 
     def _share(self, module: nn.Module, index: int, name: str, tie: str, overwrite: bool) -> nn.Parameter:
         """Puts the tied weight in the place of the one that the builder made, and returns it."""

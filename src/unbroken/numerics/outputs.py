@@ -1,6 +1,7 @@
 """Checks what the user's layers and loss return, and says what is wrong with it."""
 
 import math
+from collections.abc import Mapping
 from typing import Any
 
 import numpy
@@ -9,7 +10,10 @@ from torch import Tensor
 
 from unbroken.device.interface import Device
 from unbroken.errors import Refused
+from unbroken.numerics.metrics import MetricSums
 from unbroken.numerics.tensors import Tensors
+
+_RESERVED_NAMES = ("loss", "grad_norm", "lr")
 
 
 def checked_outputs(output: Any, layer: str) -> Tensors:
@@ -36,6 +40,8 @@ def sum_unless_finite(output: Any, device: Device) -> Tensor | None:
 def checked_loss(result: Any) -> tuple[Tensor, float]:
     """The sum of the losses, and the count of the items summed."""
     match result:
+        case (loss, count, _):
+            return checked_loss((loss, count))
         case (Tensor() as loss, Tensor() | int() | float() as count) if loss.numel() == 1:
             single = not isinstance(count, Tensor) or count.numel() == 1
             if loss.is_floating_point() and single:
@@ -50,6 +56,36 @@ def checked_loss(result: Any) -> tuple[Tensor, float]:
         "loss must return a pair: the sum of the losses as a floating-point tensor of one element, and the "
         f"count of the items summed, which is a number of zero or more. It returned {_outline(result)}."
     )
+
+
+def checked_metrics(result: Any) -> MetricSums:
+    """The third item of a `result` that `checked_loss` has accepted. Empty if there is none."""
+    if len(result) == 2:
+        return {}
+    if not isinstance(metrics := result[2], Mapping):
+        raise Refused(f"The third item that loss returns must be {{name: (sum, count)}}, not {_outline(metrics)}.")
+    for name in metrics:
+        if not (isinstance(name, str) and name.isprintable() and name) or name in _RESERVED_NAMES:
+            raise Refused(
+                f"loss returned a metric named {name!r}. Name it by a printable string other than "
+                f"{', '.join(_RESERVED_NAMES)}, which every step reports already."
+            )
+    return {str(name): _checked_metric(name, metrics[name]) for name in sorted(metrics)}
+
+
+def _checked_metric(name: str, pair: Any) -> tuple[float, float]:
+    match [_as_python(item) for item in pair] if isinstance(pair, tuple | list) else None:
+        case [int() | float() as total, int() | float() as count] if not count < 0:
+            return float(total), float(count)
+    raise Refused(
+        f"The metric {name!r} must be a pair of single numbers: a sum, and the count of the items summed, which is "
+        f"zero or more. loss returned {_outline(pair)} for it."
+    )
+
+
+def _as_python(value: Any) -> Any:
+    is_single = isinstance(value, Tensor | numpy.ndarray | numpy.generic) and math.prod(value.shape) == 1
+    return value.item() if is_single else value
 
 
 def _outline(value: Any) -> str:

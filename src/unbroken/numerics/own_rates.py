@@ -3,9 +3,13 @@
 The hash that the votes carry on says what the run has used. Only this one shows that a host would have used the same.
 """
 
+import math
 import os
 from array import array
 from contextlib import suppress
+from typing import Any
+
+from torch import Tensor
 
 from unbroken.numerics.miniatures import trial_settings
 from unbroken.numerics.model import Model
@@ -17,6 +21,19 @@ def learning_rate(model: Model, step: int) -> float | None:
         return None
     with model.calling_learning_rate(), model.calls("learning_rate", f"at step {step}", "rate", step):
         return float(schedule(step - 1))
+
+
+def first_rate(model: Model, rate: float | None) -> tuple[int, str, float] | None:
+    """For `StepStats.first_rate`. `rate` is what `learning_rate` gave. Call it before the update."""
+    for layer, name in sorted((int(name.partition(".")[0]), name) for name in model.layer_states):
+        update = model.layer_states[name].update
+        for group in update.groups() if update else ():
+            used: Any = group.get("lr") if rate is None else rate
+            is_own = not all(parameter.is_meta for parameter in group["params"])  # Stand-ins are for other layers.
+            is_number = isinstance(used, int | float) or (isinstance(used, Tensor) and used.numel() == 1)
+            if is_own and is_number and math.isfinite(used):
+                return layer, name, float(used)
+    return None
 
 
 def hashes_before(model: Model, step: int) -> tuple[int | None, ...]:

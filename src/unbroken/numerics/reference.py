@@ -3,9 +3,11 @@
 from collections.abc import Iterator
 
 from unbroken.errors import JobFailed
+from unbroken.events import Metrics
 from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.digests import Digests
 from unbroken.numerics.evaluation import Evaluation
+from unbroken.numerics.metrics import combine_metrics
 from unbroken.numerics.model import Model
 from unbroken.numerics.names import describe_state
 from unbroken.numerics.step import Step
@@ -48,13 +50,13 @@ def _compute(model: Model, bucket: Bucket, number: int) -> tuple[Step, StepResul
     raise nondeterminism_error(number)
 
 
-def evaluate(model: Model, step: int, micro_batches: int) -> tuple[float | None, int | float]:
-    """The loss and count on the held-out set, for a model that holds the state after `step`."""
+def evaluate(model: Model, step: int, micro_batches: int) -> tuple[float | None, int | float, Metrics]:
+    """The loss, count and metrics on the held-out set, for a model that holds the state after `step`."""
     evaluation, digests = Evaluation(model, step), model.digests()
     for micro_batch in range(micro_batches):
         evaluation.forward(range(len(model.job.layers)), micro_batch)
     _check_unchanged(model, digests, step)
-    return evaluation_loss([evaluation.losses])
+    return *evaluation_loss([evaluation.losses]), combine_metrics(evaluation.metrics.values())
 
 
 def _check_unchanged(model: Model, digests: dict[str, Digests], step: int) -> None:

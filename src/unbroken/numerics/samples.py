@@ -16,6 +16,7 @@ from unbroken.device.host import tensor_digest
 from unbroken.events import Pins
 from unbroken.numerics.accumulator import ParameterView, Rounding
 from unbroken.numerics.digests import keyed
+from unbroken.numerics.metrics import MetricSums
 from unbroken.numerics.step_result import StepResult
 from unbroken.numerics.tensors import Tensors
 
@@ -79,6 +80,9 @@ class Recording:
         self._hash({f"output {place}" if count is None else "the loss": t for place, t in enumerate(outputs)})
         if count is not None:
             self.results["the loss's count"] = repr(count)
+
+    def metrics(self, sums: MetricSums) -> None:
+        self.results |= {f"the metric {name}": repr(pair) for name, pair in sums.items()}
 
     def evaluation(self, inputs: Tensors, outputs: Tensors, loss_and_count: tuple[float, float] | None) -> None:
         self.forward(inputs, outputs, None)

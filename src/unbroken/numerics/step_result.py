@@ -1,14 +1,14 @@
 """Combines the workers' step statistics into the step's loss, count and norm. Their order does not matter."""
 
 import math
-from collections.abc import Collection, Iterable, Sequence
-from contextlib import suppress
-from fractions import Fraction
+from collections.abc import Iterable, Sequence
 from typing import Literal
 
 import msgspec
 
 from unbroken.errors import JobFailed
+from unbroken.events import Metrics
+from unbroken.numerics.metrics import MetricSums, combine_metrics, mean, totals
 from unbroken.numerics.rate_hashes import RateShare, carried_hash
 
 Losses = dict[int, tuple[float, float]]
@@ -47,6 +47,10 @@ class StepStats(msgspec.Struct, frozen=True, omit_defaults=True):
     """As `rates`, up to the previous step."""
     without_gradient: tuple[str, ...] = ()
     """The parameters that got no gradient, if other layers' updates have stand-ins for them."""
+    metrics: tuple[MetricSums, ...] = ()
+    """Of the micro-batches in `losses`, as far as they have any."""
+    first_rate: tuple[int, str, float] | None = None
+    """The layer, the name and this step's learning rate of the earliest layer state that this worker trains."""
 
 
 class StepResult(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -67,6 +71,7 @@ class StepResult(msgspec.Struct, frozen=True, omit_defaults=True):
     """The step's `carried_hash`."""
     without_gradient: tuple[str, ...] = ()
     """As in `StepStats`, for the whole model."""
+    metrics: Metrics = {}
 
     @property
     def rates_from(self) -> Literal["table", "votes"]:
@@ -76,20 +81,6 @@ class StepResult(msgspec.Struct, frozen=True, omit_defaults=True):
 def data_hash(hashes: Iterable[int]) -> int:
     """Combines the hashes of micro-batches. A sum, so that it does not matter which worker loaded which."""
     return sum(hashes) % 2**64
-
-
-def totals(losses: Collection[tuple[float, float]]) -> tuple[float, float]:
-    """The summed loss and the summed count. Each is NaN if it is not finite."""
-    return _sum([loss for loss, _ in losses]), _sum([count for _, count in losses])
-
-
-def _sum(values: Sequence[float]) -> float:
-    if all(map(math.isfinite, values)):
-        with suppress(OverflowError):
-            return math.fsum(values)
-        with suppress(OverflowError):  # Only a partial sum may have overflowed, which depends on the order.
-            return float(sum(map(Fraction, values)))
-    return math.nan
 
 
 def combine_step_stats(
@@ -129,14 +120,21 @@ def combine_step_stats(
         rates=from_table or carried,
         carried_rates=carried,
         without_gradient=tuple(sorted({name for stats in all_stats for name in stats.without_gradient})),
+        metrics=_step_metrics(all_stats),
     )
+
+
+def _step_metrics(all_stats: Sequence[StepStats]) -> Metrics:
+    metrics = combine_metrics(sums for stats in all_stats for sums in stats.metrics)
+    if rates := [stats.first_rate for stats in all_stats if stats.first_rate]:
+        return {"lr": min(rates)[-1], **metrics}
+    return metrics
 
 
 def evaluation_loss(shares: Iterable[Losses]) -> tuple[float | None, int | float]:
     """The loss and count of an evaluation. A loss that is not finite is None, and does not stop the training."""
     loss, count = totals([pair for share in shares for pair in share.values()])
-    mean = loss / (count or 1.0)
-    return mean if math.isfinite(mean) else None, 0 if math.isnan(count) else _as_int(count)
+    return mean(loss, count), 0 if math.isnan(count) else _as_int(count)
 
 
 def _as_int(count: float) -> int | float:

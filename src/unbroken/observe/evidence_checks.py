@@ -9,7 +9,7 @@ from unbroken.checkpoint.records.run import RunRecord
 from unbroken.comm.messages import coordinator_of
 from unbroken.events import Event, Evicted, Failed, LaidOut, Restored, Stepped
 from unbroken.numerics.digests import Digests, model_hash
-from unbroken.numerics.step_result import totals
+from unbroken.numerics.metrics import totals
 from unbroken.observe.promises import Finding, Promise
 
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 
-from unbroken.events import Evaluated, Event, Finished, LaidOut, Restored, Saved, Started, Stepped
+from unbroken.events import Evaluated, Event, Finished, LaidOut, Restored, Saved, Started, Stepped, differing_metrics
 from unbroken.numerics.data_order import DataOrder, HeldOut
 from unbroken.observe.promises import Finding, Promise
 
@@ -23,6 +23,7 @@ def differences(first: Stepped, second: Stepped) -> str:
     """Describes how two reports of a step differ. Empty if they agree."""
     fields = ("loss", "grad_norm", "count", "hash")
     pairs = [(name, getattr(first, name), getattr(second, name)) for name in fields]
+    pairs += differing_metrics(first.metrics, second.metrics)
     found = [f"{name} {a!r} and {b!r}" for name, a, b in pairs if a != b]
     return ", ".join(found + ["other examples"] * (first.examples != second.examples))
 

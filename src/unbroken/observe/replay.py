@@ -59,7 +59,7 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sh
             evidence[record.step].append(record)
     for step, _, after, result in train(model, start):
         totals = result.loss, result.grad_norm, result.count
-        new = Stepped(0, result.step, *totals, model_hash(after), 0, result.examples)  # Times are not compared.
+        new = Stepped(0, result.step, *totals, model_hash(after), 0, result.examples, metrics=result.metrics)
         found = list(_contradictions(step, after, evidence[new.step]))
         if differing := history_checks.differences(new, reports.get(new.step, new)):
             found.insert(0, f"replay and history: {differing}")

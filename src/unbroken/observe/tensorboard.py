@@ -7,7 +7,6 @@ When the run goes back, some points may no longer be true. Then all are written 
 """
 
 import io
-import math
 import sys
 import time
 from collections.abc import Iterator
@@ -23,6 +22,7 @@ from unbroken.agent.linux import die_with_parent
 from unbroken.checkpoint.records.logs import Bookmarks, read_new_events, retractions
 from unbroken.checkpoint.store import Store, open_store
 from unbroken.errors import Damaged, UnbrokenError
+from unbroken.observe.scalars import scalars_of
 from unbroken.observe.totals import Totals
 
 FOLDER = "tensorboard"
@@ -75,32 +75,9 @@ def _files(store: Store, cursor: _Cursor, purge: bool) -> Iterator[bytes]:
 
 
 def _records(event: events.Event, totals: Totals) -> Iterator[Any]:
-    saved_at = totals.saved_at
-    if not totals.add(event):
-        return
-    match event:
-        case events.Stepped():
-            scalars = {
-                "train/loss": event.loss,
-                "train/grad_norm": event.grad_norm,
-                "throughput/tokens_per_second": event.count / max(event.seconds, 1e-9),
-                "throughput/step_seconds": event.seconds,
-                "throughput/goodput": totals.goodput,
-                "membership/workers": totals.workers,
-                "membership/stages": totals.stages,
-                "membership/evictions": totals.evictions,
-                "membership/failovers": totals.failovers,
-                "checkpoint/restores": totals.restores,
-            }
-        case events.Evaluated():
-            scalars = {"eval/loss": math.nan if event.loss is None else event.loss}
-        case events.Saved():
-            scalars = {"checkpoint/step": event.step}
-            scalars["checkpoint/seconds_between"] = event.time - saved_at if saved_at else totals.elapsed
-        case _:
-            return
-    values = [{"tag": tag, "simple_value": value} for tag, value in scalars.items()]
-    yield Record(wall_time=event.time, step=event.step, summary={"value": values})
+    if values := [{"tag": tag, "simple_value": value} for tag, value in scalars_of(event, totals).items()]:
+        assert isinstance(event, events.Stepped | events.Evaluated | events.Saved)
+        yield Record(wall_time=event.time, step=event.step, summary={"value": values})
 
 
 def _read_cursor(store: Store, path: str) -> _Cursor:

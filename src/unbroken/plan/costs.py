@@ -93,7 +93,7 @@ class Costs:
         """The size of each layer's input, followed by that of the last layer's output."""
         additive = [_additive(layer, self.bytes_at_cut[index]) for index, layer in enumerate(layers)]
         self._prefix_sums = numpy.pad(numpy.array(additive).T, ((0, 0), (1, 0))).cumsum(axis=1)
-        scratch = [_scratch(layer.cost, layer.activations) for layer in layers]
+        scratch = [_scratch(layer.cost, layer.recomputed or layer.activations) + layer.recomputed for layer in layers]
         uses = []
         for tie in profile.ties:
             for previous, index in pairwise([-1, *sorted(tie.layers)]):

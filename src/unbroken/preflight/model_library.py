@@ -11,6 +11,7 @@ from torch import nn
 from unbroken.errors import JobFailed
 from unbroken.numerics.batches import load_batch, load_held_out
 from unbroken.numerics.model import Model
+from unbroken.step_number import at_step
 
 Batches = Iterable[tuple[tuple[Any, ...], Any]]
 """The first layer's arguments and the target, for each of some micro-batches. They are loaded on demand."""
@@ -47,6 +48,7 @@ def library_of(builder: object) -> LibraryModel | None:
     return owner if isinstance(owner, LibraryModel) else None
 
 
+@at_step(1)
 def examine(model: Model) -> tuple[bytes, dict[str, str]]:
     """Applies any library's checks, and returns its record and its settings. `model` holds the first layer."""
     for module in model.layers[0].modules():

@@ -55,6 +55,8 @@ class LayerProfile(msgspec.Struct, frozen=True):
     """The part of `backward` that computes weight gradients. 0 if deferring it is impossible or changes any bit."""
     largest: int = 0
     """The largest tensor among the `activations` that has a gradient, such as the logits."""
+    recomputed: int = 0
+    """With `activation_checkpointing`, the activations that exist only during the layer's backward pass."""
 
     @property
     def seconds(self) -> float:

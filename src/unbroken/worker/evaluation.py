@@ -13,6 +13,7 @@ from typing import NamedTuple
 from unbroken.comm.backend import Backend
 from unbroken.comm.messages import Link, SequenceNumber
 from unbroken.comm.transport import Key, Transport
+from unbroken.numerics.metrics import MetricSums
 from unbroken.numerics.step_result import Losses
 from unbroken.numerics.tensors import Tensors
 from unbroken.plan.costs import runs_in_lockstep
@@ -44,6 +45,7 @@ class EvaluationShare(NamedTuple):
     """Like an `Attempt`'s."""
     batches: tuple[tuple[int, int], ...] = ()
     """The number and the hash of each micro-batch that was loaded."""
+    metrics: tuple[MetricSums, ...] = ()
 
 
 class PipelineEvaluation:
@@ -75,7 +77,8 @@ class PipelineEvaluation:
                 self._transport.take(generation, self._key("ack", queue.chunk, acknowledged), self._device)
                 queue.unacknowledged.remove(acknowledged)
         self._evaluation.witness({*self._witnessed(), *disputed})
-        return EvaluationShare(self._evaluation.losses, self._checksums, tuple(self._evaluation.batch_hashes))
+        done = self._evaluation
+        return EvaluationShare(done.losses, self._checksums, tuple(done.batch_hashes), tuple(done.metrics.values()))
 
     def _witnessed(self) -> list[int]:
         """As in a step, two hosts load each micro-batch."""

@@ -171,13 +171,21 @@ class Trainer:
 
     def _evaluate_only(self, stage: StageRuntime, task: Compute) -> m.Vote:
         """The evaluation after the last step. Earlier ones are part of the following step."""
-        losses, checksums, batches = stage.evaluate(task.seq, task.disputed)
+        losses, checksums, batches, metrics = stage.evaluate(task.seq, task.disputed)
         data = self.data.report(task.disputed.files if task.disputed else ())
         self.replica.verify()
         self.spot_checks.files = self.data.pins_for_samples()
         self.spot_checks.submit_evaluation(self.replica, task.seq.generation, stage.peers, stage.layout)
         stats = StepStats({}, {}, {}, fits=True, finite=True, non_finite=None)
-        return m.Vote(stats, 0.0, for_vote(checksums), held_out=losses, held_out_batches=batches, data=data)
+        return m.Vote(
+            stats,
+            0.0,
+            for_vote(checksums),
+            held_out=losses,
+            held_out_batches=batches,
+            held_out_metrics=metrics,
+            data=data,
+        )
 
     def _snapshot(self, stage: StageRuntime, task: Snapshot) -> None:
         """Hands this worker's shards of a checkpoint to the writer, which copies them and uploads them later."""

@@ -16,6 +16,7 @@ from unbroken.events import (
     Started,
     Stepped,
     Warned,
+    differing_metrics,
 )
 from unbroken.numerics.digests import Digests, model_hash
 from unbroken.numerics.step_result import StepResult
@@ -113,3 +114,5 @@ def _compare(now: StepResult | Evaluated, recorded: Stepped | Evaluated, *fields
     for name in fields:
         if getattr(now, name) != getattr(recorded, name):
             raise Diverged(now.step, prefix + name, getattr(now, name), getattr(recorded, name))
+    for name, new, old in differing_metrics(now.metrics, recorded.metrics):
+        raise Diverged(now.step, prefix + name, new, old)

@@ -5,6 +5,7 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import chain, islice, repeat
 from typing import Any
 
@@ -15,6 +16,7 @@ from unbroken.errors import Refused
 from unbroken.integrations.huggingface.outline import Outline
 from unbroken.integrations.huggingface.shell import Arguments, Shell, cannot_split, place
 from unbroken.integrations.huggingface.transformers_private import collecting_router_logits
+from unbroken.numerics.execution import CompiledCall
 from unbroken.numerics.state import read_json, write_json
 from unbroken.preflight.model_library import LibraryModel
 
@@ -60,6 +62,9 @@ class _Passed:
 
 
 class _Layer(nn.Module):
+    compiled_call: CompiledCall | None = None
+    """Set for `Job.compile`. Only the blocks use it, since a shell cannot be one graph."""
+
     def __init__(self, shell: Shell, outline: Outline, paths: Mapping[str, str]) -> None:
         """`paths` maps the name of each of this layer's attributes to the path of a part of the model."""
         super().__init__()
@@ -152,7 +157,7 @@ class Block(_Layer):
         given = (value for key, value in arguments.items() if key != self._outline.shared)
         containers = [value for value in given if isinstance(value, Mapping | list)]
         sizes = list(map(len, containers))
-        output = arguments.pass_to(self.block)
+        output = arguments.pass_to(partial(self.compiled_call, self.block) if self.compiled_call else self.block)
         if sizes != list(map(len, containers)):
             raise cannot_split(self._shell.model, f"its block {self._index} leaves values for later blocks")
         if isinstance(output, Tensor) == bool(self._outline.width):

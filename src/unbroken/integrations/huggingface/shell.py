@@ -8,7 +8,7 @@ So a result that needs anything else from another layer is NaN. outline.py looks
 
 import copy
 import math
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -48,7 +48,7 @@ class Arguments(dict[Key, Any]):
     def hidden(self) -> Any:
         return self[self.hidden_key]
 
-    def pass_to(self, block: nn.Module) -> Any:
+    def pass_to(self, block: Callable[..., Any]) -> Any:
         positional = [value for key, value in self.items() if isinstance(key, int)]
         return block(*positional, **{key: value for key, value in self.items() if isinstance(key, str)})
 

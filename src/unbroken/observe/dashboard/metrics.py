@@ -1,9 +1,12 @@
 """Renders a `View` in Prometheus' text format. No label holds a host or worker name, so cardinality is fixed."""
 
+import json
+import math
 from collections import Counter
 from collections.abc import Iterator, Mapping
 from typing import get_args
 
+from unbroken.events import Metrics
 from unbroken.observe.dashboard.view import Health, View, WorkerState
 from unbroken.observe.totals import Use
 
@@ -25,6 +28,10 @@ def _lines(view: View) -> Iterator[str]:
     yield from _metric("loss", "Loss of the current step.", view.loss)
     yield from _metric("eval_loss", "Loss of the latest evaluation.", view.eval_loss)
     yield from _metric("grad_norm", "Gradient norm of the latest step, before clipping.", view.grad_norm)
+    own = {name: value for name, value in view.metrics.items() if name != "lr"}
+    yield from _metric("learning_rate", "Learning rate of the latest step.", view.metrics.get("lr"))
+    yield from _metric("metric", "The job's own metrics in the latest step.", _by_name(own))
+    yield from _metric("eval_metric", "The job's own metrics in the latest evaluation.", _by_name(view.eval_metrics))
     yield from _metric("status_age_seconds", "Time since the coordinator last wrote its status.", view.status_age)
     yield from _metric("step_age_seconds", "Time since the latest step.", view.since_step)
     if view.unread:  # While the history is still being read, rising counters would look like a burst of failures.
@@ -44,6 +51,12 @@ def _lines(view: View) -> Iterator[str]:
     yield from _metric("failovers_total", "Times that a new coordinator took over.", totals.failovers)
     yield from _metric("restores_total", "Times that a failure sent the run back to a checkpoint.", totals.restores)
     yield from _metric("pauses_total", "Times that the run paused for lack of workers.", totals.pauses)
+
+
+def _by_name(values: Metrics) -> dict[str, float] | None:
+    """A metric's name is printable, so JSON quotes it as Prometheus does."""
+    labels = {f"name={json.dumps(name, ensure_ascii=False)}": value for name, value in values.items()}
+    return {label: math.nan if value is None else value for label, value in labels.items()} or None
 
 
 def _metric(name: str, about: str, value: Mapping[str, float] | float | None) -> Iterator[str]:

@@ -163,6 +163,21 @@ function drawTip(s, at, toTheLeft) {
   $("tip").style.left = `${toTheLeft ? at - $("tip").offsetWidth : at + 32}px`;
 }
 
+// One small chart for each metric, over the same steps as the loss.
+function drawMetrics() {
+  const buckets = view[range], latest = { grad_norm: view.grad_norm, ...view.metrics };
+  const names = [...new Set(buckets.flatMap((s) => Object.keys(s.metrics)))];
+  $("metrics").hidden = !names.length;
+  $("sparks").replaceChildren(...names.map((name) => {
+    const having = buckets.filter((s) => Object.hasOwn(s.metrics, name)), means = having.map((s) => s.metrics[name][0] / s.metrics[name][1]);
+    const low = Math.min(...means), high = Math.max(...means), first = buckets[0].step, steps = buckets.at(-1).step - first || 1;
+    const points = having.map((s, i) => `${(s.step - first) / steps},${high > low ? (high - means[i]) / (high - low) : 0.5}`).join(" ");
+    const evaluated = Object.hasOwn(view.eval_metrics, name) ? `, eval ${precise(view.eval_metrics[name])}` : "";
+    const chart = svg("svg", { viewBox: "0 0 1 1", preserveAspectRatio: "none", role: "img", "aria-label": `${name} by step` }, svg("polyline", { points }));
+    return html("div", {}, `${name} `, html("b", {}, precise(latest[name] ?? null)), html("small", {}, ` ${precise(low)} to ${precise(high)}${evaluated}`), chart);
+  }));
+}
+
 function drawTime() {
   const uses = Object.keys(USES).filter((use) => view.seconds[use] > 0), all = sum(Object.values(view.seconds));
   $("bar").replaceChildren(...uses.map((use) => html("span", { class: use, title: USES[use] })));
@@ -212,7 +227,7 @@ function drawWorkers() {
 }
 
 function draw() {
-  if (view) for (const part of [drawFigures, drawChart, drawTime, drawNotes, drawWorkers]) part();
+  if (view) for (const part of [drawFigures, drawChart, drawMetrics, drawTime, drawNotes, drawWorkers]) part();
 }
 
 // A page that cannot reach its server must not keep looking healthy.

@@ -13,6 +13,7 @@ from unbroken.observe.totals import Totals
 _MAX_POINTS = 600  # When the chart of the entire run has this many points, neighbours are merged.
 _RECENT_STEPS = 300
 _MAX_NOTES = 8
+_MAX_CHARTED_METRICS = 24
 _MAX_LOST_WORKERS = 2000
 
 
@@ -29,6 +30,7 @@ class ChartPoint(msgspec.Struct):
     workers: int = 0  # The minimum over the steps.
     marks: dict[str, int] = {}  # Number of events of each kind.
     eval_loss: float | None = None  # Of the last evaluation.
+    metrics: dict[str, tuple[float, int]] = {}  # With `grad_norm`. Each has its sum, and the number of steps summed.
 
     def merge(self, later: "ChartPoint") -> "ChartPoint":
         self.workers = min(self.workers, later.workers) if self.steps else later.workers
@@ -36,6 +38,9 @@ class ChartPoint(msgspec.Struct):
         self.low, self.high = min(self.low, later.low), max(self.high, later.high)
         self.tokens, self.seconds = self.tokens + later.tokens, self.seconds + later.seconds
         self.eval_loss = self.eval_loss if later.eval_loss is None else later.eval_loss
+        for name, (total, steps) in later.metrics.items():
+            earlier_total, earlier_steps = self.metrics.get(name, (0.0, 0))
+            self.metrics[name] = earlier_total + total, earlier_steps + steps
         for kind, count in later.marks.items():
             self.mark(kind, count)
         return self
@@ -65,9 +70,8 @@ class Summary:
         self.notes: deque[Note] = deque(maxlen=_MAX_NOTES)
         self.stages: dict[str, int] = {}  # Each worker's last stage, including recently lost workers.
         self.last: events.Stepped | None = None
-        self.eval_loss: float | None = None
-        self._evaluated = -1  # The step of `eval_loss`.
-        self._set_aside: tuple[events.Stepped | None, float | None, int] = None, None, -1  # By --from-save.
+        self.evaluated: events.Evaluated | None = None
+        self._set_aside: tuple[events.Stepped | None, events.Evaluated | None] = None, None  # By --from-save.
         self.eval_seconds = 0.0  # Duration of the last step that included an evaluation.
         self.ended: events.Finished | events.Failed | None = None
         self._width, self._elapsed = 1, 0.0  # Steps per point of `overall`, and seconds put in points so far.
@@ -86,7 +90,7 @@ class Summary:
                 for point in self._points_of(event.step):
                     point.mark("saved")
             case events.Evaluated():
-                self.eval_loss, self._evaluated = event.loss, event.step
+                self.evaluated = event
                 for point in self._points_of(event.step):
                     point.eval_loss = event.loss
             case events.LaidOut():
@@ -104,10 +108,10 @@ class Summary:
             case events.Started():
                 self.ended = None
                 if event.from_save:
-                    self._set_aside = (self.last, self.eval_loss, self._evaluated) if self.last else self._set_aside
-                    self.last, self.eval_loss, self._evaluated = None, None, -1
+                    self._set_aside = (self.last, self.evaluated) if self.last else self._set_aside
+                    self.last, self.evaluated = None, None
                 elif (aside := self._set_aside[0]) and aside.step == event.from_step:
-                    self.last, self.eval_loss, self._evaluated = self._set_aside  # The going back was refused.
+                    self.last, self.evaluated = self._set_aside  # The going back was refused.
                 self._note(event, "started", f"from step {event.from_step}")
             case events.Warned():
                 self._note(event, "warning", event.message)
@@ -119,13 +123,16 @@ class Summary:
         """After --from-save, the latest results are those of steps that the charts have already."""
         if isinstance(event, events.Stepped) and (self.last is None or event.step > self.last.step):
             self.last = event
-        elif isinstance(event, events.Evaluated) and event.step > self._evaluated:
-            self.eval_loss, self._evaluated = event.loss, event.step
+        elif isinstance(event, events.Evaluated) and (self.evaluated is None or event.step > self.evaluated.step):
+            self.evaluated = event
 
     def _add_step(self, event: events.Stepped) -> None:
         elapsed, loss = self.totals.elapsed, event.loss
         seconds, self._elapsed = elapsed - self._elapsed, elapsed
         point = ChartPoint(event.step, 1, loss, loss, loss, event.count, seconds, self.totals.workers, self._next.marks)
+        metrics = {"grad_norm": event.grad_norm} | event.metrics
+        charted = islice(metrics.items(), _MAX_CHARTED_METRICS)
+        point.metrics = {name: (value, 1) for name, value in charted if value is not None}
         self.last, self._next = event, ChartPoint()
         self.eval_seconds = event.seconds if event.evaluated else self.eval_seconds
         self.recent.append(point)

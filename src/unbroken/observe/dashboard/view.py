@@ -8,7 +8,7 @@ from typing import Literal
 import msgspec
 
 from unbroken.checkpoint.records.run import RunState, Status
-from unbroken.events import Failed
+from unbroken.events import Failed, Metrics
 from unbroken.observe.dashboard.summary import ChartPoint, Note, Summary
 from unbroken.observe.totals import Totals, Use
 
@@ -44,6 +44,8 @@ class View(msgspec.Struct, frozen=True):
     loss: float | None
     grad_norm: float | None
     eval_loss: float | None
+    metrics: Metrics
+    eval_metrics: Metrics
     pace: ChartPoint  # The last few steps.
     totals: Totals
     seconds: dict[Use, float]  # `totals.seconds`, plus the time lost since the last event.
@@ -70,6 +72,7 @@ def view(name: str, summary: Summary, status: Status | None, status_age: float, 
     if health in ("starting", "recovering", "paused", "stalled", "stale") and idle > 0:
         use: Use = "down" if health == "stale" else "faults" if totals.use == "training" else totals.use
         seconds[use] = seconds.get(use, 0.0) + idle
+    evaluated = None if unread else summary.evaluated
     recorded = last.step if last else totals.saved
     step = (status.step or totals.saved) if status and (unread or health != "stale") else recorded
     return View(
@@ -84,7 +87,9 @@ def view(name: str, summary: Summary, status: Status | None, status_age: float, 
         saved=status.saved if status and (status.saved or unread) else totals.saved,
         loss=_loss(step, summary, status),
         grad_norm=last.grad_norm if last and not unread else None,
-        eval_loss=None if unread else summary.eval_loss,
+        eval_loss=evaluated.loss if evaluated else None,
+        metrics=last.metrics if last and not unread else {},
+        eval_metrics=evaluated.metrics if evaluated else {},
         pace=pace,
         totals=totals,
         seconds=seconds,

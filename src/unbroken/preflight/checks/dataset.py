@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Iterator, Mapping
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -13,6 +13,7 @@ from unbroken.numerics.batches import held_out, load_batch, load_held_out
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.model import Model
 from unbroken.preflight.fingerprint import example_of
+from unbroken.step_number import HELD_OUT_STEP, at_step
 
 SAMPLING_SECONDS = 0.25
 _SAMPLES, _HELD_OUT_SAMPLES = 512, 32
@@ -55,7 +56,7 @@ def check_examples(model: Model, examples: Mapping[int, str]) -> None:
     for key in reversed(list(examples)):
         index, name = example_of(key)
         with suppress(JobFailed):
-            with model.calls(name, "", "another sample", index):
+            with _as_in_step_1(key), model.calls(name, "", "another sample", index):
                 (model.job.dataset if key >= 0 else model.job.eval_dataset)[index]
             if _hash_example(model, key) != examples[key]:
                 raise Refused(
@@ -67,8 +68,12 @@ def check_examples(model: Model, examples: Mapping[int, str]) -> None:
             return
 
 
+def _as_in_step_1(key: int) -> AbstractContextManager[None]:
+    return at_step(1 if key >= 0 else HELD_OUT_STEP)
+
+
 def _hash_example(model: Model, key: int) -> str:
     index, name = example_of(key)
     dataset, seed = (model.job.dataset, "sample") if key >= 0 else (model.job.eval_dataset, "held-out example")
-    with model.loading(), model.calls(name, "", seed, index):
+    with _as_in_step_1(key), model.loading(), model.calls(name, "", seed, index):
         return example_digest(dataset[index])[:8]

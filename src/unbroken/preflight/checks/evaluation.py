@@ -16,6 +16,7 @@ from unbroken.numerics.model import Model
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight.checks.sketches import outputs_digest
 from unbroken.preflight.profiling.passes import LayerRunner, build_layer
+from unbroken.step_number import at_step
 from unbroken.torch_private import tree_leaves, tree_map_only
 
 
@@ -76,11 +77,12 @@ def _train(model: Model, index: int, inputs: Tensors) -> str:
     return first.digest
 
 
+@at_step(1)
 def _evaluate(model: Model, index: int, inputs: Tensors, micro_batch: int = 0) -> str:
     """The hash of the layer's outputs in eval mode."""
     arguments = inputs if index else load_batch(model, data_order(model.job), 1, micro_batch).inputs
     name, layer = f"the forward pass of {model.name(index)}", model.layers[index]
     with model.calls(name, "in an evaluation", "evaluate", index, micro_batch), eval_mode(layer):
-        output = layer(*tree_map_only(Tensor, Tensor.clone, arguments))
+        output = model.forward(index)(*tree_map_only(Tensor, Tensor.clone, arguments))
     tensors = tuple(t for t in tree_leaves(output) if isinstance(t, Tensor) and t.layout == torch.strided)
     return outputs_digest(tensors, {})

@@ -13,11 +13,13 @@ from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.model import Model
 from unbroken.numerics.split_backward import backward
 from unbroken.preflight.checks.sketches import Sketch, distance, sketch, total
+from unbroken.step_number import at_step
 from unbroken.torch_private import has_hook
 
 _TOLERANCE_ULPS = 8
 
 
+@at_step(1)
 def check_hooks(model: Model) -> None:
     for index, layer in model.layers.items():
         for name, parameter in layer.named_parameters(prefix=str(index)):

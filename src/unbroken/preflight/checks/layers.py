@@ -14,11 +14,12 @@ from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.batches import data_order, load_batch
 from unbroken.numerics.digests import NOTES
 from unbroken.numerics.model import Model
-from unbroken.numerics.outputs import checked_loss
+from unbroken.numerics.outputs import checked_loss, checked_metrics
 from unbroken.numerics.process_settings import modes, process_settings
 from unbroken.numerics.state import EXTRA, State, hashing
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight.profiling.passes import build_layer, forward_second_micro_batch
+from unbroken.step_number import at_step
 from unbroken.torch_private import tracks_statistics, tree_leaves, tree_map_only
 
 _LOSS_CALLS, _LOSS_SECONDS = 1024, 0.1
@@ -89,22 +90,23 @@ def check_repeatable(model: Model, index: int, *hashes_by_input: set[str]) -> No
         )
 
 
+@at_step(1)
 def check_loss(model: Model, index: int, inputs: Tensors) -> None:
     """Calls the loss many times on one output of the last layer, since a call counter may act only after a warm-up."""
     job, results, end = model.job, set[str](), time.monotonic() + _LOSS_SECONDS
     with suppress(JobFailed):
         batch = load_batch(model, data_order(job), 1, 0)
         with model.calls(f"the forward pass of {model.name(index)}", "at step 1", "forward", index, 1, 0):
-            output = model.layers[index](*(tree_map_only(Tensor, Tensor.clone, inputs) if index else batch.inputs))
+            output = model.forward(index)(*(tree_map_only(Tensor, Tensor.clone, inputs) if index else batch.inputs))
         for _ in range(min(_LOSS_CALLS, job.steps * data_order(job).micro_batches)):
             with model.calls("the loss", "at step 1", "loss", 1, 0):
                 arguments = tree_map_only(Tensor, Tensor.clone, (output, batch.target))
                 if any(not isinstance(leaf, Tensor | int | float | str | None) for leaf in tree_leaves(arguments)):
                     return  # Such an argument cannot be copied, and the loss may change it in place.
-                loss, count = checked_loss(returned := job.loss(*arguments))
+                loss, count = checked_loss(returned := model.loss(*arguments))
             if not results and getattr(returned[1], "requires_grad", False):
                 _check_count(model, index, inputs)
-            results.add(repr((loss.item(), count)))
+            results.add(repr((loss.item(), count, checked_metrics(returned))))
             if len(results) > 1:
                 raise Refused(
                     f"The loss, after {model.name(index)}, cannot be made exact: called again and again on the same "
@@ -123,8 +125,8 @@ def _check_count(model: Model, index: int, inputs: Tensors) -> None:
     with suppress(JobFailed):
         batch = load_batch(model, data_order(model.job), 1, 0)
         with model.calls(f"the forward pass of {model.name(index)}", "at step 1", "forward", index, 1, 0):
-            output = model.layers[index](*(tree_map_only(Tensor, Tensor.clone, given) if index else batch.inputs))
-            if isinstance(count := model.job.loss(output, batch.target)[1], Tensor) and count.requires_grad:
+            output = model.forward(index)(*(tree_map_only(Tensor, Tensor.clone, given) if index else batch.inputs))
+            if isinstance(count := model.loss(output, batch.target)[1], Tensor) and count.requires_grad:
                 gradients = torch.autograd.grad(count, leaves, allow_unused=True)
                 moved = [one is not None and bool(one.to_dense().any()) for one in gradients]
     if any(moved[: len(weights)]):

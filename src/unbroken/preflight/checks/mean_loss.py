@@ -21,6 +21,7 @@ from unbroken.numerics.batches import load_batch
 from unbroken.numerics.model import Model
 from unbroken.numerics.outputs import checked_loss
 from unbroken.numerics.tensors import Tensors
+from unbroken.step_number import at_step
 from unbroken.torch_private import tree_leaves, tree_map_only
 
 _TOLERANCE = 0.03
@@ -64,9 +65,10 @@ class _Operations(TorchFunctionMode):
         return any(math.isclose(factor, one, rel_tol=1e-3) for factor in self.factors for one in wanted)
 
 
+@at_step(1)
 def check_loss_is_a_sum(model: Model, index: int, inputs: Tensors) -> None:
     """`index` is the last layer's."""
-    layer, loss = model.layers[index], model.job.loss
+    layer, loss = model.forward(index), model.loss
     with suppress(JobFailed):
         batch = load_batch(model, model.order, 1, 0)
         arguments = inputs if index else batch.inputs

@@ -15,6 +15,7 @@ from unbroken.numerics.batches import Batch
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.model import Model
 from unbroken.numerics.relations import batch_relations
+from unbroken.step_number import at_step
 from unbroken.torch_private import tree_leaves, tree_map_only
 
 _RETRY_SECONDS = 0.5
@@ -26,8 +27,9 @@ def plain_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> 
     indices, examples = [], []
     for position in order.positions(step, micro_batch):
         indices.append(index := order.example(position))
-        examples.append(_example(model, index, position, f"{when}, on example {index}"))
-    with model.calls("collate", f"{when}, on examples {indices}", "collate", step, micro_batch):
+        with at_step(step):
+            examples.append(_example(model, index, position, f"{when}, on example {index}"))
+    with at_step(step), model.calls("collate", f"{when}, on examples {indices}", "collate", step, micro_batch):
         collated = (job.collate or default_collate)(examples)
         if isinstance(collated, Mapping):
             collated = {name: collated[name] for name in collated if name != "labels"}, collated["labels"]

@@ -15,6 +15,7 @@ from unbroken.numerics.outputs import checked_loss, checked_outputs
 from unbroken.numerics.relations import edges_below
 from unbroken.numerics.tensors import Tensors, dense, is_dense
 from unbroken.preflight.checks.sketches import sketch
+from unbroken.step_number import at_step
 from unbroken.torch_private import gradient_dtypes, tree_leaves
 
 _UPDATE_SIZE = 0.1
@@ -29,12 +30,12 @@ def forward_in_graph(
     Returns its outputs and None. For the last layer, returns the loss as the only output, and the loss's count.
     """
     name, where = model.name(index), f"at step {step}"
-    with model.calls(f"the forward pass of {name}", where, "forward", index, step, micro_batch):
-        output = model.layers[index](*arguments)
+    with at_step(step), model.calls(f"the forward pass of {name}", where, "forward", index, step, micro_batch):
+        output = model.forward(index)(*arguments)
     if not (batch and index == len(model.job.layers) - 1):
         return checked_outputs(output, name), None
-    with model.calls("the loss", where, "loss", step, micro_batch):
-        loss, count = checked_loss(model.job.loss(output, batch.target))
+    with at_step(step), model.calls("the loss", where, "loss", step, micro_batch):
+        loss, count = checked_loss(model.loss(output, batch.target))
     return (loss,), count
 
 
@@ -42,7 +43,7 @@ def backward_in_graph(model: Model, outputs: Tensors, is_loss: bool, scale: floa
     """Runs one backward pass through the whole graph, from the loss or else from `random_gradients`, times `scale`."""
     roots = [(t, g) for t, g in zip(outputs, random_gradients(outputs), strict=True) if t is not None and g is not None]
     gradients = [(torch.ones_like(t) if is_loss else gradient) * scale for t, gradient in roots]
-    with model.calls("the backward pass", f"at step {step}", "backward", step, micro_batch):
+    with at_step(step), model.calls("the backward pass", f"at step {step}", "backward", step, micro_batch):
         if roots:
             _GraphEnd.apply(gradients, *[t for t, _ in roots]).backward()  # type: ignore[no-untyped-call]
 

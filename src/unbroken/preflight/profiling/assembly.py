@@ -14,7 +14,7 @@ from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, tie_names
 from unbroken.numerics.names import layer_name
 from unbroken.preflight.checks.lr_schedules import check_one_rate, summed_rates
-from unbroken.preflight.fingerprint import FORMAT, BitsIdentity, JobIdentity, PreflightResult
+from unbroken.preflight.fingerprint import EXECUTION_DEFAULTS, FORMAT, BitsIdentity, JobIdentity, PreflightResult
 from unbroken.preflight.profile import JobProfile, LayerProfile, Tie
 from unbroken.preflight.profiling.probe import LayerProbe
 from unbroken.preflight.profiling.signatures import builder_signature
@@ -62,6 +62,7 @@ def _settings(job: Job, probes: Sequence[LayerProbe]) -> dict[str, str]:
         "tied": str(sorted(tie_names(job).items())),
         "per_layer": str(job.per_layer),
     }
+    settings |= {name: str(getattr(job, name)) for name in EXECUTION_DEFAULTS}
     for index, probe in enumerate(probes):
         settings[f"layer {index}"] = probe.profile.kind
         settings |= {f"the weight {name}": dtype_and_shape for name, dtype_and_shape in probe.weights.items()}

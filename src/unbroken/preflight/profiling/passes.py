@@ -138,7 +138,7 @@ class LayerRunner:
         end = self._clock()
         times = [max(seconds, _MIN_SECONDS) for seconds in (forward, end - start, end - middle)]
         activation_bytes = _activation_bytes(model.layers[self._index], saved, kept)
-        largest = max((one.size for one in saved.values() if one.has_gradient), default=0)
+        largest = _largest_bytes(saved)
         return PassMeasurement(step, kept, outputs_digest(results, step.losses), activation_bytes, largest, *times)
 
 
@@ -158,6 +158,17 @@ def forward_first_micro_batch(model: Model, index: int, inputs: Tensors) -> tupl
     step = Step(model, [], 1)
     outputs, saved = _forward_with_saved_bytes(step, range(index, index + 1), inputs)
     return copies(outputs), step.losses, _activation_bytes(model.layers[index], saved, outputs)
+
+
+def recomputed_bytes(model: Model, index: int, inputs: Tensors) -> tuple[int, int]:
+    """The size of all activations that checkpointing makes the backward pass compute again, and of the largest."""
+    if not model.checkpoints_activations:
+        return 0, 0
+    model.checkpoints_activations = False
+    step = Step(model, [], 1)
+    model.checkpoints_activations = True
+    _, saved = _forward_with_saved_bytes(step, range(index, index + 1), inputs)
+    return _activation_bytes(model.layers[index], saved, ()), _largest_bytes(saved)
 
 
 def forward_second_micro_batch(model: Model, index: int, inputs: Tensors) -> tuple[Tensors, str]:
@@ -193,6 +204,10 @@ def _activation_bytes(layer: torch.nn.Module, saved: dict[int, _Saved], outputs:
     for parameter in layer.parameters():
         saved.pop(parameter.untyped_storage().data_ptr(), None)
     return sum(one.size for one in saved.values()) + sum(t.nbytes for t in outputs if t is not None)
+
+
+def _largest_bytes(saved: dict[int, _Saved]) -> int:
+    return max((one.size for one in saved.values() if one.has_gradient), default=0)
 
 
 def _noise(like: Tensor) -> Tensor:

@@ -39,6 +39,7 @@ from unbroken.preflight.profiling.passes import (
     PassMeasurement,
     build_layer,
     forward_second_micro_batch,
+    recomputed_bytes,
 )
 from unbroken.preflight.profiling.signatures import is_repeat, keeps_second_input, layer_signature, type_of, types_of
 from unbroken.preflight.profiling.survey import LayerSurvey
@@ -161,6 +162,7 @@ def _probe(
     if is_full and index == len(model.job.layers) - 1:
         checks.check_loss(model, index, inputs)
         check_loss_is_a_sum(model, index, inputs)
+    recomputed, largest_recomputed = recomputed_bytes(model, index, inputs)
     runner.update(passes[-1].step)
     checks.check_settings_unchanged(model, index, settings)
 
@@ -172,7 +174,8 @@ def _probe(
         forward=min(p.forward for p in passes),
         backward=min(p.backward for p in passes),
         deferrable=_deferrable(split, passes) if is_full else 0.0,
-        largest=first.largest_bytes,
+        largest=max(first.largest_bytes, largest_recomputed),
+        recomputed=recomputed,
     )
     updated = checks.tensor_hashes([fingerprint(True) for fingerprint in fingerprints])
     hashes = {"initial": combine(initial), "pass": first.digest, "next": combine(updated)}

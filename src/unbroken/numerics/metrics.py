@@ -1,0 +1,41 @@
+"""The metrics that the job's loss returns for each micro-batch, and their exact sums. Order does not matter."""
+
+import math
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Sequence
+from contextlib import suppress
+from fractions import Fraction
+
+from unbroken.events import Metrics
+
+MetricSums = dict[str, tuple[float, float]]
+"""One micro-batch's sum and count, by the metric's name."""
+
+
+def combine_metrics(micro_batches: Iterable[MetricSums]) -> Metrics:
+    """Each metric's sum over its count, or over 1 if that is 0. A micro-batch need not have every metric."""
+    pairs = defaultdict(list)
+    for sums in micro_batches:
+        for name, pair in sums.items():
+            pairs[name].append(pair)
+    return {name: mean(*totals(pairs[name])) for name in sorted(pairs)}
+
+
+def mean(total: float, count: float) -> float | None:
+    """None if it is not finite, which JSON cannot represent."""
+    value = total / (count or 1.0)
+    return value if math.isfinite(value) else None
+
+
+def totals(pairs: Collection[tuple[float, float]]) -> tuple[float, float]:
+    """The total of the sums, and that of the counts. Each is NaN if it is not finite."""
+    return _sum([total for total, _ in pairs]), _sum([count for _, count in pairs])
+
+
+def _sum(values: Sequence[float]) -> float:
+    if all(map(math.isfinite, values)):
+        with suppress(OverflowError):
+            return math.fsum(values)
+        with suppress(OverflowError):  # Only a partial sum may have overflowed, which depends on the order.
+            return float(sum(map(Fraction, values)))
+    return math.nan

@@ -1,0 +1,37 @@
+"""Tells the job's code which step is being computed."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+
+from unbroken.errors import Refused
+
+HELD_OUT_STEP = 0
+"""What the held-out set is told, since every evaluation must see the same examples."""
+
+_step: ContextVar[int | None] = ContextVar("step", default=None)
+
+
+def current_step() -> int:
+    """The number of the step being computed, for a layer, the loss, a data set or `collate`. The first is 1.
+
+    In an evaluation, the layers and the loss get the step that is evaluated, and the held-out set always gets 0.
+    """
+    step = _step.get()
+    if step is None:
+        raise Refused(
+            "unbroken.current_step() was called while no step was being computed. Call it in a layer's pass, the loss, "
+            "a data set's __getitem__ or `collate`, and not in a thread that those start. To call such code yourself, "
+            "put the call in `with unbroken.at_step(N):`."
+        )
+    return step
+
+
+@contextmanager
+def at_step(step: int) -> Iterator[None]:
+    """Makes `current_step()` return `step` in this thread."""
+    token = _step.set(step)
+    try:
+        yield
+    finally:
+        _step.reset(token)
