@@ -54,6 +54,26 @@ def test_the_balance_loss_follows_the_configuration(tmp_path: Path) -> None:
         assert agree(found[on], own_results(AutoModelForCausalLM.from_pretrained(tmp_path, output_router_logits=on)))
 
 
+def test_the_attention_can_be_chosen(tmp_path: Path) -> None:
+    save_model("llama", tmp_path)
+    eager, sdpa = (results(job_of(CausalLM(tmp_path, attn_implementation=name))) for name in ("eager", "sdpa"))
+    assert agree(eager, sdpa) and not torch.equal(eager, sdpa)
+    with pytest.raises(Refused, match='must be "sdpa" or "eager"'):
+        CausalLM(tmp_path, attn_implementation="flash_attention_2")
+    with pytest.raises(Refused, match="transformers cannot build this model"):
+        CausalLM(tiny_config("mamba"), attn_implementation="sdpa")
+
+
+@pytest.mark.parametrize("model_type", ["llama", "mixtral", "gemma4_text"])
+def test_bfloat16_is_as_under_autocast_and_checkpointing_keeps_its_bits(model_type: str, tmp_path: Path) -> None:
+    original, model = save_model(model_type, tmp_path), CausalLM(tmp_path)
+    original.forward = torch.autocast("cpu", torch.bfloat16)(original.forward)
+    mixed = results(job_of(model, "padded", precision="bf16-mixed"))
+    loss_error, norm_error = (mixed[0] / own_results(original, "padded")[0] - 1).abs()
+    assert loss_error < 1e-6 and norm_error < 1e-2, "the plain loop divides by the count before bfloat16 rounds"
+    assert torch.equal(mixed, results(job_of(model, "padded", precision="bf16-mixed", activation_checkpointing=True)))
+
+
 def test_flattened_documents_do_not_see_each_other(tmp_path: Path) -> None:
     save_model("llama", tmp_path)
     model, rows = CausalLM(tmp_path), [{"input_ids": row.tolist()} for row in TOKENS]

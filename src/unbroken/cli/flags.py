@@ -1,8 +1,9 @@
 """The flags that several commands share, and the settings built from them."""
 
 import os
+import re
 import sys
-from argparse import Namespace
+from argparse import ArgumentTypeError, Namespace
 from pathlib import Path
 from typing import NoReturn, TypeVar, get_args
 
@@ -182,3 +183,12 @@ def host_settings(args: Namespace, memory: int) -> Settings:
 def from_flags(kind: type[S], args: Namespace, **fields: object) -> S:
     """Builds a struct. Each field that `fields` does not give is taken from the flag of the same name, if any."""
     return kind(**{name: value for name, value in vars(args).items() if name in kind.__struct_fields__} | fields)
+
+
+def wandb_project(text: str) -> str:
+    if not re.fullmatch(r"[^/\\#?%:]{1,128}", text.strip()) or not text.isprintable():
+        raise ArgumentTypeError(
+            f"{text!r} is not a project's name, which has 1 to 128 characters and none of /\\#?%: among them. "
+            "Give a team in WANDB_ENTITY"
+        )
+    return text.strip()

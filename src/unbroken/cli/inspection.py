@@ -70,6 +70,9 @@ def register(add_command: AddCommand) -> None:
 
     add("tensorboard", _tensorboard, "Update the TensorBoard files in DIR/tensorboard.")
 
+    parser = add("wandb", _wandb, "Log the steps so far to Weights & Biases.")
+    parser.add_argument("project", type=flags.wandb_project, metavar="PROJECT", help="the project to log to")
+
 
 def _status(args: Namespace) -> int:
     from unbroken.observe.status import status
@@ -209,10 +212,20 @@ def _dashboard(args: Namespace) -> int:
 
 def _tensorboard(args: Namespace) -> int:
     from unbroken.observe.history import open_run
-    from unbroken.observe.sidecars import require_tensorboard
+    from unbroken.observe.sidecars import require_tracker
 
-    require_tensorboard()
+    require_tracker("tensorboard")
     from unbroken.observe.tensorboard import FOLDER, update_event_files
 
     print(f"{args.dir.rstrip('/')}/{FOLDER} reaches step {update_event_files(open_run(args.dir)[0])}")
+    return 0
+
+
+def _wandb(args: Namespace) -> int:
+    from unbroken.observe.sidecars import require_tracker
+
+    require_tracker("wandb")
+    from unbroken.observe.wandb import log_run
+
+    print("{} reaches step {}".format(*log_run(args.dir, args.project)))
     return 0

@@ -43,6 +43,7 @@ def register(add_command: AddCommand) -> None:
         # it needs an optional package and adds many small files to the store. With the dashboard it took at most 0.4%
         # of 12 cores. Turn it on if you watch runs in TensorBoard (journal/watching.md).
         parser.switch("--tensorboard", "write TensorBoard files to DIR/tensorboard")
+        parser.option("--wandb PROJECT", flags.wandb_project, "log to this project of Weights & Biases", unset="off")
     join.add_argument("--etcd", required=True, metavar="A:PORT,B:PORT", help="etcd endpoints; prefix https:// for TLS")
     join.option("--forget-run ID", str, "use a --dir that was emptied or replaced on purpose", unset="none")
     route = "the local address of the route to etcd"
@@ -114,7 +115,7 @@ def _run_agent(args: Namespace, token: str) -> int:
     with (
         suppress(MustStartAgain),
         display(args.json) as print_event,
-        sidecars(settings.directory, args.dashboard, args.tensorboard, print_event) as (show, url),
+        sidecars(settings.directory, args.dashboard, args.tensorboard, args.wandb, print_event) as (show, url),
     ):
         return run_agent(settings, token, show, dashboard=url, began=began)
     # A new process keeps nothing of a timeline or keys that the run has left, and loads and checks the job afresh.

@@ -1,6 +1,6 @@
-"""Runs the dashboard server and the TensorBoard writer beside a host's agent, without slowing training down.
+"""Runs the dashboard server and the writers for TensorBoard and Weights & Biases beside a host's agent.
 
-Both are separate low-priority processes that only read the run's store. The agent has one sleeping thread for each.
+All are separate low-priority processes that only read the run's store. The agent has one sleeping thread for each.
 """
 
 import errno
@@ -22,7 +22,9 @@ from unbroken.events import Event, LaidOut
 
 Show = Callable[[Event], None]
 
-_SERVER, _WRITER = "unbroken.observe.dashboard.server", "unbroken.observe.tensorboard"
+_SERVER = "unbroken.observe.dashboard.server"
+_TRACKERS = {"tensorboard": "TensorBoard", "wandb": "The client of Weights & Biases"}
+"""By the name of the package, which is also that of our extra, of our command and of the module that writes to it."""
 _NICE = 10
 _SECRETS = ("UNBROKEN_TOKEN", "ETCDCTL_")  # Prefixes of environment variables that sidecars do not get.
 _FIRST_WAIT, _LONGEST_WAIT = 30.0, 600.0  # Seconds between TensorBoard files. Grows, so long runs leave few files.
@@ -32,7 +34,7 @@ _LINGER_SECONDS = 3.5  # How long the server outlives the run, so that an open p
 
 @contextmanager
 def sidecars(
-    directory: str, dashboard: tuple[str, int] | None, tensorboard: bool, show: Show
+    directory: str, dashboard: tuple[str, int] | None, tensorboard: bool, wandb_project: str | None, show: Show
 ) -> Iterator[tuple[Show, str | None]]:
     """Starts the requested sidecars. Yields the function to call with each event, and the dashboard's URL."""
     with ExitStack() as stack:
@@ -40,7 +42,9 @@ def sidecars(
         if listener:
             stack.enter_context(_serve_on_demand(listener, directory))
         if tensorboard:
-            show = stack.enter_context(_write_tensorboard(directory, show))
+            show = stack.enter_context(_write_to("tensorboard", show, directory))
+        if wandb_project:
+            show = stack.enter_context(_write_to("wandb", show, directory, wandb_project))
         yield show, url_of(listener) if listener else None
 
 
@@ -93,6 +97,16 @@ class _Sidecar:
                     os.setpriority(os.PRIO_PROCESS, self._process.pid, os.nice(0) + nice)
             self._process.wait()
 
+    def let_finish(self) -> bool:
+        """Sends SIGTERM to a running child. Returns whether that made it complete its work."""
+        with self._starting:
+            self.closed.set()
+        if self._process and self.busy:
+            self._process.terminate()
+            with suppress(subprocess.TimeoutExpired):
+                return self._process.wait(_LAST_WRITE_SECONDS) == 0
+        return False
+
     def close(self) -> None:
         with self._starting:
             self.closed.set()
@@ -115,15 +129,17 @@ def _serve_on_demand(listener: socket.socket, directory: str) -> AbstractContext
     return _running(loop, lambda sidecar: time.sleep(_LINGER_SECONDS if sidecar.busy else 0))
 
 
-def require_tensorboard() -> None:
-    if importlib.util.find_spec("tensorboard") is None:
-        raise Refused("TensorBoard is not installed: run `pip install 'unbroken[tensorboard]'`.")
+def require_tracker(tracker: str) -> None:
+    found = importlib.util.find_spec(tracker)
+    if found is None or found.origin is None:  # A folder of its logs is no package.
+        raise Refused(f"{_TRACKERS[tracker]} is not installed: run `pip install 'unbroken[{tracker}]'`.")
 
 
 @contextmanager
-def _write_tensorboard(directory: str, show: Show) -> Iterator[Show]:
-    """Wraps `show` to track which host has the coordinator. That host writes the files. Extra writers are harmless."""
-    require_tensorboard()
+def _write_to(tracker: str, show: Show, directory: str, *arguments: str) -> Iterator[Show]:
+    """Wraps `show` to track which host has the coordinator. That host runs the writer."""
+    require_tracker(tracker)
+    command = f"unbroken.observe.{tracker}", directory, *arguments
     began, hostname, is_writer = time.monotonic(), socket.gethostname(), False
 
     def track_and_show(event: Event) -> None:
@@ -134,16 +150,20 @@ def _write_tensorboard(directory: str, show: Show) -> Iterator[Show]:
     def loop(sidecar: _Sidecar) -> None:
         while not sidecar.closed.wait(min(_FIRST_WAIT + (time.monotonic() - began) / 20, _LONGEST_WAIT)):
             if is_writer:
-                sidecar.run(_WRITER, directory)
+                sidecar.run(*command)
 
     def write_the_rest(sidecar: _Sidecar) -> None:
         with suppress(UnbrokenError):  # The last coordinator may have ended the run without a layout.
             if is_writer or ((status := read_status(open_store(directory))) and status.host == hostname):
-                sidecar.run(_WRITER, directory, nice=0)
+                sidecar.run(*command, "last", nice=0)
 
-    def finish(_: _Sidecar) -> None:
+    def finish(sidecar: _Sidecar) -> None:
+        if sidecar.let_finish():
+            return
         with closing(_Sidecar(write_the_rest)) as last:
             last.thread.join(_LAST_WRITE_SECONDS)
+            if last.busy:
+                print(f"unbroken: There was no time to write all steps. `unbroken {tracker}` does it.", file=sys.stderr)
 
     with _running(loop, finish):
         yield track_and_show
