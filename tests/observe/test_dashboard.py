@@ -1,6 +1,7 @@
 """The dashboard and its metrics, from a real run and from a recorded one, over HTTP and in a real browser."""
 
 import json
+import math
 import os
 import shutil
 import signal
@@ -228,3 +229,23 @@ def test_it_forgets_a_history_that_was_replaced(reference: Path, tmp_path: Path,
         shutil.rmtree(run)
         train(run, *(losses := (9.0, 8.0, 7.0) if replacement == "another run" else (5.0, 4.0)))
         scrape_until(url, {"grad_norm": losses[-1], "tokens_total": 10 * len(losses)})
+
+
+def test_the_job_s_metrics_reach_prometheus_and_the_page(reference: Path, tmp_path: Path) -> None:
+    log = history_log(open_store(str(tmp_path)), 1)
+    for step in range(1, 1301):  # So many that the chart of the entire run merges its points.
+        metrics = {"lr": 1 / step, "accuracy": step / 2600, HOSTILE + "\\": 3.0, "overflow": None}
+        log.append(events.Stepped(step, step, 1.0, 2.0, 10, "hash", 1.0, metrics=metrics))
+    log.append(events.Evaluated(1300, 1300, 1.0, 10, {"accuracy": 0.25}))
+    log.flush()
+    shutil.copy(reference / "run.json", tmp_path)
+    with dashboard(tmp_path) as (url, _):
+        found = scrape_until(url, {"learning_rate": 1 / 1300, "metric:accuracy": 0.5, "eval_metric:accuracy": 0.25})
+        assert found[f"metric:{HOSTILE}\\"] == 3.0 and math.isnan(found["metric:overflow"])
+        first = json.loads(fetch(url + "view.json"))["overall"][0]
+        assert first["metrics"]["accuracy"] == [pytest.approx(10 / 2600), 4]
+        with browser() as page:
+            page.call("url", url=url)
+            charts = eventually(lambda: page.texts("#sparks div"), "the charts of the metrics")
+            assert len(charts) == 4 and charts[2].startswith("accuracy 0.5") and charts[2].endswith("eval 0.25")
+            assert charts[3].startswith(HOSTILE) and not page.value("window.broken")
