@@ -24,6 +24,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [pinned-data.md](pinned-data.md) | Data is pinned by its contents when it is first used, so an edit cannot change the bits. |
 | [one-arithmetic.md](one-arithmetic.md) | Only the newest arithmetic is kept. An older run resumes with its bits, or goes on as a fork. |
 | [huggingface.md](huggingface.md) | Each layer of a Hugging Face decoder runs its part of the model's own `forward`. |
+| [recipes.md](recipes.md) | bfloat16, checkpointing and `compile` wrap a layer's call. One tracker run for one training run. |
 | [preflight.md](preflight.md) | Before step 1, the layers are compared with a plain PyTorch loop, and a job that differs is refused. |
 | [spot-checks.md](spot-checks.md) | A fresh process recomputes samples of each step, to find inexact jobs and faulty machines. |
 | [chain-check.md](chain-check.md) | A spot check also runs a layer together with the next ones, if they could tell its outputs from copies. |

@@ -228,6 +228,12 @@ def graph_break_errors() -> tuple[type[Exception], ...]:
     return errors.Unsupported, errors.UserError
 
 
+def graph_break_place(error: Exception) -> str:
+    """For one of those errors, " at FILE:LINE" if the compiler has noted that."""
+    frames = getattr(error, "real_stack", None)
+    return f" at {frames[-1].filename}:{frames[-1].lineno}" if frames else ""
+
+
 def raise_recompile_limit() -> None:
     """Past this many variants of a function, `torch.compile` runs it eagerly, with other bits. The default is 8."""
     config = importlib.import_module("torch._dynamo").config

@@ -96,13 +96,25 @@ def test_compiled_bits_do_not_depend_on_what_was_compiled_first() -> None:
     expected = CompiledCall()(Wavy(False), x)
     assert not torch.equal(expected, Wavy(False)(x)), "eager mode would show"
     torch.compiler.reset()
-    with pytest.warns(UserWarning, match="leaves Wavy in eager mode"):
-        assert torch.equal(CompiledCall()(Wavy(True), x), Wavy(True)(x))
+    assert torch.equal((call := CompiledCall())(Wavy(True), x), Wavy(True)(x))
+    assert f"graph break at {__file__}:" in call.eager_reason
     assert CompiledCall()(nn.Identity(), x) is x
     call = CompiledCall()
     call(Wavy(False), x[:2, :7].clone())
     assert torch.equal(call(Wavy(False), x), expected)
     torch.compiler.reset()
+
+
+class Scaled(nn.Module):
+    def forward(self, x: Tensor) -> Tensor:
+        return x * current_step()
+
+
+def test_the_compiler_does_not_take_the_step_for_a_constant() -> None:
+    call = CompiledCall()
+    for step in (1, 2):
+        with at_step(step):
+            assert call(Scaled(), torch.ones(())) == step and call.eager_reason
 
 
 def test_metrics_are_summed_exactly_in_any_order() -> None:

@@ -16,7 +16,7 @@ import torch
 from torch import Tensor, nn
 from torch.utils.checkpoint import checkpoint
 
-from unbroken.torch_private import graph_break_errors, tree_flatten, tree_map
+from unbroken.torch_private import graph_break_errors, graph_break_place, tree_flatten, tree_map
 
 Forward = Callable[..., Any]
 _GeneratorStates = tuple[Any, Any]
@@ -81,13 +81,16 @@ class CompiledCall:
     """
 
     def __init__(self) -> None:
+        self.eager_reason = ""
+        """Why a call was eager, if any was. The preflight reports that once, in place of every process."""
+        warnings.filterwarnings("ignore", "Dynamo does not know how to trace")
         self._compiled = torch.compile(_call_module, fullgraph=True, dynamic=False)
         self._eager_kinds: set[Hashable] = set()
 
     def __call__(self, module: nn.Module, /, *positional: Any, **named: Any) -> Any:
         leaves, structure = tree_flatten((positional, named))
         if not all(isinstance(leaf, Tensor | bool | None) for leaf in leaves):
-            _warn_of_eager(module, "it takes something other than tensors")  # Each new value would be compiled anew.
+            self.eager_reason = "it takes something other than tensors"  # Each new value would be compiled anew.
             return module(*positional, **named)
         kind = module.training, torch.is_grad_enabled(), structure, tuple(map(_kind_of, leaves))
         if kind not in self._eager_kinds:
@@ -95,16 +98,16 @@ class CompiledCall:
                 return self._compiled(module, positional, named)[0]
             except graph_break_errors() as error:  # Raised while tracing, so none of the module's code has run yet.
                 self._eager_kinds.add(kind)
-                _warn_of_eager(module, "it has a graph break: " + str(error).strip().partition("\n")[0])
+                self.eager_reason = f"it has a graph break{graph_break_place(error)}"
         return module(*positional, **named)
 
 
-def compiled(layer: nn.Module) -> Forward:
+def compiled(layer: nn.Module, call: CompiledCall) -> Forward:
     """A library's layer that cannot be one graph has the attribute `compiled_call`, for the part that can."""
     if hasattr(type(layer), "compiled_call"):
-        vars(layer)["compiled_call"] = CompiledCall()
+        vars(layer)["compiled_call"] = call
         return layer
-    return partial(CompiledCall(), layer)
+    return partial(call, layer)
 
 
 def _call_module(module: nn.Module, positional: tuple[Any, ...], named: dict[str, Any]) -> tuple[Any, Tensor]:
@@ -114,7 +117,3 @@ def _call_module(module: nn.Module, positional: tuple[Any, ...], named: dict[str
 
 def _kind_of(leaf: Tensor | bool | None) -> Hashable:
     return (leaf.shape, leaf.dtype, leaf.requires_grad) if isinstance(leaf, Tensor) else leaf
-
-
-def _warn_of_eager(module: nn.Module, reason: str) -> None:
-    warnings.warn(f"compile=True leaves {type(module).__name__} in eager mode, since {reason}.", stacklevel=1)

@@ -1,6 +1,7 @@
 """The layers that one process holds, and their state."""
 
 from array import array
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from functools import cached_property, partial
@@ -18,7 +19,7 @@ from unbroken.numerics.batch_hashes import batch_hash
 from unbroken.numerics.calls import Calls
 from unbroken.numerics.data_order import ENDLESS, DataOrder, ramp_of
 from unbroken.numerics.digests import Digests
-from unbroken.numerics.execution import Forward, checkpointed, compiled, in_bfloat16
+from unbroken.numerics.execution import CompiledCall, Forward, checkpointed, compiled, in_bfloat16
 from unbroken.numerics.extra_state import ExtraState
 from unbroken.numerics.fork_start import fork_start_of
 from unbroken.numerics.input_use import InputUses
@@ -89,7 +90,7 @@ class Model:
         self.checkpoints_activations = job.activation_checkpointing
         """The preflight turns this off for one pass, to measure what a backward pass computes again."""
         self.loss = self._in_precision(job.loss)
-        self._compiled: dict[int, Forward] = {}
+        self.compiled_calls: dict[int, CompiledCall] = defaultdict(CompiledCall)
         self._ties = tie_names(job)
         with naming("learning_rate"):
             (reach := Reach({"learning_rate": job.learning_rate})).refuse_what_is_outside()
@@ -109,9 +110,8 @@ class Model:
 
     def forward(self, index: int) -> Forward:
         """What to call for a layer's forward pass. Unless the job has a field of execution.py, it is the module."""
-        if self.job.compile and index not in self._compiled:
-            self._compiled[index] = compiled(self.layers[index])
-        forward = self._in_precision(self._compiled.get(index, self.layers[index]))
+        layer = self.layers[index]
+        forward = self._in_precision(compiled(layer, self.compiled_calls[index]) if self.job.compile else layer)
         return partial(checkpointed, forward) if self.checkpoints_activations else forward
 
     def digests(self) -> dict[str, Digests]:
@@ -125,7 +125,6 @@ class Model:
         """Adds a layer as it is before step 1. A tied weight that is already held is reset only if `at_start`."""
         module = self._initial_module(index, at_start)
         restart_variant_count()
-        self._compiled.pop(index, None)
         self.evaluated_at.pop(index, None)
         shared: set[Tensor] = set()
         for (layer, name), tie in self._ties.items():
@@ -141,7 +140,6 @@ class Model:
     def keep(self, names: Collection[str]) -> None:
         """Drops every other layer state, except the tied weights of the layers that stay."""
         self.layers = {index: module for index, module in self.layers.items() if str(index) in names}
-        self._compiled = {index: call for index, call in self._compiled.items() if index in self.layers}
         needed = {*names, *(tie for (index, _), tie in self._ties.items() if index in self.layers)}
         self.layer_states = {name: layer_state for name, layer_state in self.layer_states.items() if name in needed}
 

@@ -138,6 +138,12 @@ def _check_count(model: Model, index: int, inputs: Tensors) -> None:
         print(_COUNT_IS_CONSTANT, file=sys.stderr, flush=True)
 
 
+def warn_if_eager(model: Model, index: int) -> None:
+    """Call it after a pass of the layer."""
+    if model.job.compile and (reason := model.compiled_calls[index].eager_reason):
+        print(f"Warning: {model.name(index)} is not compiled, since {reason}.", file=sys.stderr, flush=True)
+
+
 def check_no_modes() -> None:
     """Refuses a job file that left a mode on while it loaded."""
     for name in (name for name, on in modes().items() if on):

@@ -149,6 +149,8 @@ def _probe(
     runner = LayerRunner(model, index, inputs)
     passes = [first := runner.first()]
     checks.check_state_unchanged(model, index, before)
+    if signature not in signatures:
+        checks.warn_if_eager(model, index)
     if only_measures or (keeps_second_input(signature, signatures) and types_of(first.outputs) == types_of(inputs)):
         second_outputs, second_digest = second_inputs, ""
     else:
