@@ -23,6 +23,8 @@ from unbroken.events import Event
 
 README, PACKAGE = ROOT / "README.md", ROOT / "src/unbroken"
 PAGES = [README, *sorted(ROOT.glob("docs/*.md"))]
+RECIPES = ROOT / "docs/recipes.md"
+"""test_recipes.py runs its commands."""
 EXTRA_ARGUMENTS = {
     "unbroken run examples/gpt.py": "--set blocks=2 --set width=16 --set sequence=16 --set batch=8",
     "unbroken run examples/llama.py": "--set steps=2 --set sequence=8 --set batch=8 --workers 2",
@@ -94,7 +96,9 @@ def write_model_and_tokens(folder: Path) -> None:
     (numpy.arange(1000, dtype="uint16") % 32).tofile(folder / "data/tokens.bin")
 
 
-@pytest.mark.parametrize("page", [page for page in PAGES if commands(page)], ids=lambda page: page.name)
+@pytest.mark.parametrize(
+    "page", [page for page in PAGES if commands(page) and page != RECIPES], ids=lambda page: page.name
+)
 def test_the_commands_work(page: Path, tmp_path: Path) -> None:
     lines = commands(page)
     (tmp_path / "examples").symlink_to(ROOT / "examples")
