@@ -9,6 +9,8 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from harness.machine import UNBROKEN, commit, log_file, started
 from harness.settings import ROOT, Setting
 from harness.timing import RunLog, Slowdown, Timing, run_trainer, timing
@@ -17,6 +19,8 @@ from peers.commands import ENVIRONMENT, Peer, commands, peer_config
 
 _COOL_DOWN = 2
 """Steps at the end that are not timed. What a run does once, such as its last spot checks, would skew a short run."""
+_CALM_TIMEOUT = 60.0
+"""Seconds, for the peers in a run without faults. With 5, torchft's 30 replicas may never finish connecting."""
 
 
 @dataclass(frozen=True)
@@ -113,7 +117,7 @@ def _run_peer(peer: Peer, trial: Trial, layer_seconds: Sequence[float]) -> RunLo
     setting, name = trial.setting.with_arguments(f"steps={trial.last_step}"), f"{peer.name}-{peer.schedule}"
     environment = ENVIRONMENT | {"GLOO_SOCKET_IFNAME": "lo", "MASTER_ADDR": "127.0.0.1"}
     with tempfile.TemporaryDirectory(prefix="unbroken-bench-") as directory, log_file(f"{name}.log") as errors:
-        config = peer_config(peer, setting, layer_seconds, directory)
+        config = replace(peer_config(peer, setting, layer_seconds, directory), deadline=_CALM_TIMEOUT)
         lines = commands(peer, config, setting.workers, "127.0.0.1", separate_hosts=False)
         argv = [sys.executable, "-m", "peers.launcher", json.dumps(lines.services + lines.hosts)]
         run_log = run_trainer(argv, trial.cores, environment, trial.slowdown, trial.pinned, errors)
