@@ -33,12 +33,13 @@ HOSTS = [0, 0, 1, 2, 0, 3, 3, 4, 5, 1, 6, 7, 0]
 
 
 @pytest.fixture
-def transports() -> Iterator[list[Transport]]:
+def transports(request: pytest.FixtureRequest) -> Iterator[list[Transport]]:
     """One for each entry of HOSTS. The folder is short, as the path of a Unix socket must be."""
     job, layout_config, here = JobFile("", (), Arithmetic()), LayoutConfig(1, None, "auto"), "127.0.0.1"
     with TemporaryDirectory() as top:
         networks = []
-        for host in HOSTS:
+        hosts = getattr(request, "param", HOSTS)
+        for host in hosts:
             (folder := Path(top, str(host))).mkdir(exist_ok=True)
             places = {"bind": here, "advertise": here, "folder": str(folder)}
             settings = Settings(job, "", 1, layout_config, 0, 60.0, Cadence(), "zeromq", **places)
@@ -73,9 +74,11 @@ def test_all_get_the_sum_and_only_what_leaves_a_host_is_packed(
         Transport.send,
     )
 
-    def recording(transport: Transport, generation: int, peer: str, key: tuple, tensors: tuple, note: bytes) -> None:
+    def recording(
+        transport: Transport, generation: int, peer: str, key: tuple, tensors: tuple, note: bytes, brief: bool
+    ) -> None:
         sent.add((HOSTS[members.index(transport.me)] != HOSTS[members.index(peer)], tensors[0].dtype == torch.uint8))
-        send(transport, generation, peer, key, tensors, note)
+        send(transport, generation, peer, key, tensors, note, brief)
 
     monkeypatch.setattr(Transport, "send", recording)
     all_reduces = [
@@ -91,6 +94,25 @@ def test_all_get_the_sum_and_only_what_leaves_a_host_is_packed(
     assert all(one.views[0].norm == other.views[0].norm for one, other in pairwise(buckets))
     assert sum(all_reduce.checksum() for all_reduce in all_reduces) % 2**64 == 0
     assert (False, True) not in sent and ((True, True) in sent) == (packing.kernel is not None)
+
+
+@pytest.mark.parametrize("transports", [[0] * 2, [0] * 5, [0] * 13], indirect=True, ids=["2", "5", "13"])
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float64])
+def test_the_workers_of_one_host_sum_many_segments_at_once(
+    transports: list[Transport], dtype: torch.dtype, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("unbroken.comm.all_reduce.host_of", lambda _: "host")
+    monkeypatch.setattr("unbroken.plan.butterfly._NEARBY_PIECE_ELEMENTS", 3000)
+    buckets = [filled(place, dtype, preserve_local_sums=place % 2 == 0) for place in range(len(transports))]
+    own, members = [bucket.elements.clone() for bucket in buckets], [transport.me for transport in transports]
+    all_reduces = [AllReduce(t, 0, "0", members, bucket) for t, bucket in zip(transports, buckets, strict=True)]
+    assert len(all_reduces[0]._segments) > 5
+    with ThreadPoolExecutor(len(transports)) as threads:
+        list(threads.map(lambda all_reduce: list(all_reduce.run(0)), all_reduces))
+    for bucket, before in zip(buckets, own, strict=True):
+        assert bucket.totals.to(bucket.total_type).equal(sum(own).to(bucket.total_type))
+        assert bucket.totals is bucket.elements or bucket.elements.equal(before)
+    assert sum(all_reduce.checksum() for all_reduce in all_reduces) % 2**64 == 0
 
 
 @pytest.mark.parametrize("faulty", ["", "w0", "w7"])

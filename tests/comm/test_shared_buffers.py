@@ -1,8 +1,10 @@
 """Messages between one host's workers: through shared memory while they fit, and in order whichever way they take."""
 
+import random
 import tempfile
 from collections.abc import Iterator
 
+import numpy
 import pytest
 import torch
 
@@ -48,6 +50,21 @@ def test_what_was_sent_outlives_its_sender_and_its_buffer(folder: str) -> None:
     del sender
     assert received(receiver) == [(b"second", [b"xyz"])] and first == b"abc"
     assert not receiver._sockets and not receiver._buffers
+
+
+def test_lent_data_is_never_overwritten_while_it_is_in_use_and_its_room_comes_back(folder: str) -> None:
+    receiver, sender, draw = Receiver(folder, "b"), Sender(folder, "b"), random.Random(0)
+    kept, refused = [], 0
+    for number in range(500):
+        data = bytes([number % 256]) * draw.choice([0, 1, 1000, 700_001])
+        refused += not sender.send(b"header", data, lend=draw.random() < 0.7)
+        kept += [(data, numpy.frombuffer(frame, numpy.uint8)) for _, (frame,) in receiver.receive()]
+        assert all(array.tobytes() == sent for sent, array in kept)
+        kept = [pair for pair in kept if draw.random() < 0.9]
+    assert 0 < refused < 100
+    kept.clear()
+    receiver.release()
+    assert sender.send(b"header", bytes(4_000_000))
 
 
 def test_messages_keep_their_order_across_both_paths(network: Network) -> None:

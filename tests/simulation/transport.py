@@ -67,7 +67,9 @@ class Transport:
     def yield_to_heartbeat(self) -> None:
         pass
 
-    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"") -> None:
+    def send(
+        self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"", brief: bool = False
+    ) -> None:
         self._worker.trainer.before_send(key)
         if peer == self.me:  # This takes no connection, and is never lost.
             if generation == self.generation:

@@ -202,9 +202,11 @@ def test_little_is_on_its_way_however_many_workers_receive(fleet: Fleet, monkeyp
         with lock:
             on_its_way.append(on_its_way[-1] + sign * (key[0] == "state") * sum(tensor.nbytes for tensor in tensors))
 
-    def sending(own: Transport, generation: int, peer: str, key: Any, tensors: Any = (), note: bytes = b"") -> None:
+    def sending(
+        own: Transport, generation: int, peer: str, key: Any, tensors: Any = (), *rest: Any, **named: Any
+    ) -> None:
         count(key, tensors, 1)
-        send(own, generation, peer, key, tensors, note)
+        send(own, generation, peer, key, tensors, *rest, **named)
 
     def taking(own: Transport, generation: int, key: Any, device: torch.device) -> Any:
         count(key, (message := take(own, generation, key, device)).tensors, -1)

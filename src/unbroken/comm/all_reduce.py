@@ -9,12 +9,13 @@ linear: the gradients that the members have added must have the same checksum as
 """
 
 from collections.abc import Generator, Iterator, Sequence
-from functools import lru_cache
+from itertools import groupby
 
 import msgspec
 import torch
 
 from unbroken.comm import packing
+from unbroken.comm.messages import host_of
 from unbroken.comm.transport import Key, Transport
 from unbroken.numerics.accumulator import Bucket
 from unbroken.plan.butterfly import Hop, Piece, hops, segments, slice_weights
@@ -34,7 +35,9 @@ class AllReduce:
         self._transport, self._generation = transport, generation
         self._amaxes: list[int] = []
         self._checksum = 0
-        self._segments = [(seg, hops(self.members, transport.me, seg)) for seg in segments(bucket.elements.numel())]
+        self._is_nearby = len(set(map(host_of, self.members))) == 1
+        ranges = segments(bucket.elements.numel(), len(self.members) * self._is_nearby)
+        self._segments = [(elements, hops(self.members, transport.me, elements)) for elements in ranges]
         """A large bucket is reduced in segments, each a range of its elements with this worker's hops for them."""
 
     def balance(self, quotas: Sequence[int]) -> None:
@@ -58,32 +61,58 @@ class AllReduce:
         return self._checksum
 
     def _sum(self, seq: int) -> Iterator[Key]:
-        for number, (elements, route) in enumerate(self._segments):
-            yield from self._butterfly((seq, self.name, number), elements, route)
+        """Within a host segments are small, and three are under way at once, so that members seldom have to wait."""
+        segments = [((seq, self.name, number), *segment) for number, segment in enumerate(self._segments)]
+        lead = int(self._is_nearby)
+        for turn in range(-lead, len(segments) + lead):
+            if turn + lead < len(segments):
+                self._scatter(*segments[turn + lead])
+            if 0 <= turn < len(segments):
+                yield from self._add_up(*segments[turn])
+            if turn >= lead:
+                yield from self._gather(*segments[turn - lead])
 
     def _butterfly(self, key: Key, elements: range, route: Sequence[Hop]) -> Iterator[Key]:
+        self._scatter(key, elements, route)
+        yield from self._add_up(key, elements, route)
+        yield from self._gather(key, elements, route)
+
+    def _scatter(self, key: Key, elements: range, route: Sequence[Hop]) -> None:
+        """Sends the first hop's slices, which depend on no other member."""
+        for hop in route[:1]:
+            self._send((*key, "in", 0), hop.gives, self.bucket.elements, 0, torch.int64)
+
+    def _add_up(self, key: Key, elements: range, route: Sequence[Hop]) -> Iterator[Key]:
+        """All that lies between `_scatter` and `_gather`."""
         bucket = self.bucket
         # Reduce-scatter. Each hop narrows the slice that this worker sums, which starts at `offset` in the bucket.
         sums, offset = bucket.elements[elements.start : elements.stop], elements.start
         is_copy = False  # A repair needs the bucket's own sums unchanged, so the first addition makes a copy.
         for depth, hop in enumerate(route):
-            self._send((*key, "in", depth), hop.gives, sums, offset, torch.int64)
+            if depth:
+                self._send((*key, "in", depth), hop.gives, sums, offset, torch.int64)
             sums, offset = sums[hop.kept.start - offset :][: len(hop.kept)], hop.kept.start
             for piece in hop.takes:
                 received = yield from self._receive((*key, "in", depth, piece.peer))
+                out = sums if is_copy else torch.empty_like(sums)
                 if received.dtype == torch.uint8:
-                    packing.unpack(received, out := sums if is_copy else torch.empty_like(sums), addend=sums)
+                    packing.unpack(received, out, addend=sums)
                 else:
-                    out = received.to(sums.device).add_(sums)
+                    torch.add(sums, received.to(sums.device), out=out)
                 sums, is_copy = out, True
-        bucket.totals[offset : offset + len(sums)].copy_(sums)
+        (totals := bucket.totals[offset : offset + len(sums)]).copy_(sums)
         # All-gather, along the same hops in reverse.
         for depth, hop in reversed(list(enumerate(route))):
             self._send((*key, "out", depth), hop.takes, bucket.totals, 0, bucket.total_type)
-            for piece in hop.gives:
-                received = yield from self._receive((*key, "out", depth, piece.peer))
-                self._store(received, bucket.totals[piece.start : piece.stop])
-        self._checksum -= bucket.summed_checksum(sums, bucket.totals[offset : offset + len(sums)], offset)
+            if depth:
+                yield from self._gather(key, elements, route, depth)
+        self._checksum -= bucket.summed_checksum(sums, totals, offset)
+
+    def _gather(self, key: Key, elements: range, route: Sequence[Hop], depth: int = 0) -> Iterator[Key]:
+        """Stores the totals of the slices that this worker gave away in one hop. No member waits for the first hop's."""
+        for piece in route[depth].gives if route else ():
+            received = yield from self._receive((*key, "out", depth, piece.peer))
+            self._store(received, self.bucket.totals[piece.start : piece.stop])
 
     def _store(self, received: torch.Tensor, totals: torch.Tensor) -> None:
         if received.dtype != torch.uint8:
@@ -96,22 +125,19 @@ class AllReduce:
 
     def _send(self, key: Key, pieces: Sequence[Piece], source: torch.Tensor, offset: int, dtype: torch.dtype) -> None:
         """Slices for other hosts are bit-packed. In the all-gather all peers get one slice, which is packed once."""
-
-        @lru_cache(maxsize=1)
-        def payload(start: int, stop: int, remote: bool) -> torch.Tensor:
+        transport, amaxes = self._transport, msgspec.msgpack.encode(self._amaxes)
+        for (start, stop, remote), alike in groupby(pieces, lambda one: (*one[1:], transport.is_remote(one.peer))):
             values = source[start - offset : stop - offset].to(dtype)
             packed = packing.pack(values) if remote else None
-            return values if packed is None else packed
-
-        transport, amaxes = self._transport, msgspec.msgpack.encode(self._amaxes)
-        for peer, start, stop in pieces:
-            tensor = payload(start, stop, transport.is_remote(peer))
-            transport.send(self._generation, peer, (*key, transport.me), (tensor,), amaxes)
+            for piece in alike:
+                payload = values if packed is None else packed
+                transport.send(self._generation, piece.peer, (*key, transport.me), (payload,), amaxes, brief=True)
 
     def _receive(self, key: Key) -> Generator[Key, None, torch.Tensor]:
         """Waits for a slice, and returns it in host memory. It is bit-packed if its type is uint8."""
         yield key
         message = self._transport.take(self._generation, key, _HOST)
-        self._amaxes = [max(pair) for pair in zip(self._amaxes, _AMAXES.decode(message.note), strict=True)]
+        if (amaxes := _AMAXES.decode(message.note)) != self._amaxes:
+            self._amaxes = [max(pair) for pair in zip(self._amaxes, amaxes, strict=True)]
         assert message.tensors[0] is not None
         return message.tensors[0]

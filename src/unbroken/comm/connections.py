@@ -85,12 +85,12 @@ class PeerConnections:
                 for message in messages:
                     self.send(peer, message)
 
-    def share(self, peer: str, message: list[Any]) -> bool:
+    def share(self, peer: str, message: list[Any], lend: bool) -> bool:
         """Sends a header and at most one frame through shared memory, if it can. That may overtake earlier messages."""
         if peer not in self._shared:
             return False
         growth = max(_SHARED_BYTES - sum(sender.touched for sender in self._shared.values()), 0)
-        return self._shared[peer].send(message[0], message[1] if len(message) > 1 else None, growth)
+        return self._shared[peer].send(message[0], message[1] if len(message) > 1 else None, growth, lend)
 
     def send(self, peer: str, message: list[Any]) -> None:
         """Drops the message if there is no connection, or if ZeroMQ has given up on it. `dial` then reconnects."""

@@ -1,9 +1,9 @@
 """Messages between the workers of one host, through shared memory, with no thread in between.
 
-Each sender has its own buffer for each receiver. It copies a message's data there, and sends the header over a Unix
-socket. The receiver copies the data out, and notes in the buffer how many messages it has read. Neither ever waits for
-the other or takes a lock, so a frozen or dead peer can at worst fill its own buffer. A message that does not fit is
-refused, and the caller sends it through ZeroMQ.
+Each sender has its own buffer for each receiver. It copies a message's data there, and sends the header over a
+Unix socket. The receiver copies the data out, or uses it in place if the sender has lent it, and notes in the buffer
+how many messages it is done with. Neither ever waits for the other or takes a lock, so a frozen or dead peer can at
+worst fill its own buffer. A message that does not fit is refused, and the caller sends it through ZeroMQ.
 """
 
 import mmap
@@ -11,19 +11,22 @@ import os
 import select
 import socket
 import struct
+import weakref
+from collections import deque
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
+from operator import attrgetter
 from typing import Any
 
 import numpy
 
 _BUFFER_BYTES = 4 << 20
-"""Only the pages that have been used take memory. A sender starts at the front whenever all has been read."""
+"""Only the pages that have been used take memory. A sender starts at the front whenever there is room."""
 _LARGEST_HEADER = 1 << 15
-_PLACE = struct.Struct("<qq")
-"""Precedes each header: the offset and the length of the message's data. The length is -1 if it has none."""
+_PLACE = struct.Struct("<qq?")
+"""Precedes each header: the offset of the message's data, its length or -1 if it has none, and whether it is lent."""
 _START = 64
-"""Where data begins. The buffer's first word is the number of messages that the receiver has read."""
+"""Where data begins. The buffer's first word is the number of messages that the receiver is done with."""
 
 
 def _path(folder: str, worker: str) -> str:
@@ -35,6 +38,20 @@ class _Buffer:
         """The memory is unmapped when this object is dropped."""
         self.bytes = numpy.frombuffer(mmap.mmap(file, _BUFFER_BYTES), numpy.uint8)
         self.read = self.bytes[:8].view(numpy.uint64).data
+        self._in_use: deque[weakref.ref[Any]] = deque()
+        """On the receiver: the messages that `read` does not count yet, each by a weak reference to its data."""
+
+    def take(self, start: int, length: int, lent: bool) -> list[Any]:
+        """For the receiver: a list with the next message's data, if it has any."""
+        data = self.bytes[start : start + length]
+        self._in_use.append(weakref.ref(data))
+        return [] if length < 0 else [data.data if lent else data.copy().data]
+
+    def release(self) -> None:
+        """Lets the sender overwrite the oldest messages, as far as nothing refers to their data any more."""
+        while self._in_use and self._in_use[0]() is None:
+            self._in_use.popleft()
+            self.read[0] += 1
 
 
 class Sender:
@@ -49,32 +66,46 @@ class Sender:
             self._buffer = _Buffer(file.fileno())
             socket.send_fds(self._socket, [b"buffer"], [file.fileno()])
             on_failure.pop_all()
-        self._sent, self._end = 0, _START
+        self._sent = 0
+        self._unread: deque[range] = deque()
+        """The places of the messages that the receiver may still need, oldest first."""
         self.touched = _START
         """Bytes of the buffer that have been used, and so take memory."""
 
-    def send(self, header: bytes, data: Any = None, growth: int = _BUFFER_BYTES) -> bool:
+    def send(self, header: bytes, data: Any = None, growth: int = _BUFFER_BYTES, lend: bool = False) -> bool:
         """Never blocks. False if the message was not sent. Otherwise the receiver can read it already.
 
-        `touched` grows by at most `growth` bytes.
+        `touched` grows by at most `growth` bytes. To `lend` saves a copy, if the receiver soon drops the data.
         """
-        start = _START if self._buffer.read[0] == self._sent else self._end
-        end = start if data is None else start + len(data)
-        if end > min(self.touched + growth, _BUFFER_BYTES) or len(header) > _LARGEST_HEADER:
+        length = -1 if data is None else len(data)
+        place = self._find_room(max(length, 1))
+        if not place or place.stop > self.touched + growth or len(header) > _LARGEST_HEADER:
             return False
-        self.touched = max(self.touched, end)
+        self.touched = max(self.touched, place.stop)
         if data is not None:
-            self._buffer.bytes[start:end] = numpy.frombuffer(data, numpy.uint8)
+            self._buffer.bytes.data[place.start : place.start + length] = data
         try:
-            self._socket.send(_PLACE.pack(start, -1 if data is None else end - start) + header, socket.MSG_NOSIGNAL)
+            self._socket.send(_PLACE.pack(place.start, length, lend) + header, socket.MSG_NOSIGNAL)
         except OSError:
             return False
-        self._sent, self._end = self._sent + 1, end
+        self._sent += 1
+        self._unread.append(place)
         return True
 
     def close(self) -> None:
         """What has been sent can still be read."""
         self._socket.close()
+
+    def _find_room(self, size: int) -> range | None:
+        """The first gap of this size between the unread messages. Each place starts a cache line."""
+        while self._unread and len(self._unread) > self._sent - self._buffer.read[0]:
+            self._unread.popleft()
+        start, size = _START, size + -size % _START
+        for place in sorted(self._unread, key=attrgetter("start")):
+            if start + size <= place.start:
+                break
+            start = place.stop
+        return range(start, start + size) if start + size <= _BUFFER_BYTES else None
 
 
 class Receiver:
@@ -110,6 +141,12 @@ class Receiver:
                 self._poller.unregister(descriptor)
                 self._sockets.pop(descriptor).close()
                 self._buffers.pop(descriptor, None)
+        self.release()
+
+    def release(self) -> None:
+        """Frees the room of lent data that has been dropped. Call it after a system call, which orders the reads first."""
+        for buffer in self._buffers.values():
+            buffer.release()
 
     def _accept(self) -> list[int]:
         accepted = []
@@ -128,10 +165,6 @@ class Receiver:
         if descriptor not in self._buffers:
             with open(socket.recv_fds(connection, _START, 1)[1][0], "rb") as file:
                 self._buffers[descriptor] = _Buffer(file.fileno())
-        buffer, read = self._buffers[descriptor], 0
-        try:
-            while message := connection.recv(_PLACE.size + _LARGEST_HEADER):
-                (start, length), read = _PLACE.unpack_from(message), read + 1
-                yield message[_PLACE.size :], [] if length < 0 else [buffer.bytes[start : start + length].copy().data]
-        finally:
-            buffer.read[0] += read  # After a system call, so that no processor lets this store overtake the copies.
+        buffer = self._buffers[descriptor]
+        while message := connection.recv(_PLACE.size + _LARGEST_HEADER):
+            yield message[_PLACE.size :], buffer.take(*_PLACE.unpack_from(message))

@@ -210,8 +210,13 @@ class Transport:
         while time.monotonic() - self._heartbeat_sent > self.ping_seconds + _OVERDUE * self._deadline:
             time.sleep(0.001)
 
-    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"") -> None:
-        """Never blocks. The tensors are borrowed until the peer has them, so never pass a layer's own memory."""
+    def send(
+        self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"", brief: bool = False
+    ) -> None:
+        """Never blocks. The tensors are borrowed until the peer has them, so never pass a layer's own memory.
+
+        `brief` says that the peer drops the tensors as soon as it has read them, which it can then do in shared memory.
+        """
         if peer == self.me:
             return self._deliver(generation, key, lambda _: Message(tensors, note))
         # Only a step's messages, whose keys start with a number, are bit-packed. A copy of a snapshot may not fit.
@@ -224,7 +229,7 @@ class Transport:
                 self._sent[peer] += 1
                 own_forms, own_note = (forms, note) if piece is pieces[-1] else (None, b"")
                 head = _Piece(self.me, peer, generation, self._sent[peer], key, own_forms, own_note, bool(piece))
-                self._send_frames(peer, self.addresses[peer], [encode(head), *piece], shared=True)
+                self._send_piece(peer, [encode(head), *piece], brief)
         return None
 
     def __contains__(self, key: object) -> bool:
@@ -333,6 +338,8 @@ class Transport:
         """Reads all waiting messages. ZeroMQ's descriptors are edge-triggered, so each socket must be emptied."""
         ready = self._epoll.poll(0, _MAX_SOURCES)
         if not ready:
+            if self._shared:
+                self._shared.release()
             return
         messages = []
         for inbox in [self._inboxes[source] for source, _ in ready if source in self._inboxes]:
@@ -411,12 +418,14 @@ class Transport:
                 self._wake()
 
     def _ping(self, peer: str, address: str, answer_to: str) -> None:
-        self._send_frames(peer, address, [encode(_Ping(self.me, peer, self.generation, self._sent[peer], answer_to))])
-
-    def _send_frames(self, peer: str, address: str, message: list[Any], shared: bool = False) -> None:
         """Pings never use shared memory. Only a ping that follows a piece's own path can show that it was lost."""
         self._connect(peer, address)
-        if not (shared and self._connections.share(peer, message)):
+        self._connections.send(peer, [encode(_Ping(self.me, peer, self.generation, self._sent[peer], answer_to))])
+        self._last_sent[peer] = self._now
+
+    def _send_piece(self, peer: str, message: list[Any], brief: bool) -> None:
+        self._connect(peer, self.addresses[peer])
+        if not self._connections.share(peer, message, lend=brief):
             self._connections.send(peer, message)
         self._last_sent[peer] = self._now
 

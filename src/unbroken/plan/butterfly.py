@@ -15,6 +15,8 @@ PACKED_SUM_BYTES, PACKED_TOTAL_BYTES = 4.4, 3.45
 
 _SEGMENT_ELEMENTS = 1 << 21
 """Fewer than twice this many accumulator elements are reduced at a time, which bounds the memory for messages."""
+_NEARBY_PIECE_ELEMENTS = 96 << 10
+"""Within a host a slice has at most about this many, so that it fits into shared memory and is added up in the cache."""
 _MAX_ROW_WIDTH = 12
 """Up to this many members all send to each other directly, in one row."""
 _ROW_MULTIPLE = 4
@@ -82,9 +84,12 @@ def slice_weights(members: Sequence[str], quotas: Sequence[int]) -> dict[str, in
     return {m: min(max(weight, average // 10 + 1), 2 * average) for m, weight in zip(members, weights, strict=True)}
 
 
-def segments(elements: int) -> list[range]:
-    """Divides a bucket into equal ranges, which are all-reduced one after the other."""
-    count = max(elements // _SEGMENT_ELEMENTS, 1)
+def segments(elements: int, nearby: int = 0) -> list[range]:
+    """Divides a bucket into equal ranges, which are all-reduced in turn. `nearby` members are all on one host."""
+    if nearby > 1:
+        count = max(math.ceil(elements / (nearby // _rows(nearby) * _NEARBY_PIECE_ELEMENTS)), 1)
+    else:
+        count = max(elements // _SEGMENT_ELEMENTS, 1)
     return [range(elements * number // count, elements * (number + 1) // count) for number in range(count)]
 
 
