@@ -97,7 +97,8 @@ class PassScheduler:
 
     @property
     def finished(self) -> bool:
-        return all(map(self.has_finished, self._queues))
+        own = any(self._in_flight.values()) or any(self._waiting.values()) or self._deferred
+        return not (own or self._offloaded or self._offloaded_backward)
 
     def has_finished(self, chunk: int) -> bool:
         return not any(self.passes_left(chunk))

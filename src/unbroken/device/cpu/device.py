@@ -2,9 +2,11 @@
 
 import ctypes
 import os
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import cache
 from pathlib import Path
 
 import psutil
@@ -65,8 +67,9 @@ class CpuDevice(Device):
         return end - start
 
     def preempted_seconds(self) -> float:
-        with suppress(OSError), open("/proc/thread-self/schedstat", "rb") as numbers:
-            return int(numbers.read().split()[1]) / 1e9  # Nanoseconds spent waiting for a core.
+        with suppress(OSError):
+            numbers = os.pread(_scheduler_statistics(threading.get_native_id()), 64, 0)
+            return int(numbers.split()[1]) / 1e9  # Nanoseconds spent waiting for a core.
         return 0.0
 
     def available_memory(self) -> int:
@@ -99,6 +102,12 @@ class CpuDevice(Device):
             yield
         finally:
             _set_mmap_threshold(int(usual))
+
+
+@cache
+def _scheduler_statistics(thread: int) -> int:
+    """The calling thread's file. It stays open, since a worker reads it twice in every pass."""
+    return os.open("/proc/thread-self/schedstat", os.O_RDONLY)
 
 
 def _set_mmap_threshold(size: int) -> None:
