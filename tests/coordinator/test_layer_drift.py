@@ -30,11 +30,13 @@ def train(
     seconds: float = 0.05,
     wait: Callable[[str], float] = lambda _: 0,
     step_seconds: float = 0,
+    stretch: Callable[[Layout], float] = lambda _: 0,
 ) -> tuple[Balancer, list[int]]:
     """Runs 100 steps of equal layers on equal workers. Also returns the steps after which the layout changed.
 
     `wait` gives the seconds for which a worker waits for a core in one step. They fall into its first layer.
-    The coordinator's clock advances by `step_seconds` in each step. The deadline is 5 s.
+    The coordinator's clock advances by `step_seconds` in each step, and by `stretch` times the busiest worker's
+    seconds. The deadline is 5 s.
     """
     profile = Shape(layers, False, 8).profile(100)
     profile = replace(profile, layers=(replace(profile.layers[0], forward=seconds / 2, backward=seconds / 2),) * layers)
@@ -58,8 +60,10 @@ def train(
         return m.Vote(StepStats({}, {}, {}, True, True, None), busy, layer_seconds=times, queued=queued)
 
     for step in range(1, 101):
-        layout, membership.now = balancer.layout, step * step_seconds
-        balancer.observe({worker: vote(layout, step, worker) for worker in layout.workers})
+        layout = balancer.layout
+        votes = {worker: vote(layout, step, worker) for worker in layout.workers}
+        membership.now += step_seconds + stretch(layout) * max(one.busy for one in votes.values())
+        balancer.observe(votes)
         balancer.rebalance_quotas()
         held = dict.fromkeys(names, frozenset[str]())
         held |= {w: frozenset(map(str, layout.layers_of(layout.stage_of(w)))) for w in layout.workers}

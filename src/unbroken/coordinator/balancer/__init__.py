@@ -3,6 +3,7 @@
 - The layers' profiled times: all after the first steps (calibration.py), and any that proves wrong (layer_drift.py).
 - Each worker's quota of micro-batches, after any step, by its estimated speed (speeds.py). This needs no quiesce.
 - The layout, when a new one is predicted to gain more than its quiesce costs. The search is in plan/planner.py.
+  The new layout stays unless it measures slower (layout_trial.py).
 """
 
 import math
@@ -18,6 +19,7 @@ from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.coordinator.balancer.calibration import Calibration, measured_link
 from unbroken.coordinator.balancer.layer_drift import LayerDrift
+from unbroken.coordinator.balancer.layout_trial import LayoutTrial
 from unbroken.coordinator.balancer.speeds import SAMPLE_SECONDS, Speeds
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.membership import Membership
@@ -74,6 +76,8 @@ class Balancer:
         """The last step that was restarted for newcomers, and for how many workers."""
         self._rebalanced_at: list[int] = []
         """The steps of recent layouts that had the same workers as the layout before."""
+        self._trial, self._promise = LayoutTrial(), 0.0
+        """The fraction of a step that the proposal should save, if speed is all that it is for."""
         self._timed_hosts: dict[str, str] = {}
         """The host of each worker of the last step."""
 
@@ -139,6 +143,9 @@ class Balancer:
         self._time_layers(layout, votes, local)
         queued = {worker: vote.queued for worker, vote in votes.items()}
         change = self.speeds.observe(layout, busy, self._membership.now, local, queued)
+        if change > _URGENT_CHANGE:
+            self._trial = LayoutTrial()
+        self._plan_is_stale |= self._trial.observe(statistics.fmean(busy.values()), self._membership.now)
         shifted = change > 0 and self._has_shifted(self.layout)
         self._plan_is_stale |= shifted
         return shifted and (change > _URGENT_CHANGE or change * self.step_seconds > 2 * quiesce_seconds(len(busy)))
@@ -212,6 +219,10 @@ class Balancer:
         """Plans while the workers compute, and keeps the result as the `proposal` if it is worth switching to."""
         assert self.layout is not None
         self.planned_for, self._plan_is_stale = set(held), False
+        fallback, self._promise = self._trial.fallback, 0.0
+        if fallback and not keep_shape and members == set(fallback.workers) and members <= held.keys():
+            self.proposal, self._proposal_is_faster = fallback, True
+            return fallback
         self._rebalanced_at = [then for then in self._rebalanced_at if 0 <= step - then < _RECENT_STEPS]
         # A search among all layouts takes long in a large run, so usually the present layout is only adapted.
         if search := not keep_shape and self._has_shifted(self.layout):
@@ -224,6 +235,7 @@ class Balancer:
         safer = placed == members and not keep_shape and _on_one_host(plan.layout) < _on_one_host(self.layout)
         self.must_mix = self._is_repaired and not keep_shape and self._can_mix(members, held)
         self._proposal_is_faster = faster = safer or gain_beyond_size > self._min_gain(seconds, len(candidates))
+        self._promise = gain_beyond_size / seconds if faster and not safer else 0.0
         self.proposal = plan.layout if faster or placed - members or has_learners else None
         if faster or (self.proposal and self.proposal.cuts != self.layout.cuts):
             self._searched_at = ()  # Until the proposal is in force, only a search would find it again.
@@ -236,10 +248,13 @@ class Balancer:
         self.proposal, self.planned_for, self._plan_is_stale, self._repairing = None, set(workers), True, repairing
         self._after_eviction = self._proposal_is_faster = self.must_mix = False
         self._is_repaired = repairing
+        trial, self._trial = self._trial, LayoutTrial()
         if repairing or not proposal or not set(proposal.workers) <= set(workers) <= planned_for:
             return None
         if self.layout and set(proposal.workers) == set(self.layout.workers):
             self._rebalanced_at.append(step)
+            self._trial = trial
+            trial.begin(self.layout, self._promise)
         return proposal
 
     def follow_eviction(self) -> None:
@@ -263,7 +278,8 @@ class Balancer:
     def _min_gain(self, seconds: float, workers: int) -> float:
         """The seconds that a new layout must take off a step. A gain that pays back in one step is always enough."""
         fraction = min(_MIN_GAIN * max(len(self._rebalanced_at), 1) ** 1.5, _MAX_MIN_GAIN)
-        return max(min(fraction * seconds, quiesce_seconds(workers)), _MIN_GAIN * seconds, _MIN_GAIN_SECONDS)
+        beyond_doubt = (_MIN_GAIN + self._trial.broken_promise) * seconds
+        return max(min(fraction * seconds, quiesce_seconds(workers)), beyond_doubt, _MIN_GAIN_SECONDS)
 
     def _capacities(self, layout: Layout) -> list[float]:
         """How many workers may be too slow to use, the total speed of all workers, and that of each group."""
