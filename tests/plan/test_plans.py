@@ -26,7 +26,7 @@ from unbroken.plan.layout import Chunk, Layout, LayoutConfig, Routes, balance_qu
 from unbroken.plan.planner import Planner
 from unbroken.plan.schedule import TRAITS, Pass, PassKind, Schedule, stage_of_chunk, successor
 from unbroken.plan.scheduler import PassScheduler, pass_queues
-from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
+from unbroken.preflight.profile import Cost, JobProfile, LayerProfile, Tie
 
 MIB = 1 << 20
 SEEDS = st.integers(0, 2**32)
@@ -388,3 +388,15 @@ def test_mixing_machines_leaves_out_no_worker_and_exceeds_no_memory(seed: int) -
     assert set(layout.workers) == {worker.id for worker in workers}
     for stage, group in enumerate(layout.dp_groups):
         assert Costs(profile).stage_memory(layout, stage) <= min(memory[worker[0]] for worker in group)
+
+
+def test_on_one_machine_a_large_tied_head_shares_its_stage_with_the_embedding_and_gets_more_workers() -> None:
+    """A stage that held both ends was once charged twice for the tied weight, so such layouts never won."""
+    block = LayerProfile("Block", Cost(40 * MIB, 13 * MIB, 26 * MIB), 20 * MIB, MIB, 0.01, 0.02, 0.01)
+    embedding = LayerProfile("Embedding", Cost(0, 0, 0), MIB, MIB, 0.001, 0.005)
+    head = LayerProfile("Head", Cost(0, 0, 0), 100 * MIB, 0, 0.04, 0.08, 0.04)
+    tie = Tie("0.weight", (0, 9), Cost(190 * MIB, 63 * MIB, 126 * MIB))
+    profile = JobProfile((embedding, *[block] * 8, head), (tie,), DataOrder(999, 24, 1, 0, False), 9, None, {}, MIB)
+    layout = Planner(profile, LayoutConfig(4)).plan([WorkerSpec(str(n), 1 << 40) for n in range(12)]).layout
+    loads = layout.loads([layer.seconds for layer in profile.layers]).values()
+    assert layout.holders(tie.layers) == layout.dp_groups[0] and max(loads) < 1.1 * min(loads)

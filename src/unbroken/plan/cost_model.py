@@ -4,13 +4,15 @@ The constants were measured on the settings of benchmarks/README.md. journal/pla
 """
 
 import math
+from bisect import bisect
+from collections import Counter
 from collections.abc import Sequence
 from functools import lru_cache
 from itertools import accumulate, pairwise
 
 from unbroken.plan import butterfly
 from unbroken.plan.candidate import CandidateGroup, CandidateLayout
-from unbroken.plan.costs import ChunkCost, Costs, is_lockstep
+from unbroken.plan.costs import ChunkCost, Costs, held_bytes, is_lockstep
 from unbroken.plan.layout import Chunk, Layout, LayoutConfig, can_run_both_ways
 from unbroken.plan.schedule import TRAITS, schedule_of
 from unbroken.preflight.profile import JobProfile
@@ -22,8 +24,8 @@ _MESSAGE_OVERHEAD_BYTES = 100e3
 """The fixed cost of a message, as a number of extra bytes."""
 _UPDATE_BYTES_PER_SECOND = 350e6
 """Accumulator bytes per second for a step's zeroing, gradient norm, optimizer update and hashes together."""
-_BULK_UPDATE_BYTES_PER_SECOND, _BULK_LOCAL_BYTES_PER_SECOND = 1200e6, 1500e6
-"""The update and local rates for `Costs.bulk`, which does not fit into shared memory. The remote rate is the same."""
+_BULK_UPDATE_BYTES_PER_SECOND, _BULK_LOCAL_BYTES_PER_SECOND = 1600e6, 4800e6
+"""The update and local rates for `ChunkCost.bulk`, which needs fewer calls by the byte. The remote rate is the same."""
 _LOCAL_BUBBLE_FACTOR, _REMOTE_BUBBLE_FACTOR = 1.4, 0.6
 """Real over ideal pipeline bubble. Jitter lengthens the bubble; between hosts, it overlaps the wait for stragglers."""
 _HOST_JITTER = 0.2
@@ -32,7 +34,7 @@ _HOST_DRIFT = 0.25
 """The relative deviation of a separate host's speed over a whole step. It averages out in a large group."""
 _DRAIN_COVER = 1.5
 """Enough weight gradients are deferred to fill this many times the pipeline's drain."""
-_SPLIT_GAIN = 0.7
+_LOCAL_SPLIT_GAIN, _REMOTE_SPLIT_GAIN = 0.4, 0.7
 """The largest share of the drain that deferred weight gradients really fill, given jitter."""
 _MIN_DEFERRABLE_SHARE = 0.05
 """With --schedule auto, backward passes are split only if more than this share of all compute can be deferred."""
@@ -77,12 +79,13 @@ class CostModel:
         largest = max(dp_group.size for dp_group in dp_groups)
         ramp = max(longest[stage] * (largest / dp_group.size - 1) for stage, dp_group in enumerate(dp_groups))
         bubble_factor = _LOCAL_BUBBLE_FACTOR if self._local else _REMOTE_BUBBLE_FACTOR
+        split_gain = _LOCAL_SPLIT_GAIN if self._local else _REMOTE_SPLIT_GAIN
         finish, all_longest, all_forward = 0.0, sum(longest), sum(forward)
         for stage, load in enumerate(loads):
             # Each stage waits for the others' passes, so a stage that is nearly the busiest may finish last.
             fill = all_forward - forward[stage]
             drain = all_longest - longest[stage] - fill
-            bubble = fill + drain - _SPLIT_GAIN * min(drain, deferrable[stage] / _DRAIN_COVER) + ramp / 2
+            bubble = fill + drain - split_gain * min(drain, deferrable[stage] / _DRAIN_COVER) + ramp / 2
             finish = max(finish, load + bubble_factor * bubble)
         # A little of the other stages' loads counts too: they delay the busiest whenever they jitter.
         busiest = max(loads)
@@ -96,11 +99,17 @@ class CostModel:
         for chunk, (stage, (start, stop)) in enumerate(candidate.chunks()):
             cost = self._costs.chunk(start, stop)
             chunk_seconds.append(cost.seconds + 2 * _PASS_OVERHEAD_SECONDS)
-            per_step[stage] += self._reduce_and_update_seconds(cost, dp_groups[stage].size)
+            per_step[stage] += self._reduce_and_update_seconds(cost.sums, cost.bulk, dp_groups[stage].size)
             if chunk and (bidirectional or candidate.chunk_stages[chunk - 1] != stage):
                 transfer = 2 * (self._profile.layers[start - 1].output + _MESSAGE_OVERHEAD_BYTES) / self._rate
                 chunk_seconds[chunk] += transfer
                 chunk_seconds[chunk - 1] += transfer
+        for tie in self._profile.ties if candidate.chunks_per_stage > 1 else ():
+            # A stage has one copy of a tied weight, however many of its chunks have been charged for it above.
+            chunks = {bisect(candidate.cuts, layer) - 1 for layer in tie.layers}
+            for stage, count in Counter(candidate.chunk_stages[chunk] for chunk in chunks).items():
+                _, sums, bulk = held_bytes(tie.cost)
+                per_step[stage] -= (count - 1) * self._reduce_and_update_seconds(sums, bulk, dp_groups[stage].size)
         for stage, seconds in zip(candidate.chunk_stages, chunk_seconds, strict=True):
             per_micro_batch[stage] += seconds
         loads = [per_micro_batch[s] * g.makespan + per_step[s] / g.slowest_speed for s, g in enumerate(dp_groups)]
@@ -135,11 +144,10 @@ class CostModel:
         """The seconds of weight gradients that one backward pass through a chunk would defer."""
         return self._may_split * (cost.worth_deferring_locally if self._local else cost.deferrable)
 
-    def _reduce_and_update_seconds(self, cost: ChunkCost[float], replicas: int) -> float:
-        small = cost.sums - cost.bulk
-        bulk_weight = _LOCAL_BYTES_PER_SECOND / _BULK_LOCAL_BYTES_PER_SECOND if self._local else 1
-        sent = _all_reduce_bytes(small + cost.bulk * bulk_weight, replicas, packed=not self._local)
-        return small / _UPDATE_BYTES_PER_SECOND + cost.bulk / _BULK_UPDATE_BYTES_PER_SECOND + 2 * sent / self._rate
+    def _reduce_and_update_seconds(self, sums: float, bulk: float, replicas: int) -> float:
+        small, bulk_weight = sums - bulk, _LOCAL_BYTES_PER_SECOND / _BULK_LOCAL_BYTES_PER_SECOND if self._local else 1
+        sent = _all_reduce_bytes(small + bulk * bulk_weight, replicas, packed=not self._local)
+        return small / _UPDATE_BYTES_PER_SECOND + bulk / _BULK_UPDATE_BYTES_PER_SECOND + 2 * sent / self._rate
 
     def _dp_groups(self, candidate: CandidateLayout) -> Sequence[CandidateGroup]:
         """The candidate's groups, with the quotas that its schedule allows."""
@@ -157,9 +165,10 @@ class CostModel:
         """For each chunk, how many of a worker's last backward passes defer their weight gradients."""
         cover = _DRAIN_COVER if self._local else 2 * _DRAIN_COVER  # Separate hosts also leave gaps in mid-step.
         splits, dp_groups = [], self._dp_groups(candidate)
+        stages = len(dp_groups) * (2 if self._local and self.is_bidirectional(candidate) else 1)
         for chunk, (stage, (start, stop)) in enumerate(candidate.chunks()):
             cost = self._costs.chunk(start, stop)
-            deferrable, depth = self._deferrable(cost), min(chunk, len(candidate.dp_groups) - 1)
+            deferrable, depth = self._deferrable(cost), min(chunk, stages - 1)
             if deferrable:
                 drain = depth * (cost.seconds - cost.forward - deferrable)
                 wanted = cover * drain / deferrable / candidate.chunks_per_stage

@@ -98,9 +98,9 @@ class Costs:
         for tie in profile.ties:
             for previous, index in pairwise([-1, *sorted(tie.layers)]):
                 scratch[index] += _scratch(tie.cost, 0)
-                uses.append((previous, index, *_held(tie.cost)))
+                uses.append((previous, index, *held_bytes(tie.cost)))
         self._tie_uses = numpy.array(uses, dtype=numpy.int64).reshape(-1, 5).T
-        """For each use of a tied weight: the layer of its previous use, the layer of this use, and `_held`."""
+        """For each use of a tied weight: the layer of its previous use, the layer of this use, and `held_bytes`."""
         largest = [max(*self.bytes_at_cut[index : index + 2], layer.largest) for index, layer in enumerate(layers)]
         self._peaks, self._cuts = numpy.array([scratch, largest]), numpy.array(self.bytes_at_cut)
         self.chunk = lru_cache(maxsize=_CACHED_CHUNKS)(self._chunk)
@@ -229,7 +229,7 @@ def _scratch(cost: Cost, activations: int) -> float:
     return cost.gradient + max(cost.gradient + activations / 2, cost.update)
 
 
-def _held(cost: Cost) -> tuple[int, int, int]:
+def held_bytes(cost: Cost) -> tuple[int, int, int]:
     """A layer state's share of the first three fields of `ChunkCost`."""
     return cost.state, cost.sum, max(cost.sum - _SMALL_ACCUMULATOR_BYTES, 0)
 
@@ -238,7 +238,7 @@ def _additive(layer: LayerProfile, input_bytes: int) -> tuple[float, ...]:
     """A layer's share of the fields of `ChunkCost` up to `recorded`."""
     locally = layer.deferrable * (layer.deferrable > _MIN_LOCAL_DEFERRABLE_SHARE * layer.backward)
     times = layer.seconds, layer.forward, layer.deferrable, locally
-    return *_held(layer.cost), *times, layer.activations * _ACTIVATION_MARGIN, input_bytes + layer.output
+    return *held_bytes(layer.cost), *times, layer.activations * _ACTIVATION_MARGIN, input_bytes + layer.output
 
 
 def _with_messages(cost: ChunkCost[Amount]) -> Amount:

@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy
 from numpy.typing import NDArray
 
+from unbroken.plan.candidate import chunks_by_stage
 from unbroken.plan.costs import Costs, Floats
 from unbroken.plan.schedule import stage_of_chunk
 
@@ -93,9 +94,9 @@ class CutSearch:
         return cuts[::-1] if cuts[-1] == 0 else []
 
 
-def dp_group_sizes(costs: Costs, cuts: Sequence[int], workers: int, micro_batches: int) -> tuple[int, ...]:
-    """Divides the workers among stages of one chunk each, always giving the next worker to the busiest stage."""
-    work = [costs.chunk(*ends).seconds for ends in pairwise(cuts)]
+def dp_group_sizes(costs: Costs, cuts: Sequence[int], stages: int, workers: int, micro_batches: int) -> tuple[int, ...]:
+    """Divides the workers among the stages, always giving the next worker to the busiest stage."""
+    work = [sum(costs.chunk(*ends).seconds for ends in chunks) for chunks in chunks_by_stage(cuts, stages)]
     sizes = [smallest_dp_group(workers, len(work))] * len(work)
 
     def urgency(stage: int) -> tuple[float, int, int]:

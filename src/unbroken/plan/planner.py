@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import cache, lru_cache, partial
 from itertools import chain, islice, starmap
 from typing import NamedTuple
@@ -33,8 +33,10 @@ _STAGES_TRIED = 128
 _MOVE_SHARE = 1 / 32
 """A move takes this share of a chunk's layers, and at least one."""
 
+_Shape = tuple[tuple[int, ...], tuple[int, ...]]
+"""The cuts of a candidate, and the sizes of its groups."""
 _Place = Callable[[Sequence[int], Sequence[int]], CandidateLayout]
-"""Makes a candidate from its cuts and the sizes of its groups."""
+"""Makes a candidate of a `_Shape`."""
 
 
 class Plan(NamedTuple):
@@ -122,7 +124,8 @@ class Planner:
         finalists = [adapted] if adapted and objective(adapted) < math.inf else []
         if not (finalists and keep_shape):
             place = partial(self._place, workers, objective, _ranks(previous))
-            guesses = [*starmap(place, self._two_way_guesses(workers)), *self._guesses(workers, place)]
+            two_way = self._with_fitted_sizes(self._two_way_guesses(workers), workers)
+            guesses = [*starmap(place, two_way), *self._guesses(workers, place)]
             guesses.sort(key=objective)
             requested = filter(cost_model.is_bidirectional, guesses) if self._traits.bidirectional else ()
             if feasible := [candidate for candidate in requested if objective(candidate) < math.inf]:
@@ -168,26 +171,30 @@ class Planner:
             cuts = self._cuts(stages, count, memory, stages) or self._cuts(stages, count, memory, 1)
             if cuts is None:
                 continue
-            equal, balanced = _equal_sizes(count, stages), dp_group_sizes(self._costs, cuts, count, self._micro_batches)
+            equal, balanced = _equal_sizes(count, stages), self._group_sizes(cuts, stages, count)
             # Each pair has the stages' shares of the model's time, and the sizes of their groups.
             shapes = [(equal, equal), (balanced, balanced)]
             if count > layers:  # One extra worker is then too little for an extra layer, so try equal shares too.
                 shapes.append(((1,) * stages, equal))
             chunk_counts = [n for n in self._traits.chunks_per_stage if n == 1 or 1 < stages <= layers // n]
             options = ((proportional_cuts(seconds, shares, n), sizes) for n in chunk_counts for shares, sizes in shapes)
-            proportional = [place(*option) for option in dict.fromkeys(options)]
+            proportional = [place(*option) for option in self._with_fitted_sizes(options, workers)]
             yield from proportional
             if 1 in chunk_counts or all(self._cost_model(workers).step_seconds(c) == math.inf for c in proportional):
                 yield (candidate := place(cuts, balanced))
                 if self._cost_model(workers).step_seconds(candidate) == math.inf:  # The cuts may fit only in lockstep.
                     yield place(cuts, equal)
 
-    def _two_way_guesses(self, workers: Sequence[WorkerSpec]) -> Iterator[tuple[Sequence[int], Sequence[int]]]:
-        """Bidirectional cuts and sizes. `auto` tries them only between hosts, as they need fewer messages than a V."""
+    def _two_way_guesses(self, workers: Sequence[WorkerSpec]) -> Iterator[_Shape]:
+        """Bidirectional pipelines. They need fewer messages than a V, and fewer cuts, but twice the state on a worker.
+
+        So `auto` tries them only between hosts, or if one layer takes more than a stage's share of the time.
+        """
         least = self._config.stages
+        is_lumpy = self._layer_seconds.max() > self._layer_seconds.sum() / least
         if self._traits.bidirectional:
             fewest, too_many = 1, 2 * (self.least_stages(min(worker.memory for worker in workers)) or least)
-        elif self._config.schedule == "auto" and _hosts(workers) > 1:
+        elif self._config.schedule == "auto" and (_hosts(workers) > 1 or is_lumpy):
             fewest, too_many = 2, least  # A single group would not cut the model at all.
         else:
             return
@@ -195,6 +202,19 @@ class Planner:
             if 2 * groups <= min(self._max_stages, len(workers)):
                 sizes = _equal_sizes(len(workers), groups)
                 yield proportional_cuts(self._layer_seconds, sizes, 2), sizes
+
+    def _with_fitted_sizes(self, shapes: Iterable[_Shape], workers: Sequence[WorkerSpec]) -> Iterable[_Shape]:
+        """On one machine, each shape is also tried with the groups that suit its cuts.
+
+        A large layer, such as a language model's head, can leave its stage with far more than the intended share.
+        """
+        found = list(shapes)
+        if _hosts(workers) == 1:
+            found += [(cuts, self._group_sizes(cuts, len(sizes), len(workers))) for cuts, sizes in found]
+        return dict.fromkeys(found)
+
+    def _group_sizes(self, cuts: Sequence[int], stages: int, workers: int) -> tuple[int, ...]:
+        return dp_group_sizes(self._costs, cuts, stages, workers, self._micro_batches)
 
     def _adapt(self, previous: Layout, workers: Sequence[WorkerSpec]) -> CandidateLayout | None:
         """The previous layout without the workers that have left, and with each new worker where it helps most."""
