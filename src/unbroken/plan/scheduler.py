@@ -19,7 +19,6 @@ from collections import defaultdict, deque
 from collections.abc import Container, Iterable
 from itertools import islice
 
-from unbroken.plan import trial_modes
 from unbroken.plan.layout import Layout, Routes
 from unbroken.plan.schedule import TRAITS, Pass, PassKind
 
@@ -94,7 +93,6 @@ class PassScheduler:
     def splits(self, pass_: Pass) -> bool:
         """Whether this is a backward pass that defers its weight gradients."""
         split = self._chunks[pass_.chunk].split
-        split = {"more": 2 * split + 2, "fewer": split // 2}.get(trial_modes.current[0], split)
         return pass_.kind == BACKWARD and split > 0 and pass_.micro_batch in self._queues[pass_.chunk][-split:]
 
     @property

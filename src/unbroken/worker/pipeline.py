@@ -12,7 +12,6 @@ from unbroken.comm.messages import ALL_REDUCE, Assign, Disputed, Link, SequenceN
 from unbroken.comm.settings import Settings
 from unbroken.comm.transport import Abandoned, Key, Transport
 from unbroken.numerics.samples import Sampler
-from unbroken.plan import trial_modes
 from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout, Quotas, Routes
 from unbroken.plan.offload import Offloader, SpeedEstimator, offload_peers
@@ -139,20 +138,6 @@ class StageRuntime:
         In a repair, the coordinator's routes spread the lost worker's micro-batches over its data-parallel group.
         """
         repair, self._repair = self._repair, None
-        mode = trial_modes.current[0] = trial_modes.MODES[attempt.step.number % len(trial_modes.MODES)]
-        from unbroken.plan import offload as o
-
-        steal = (1.0, 0, 0.0, 0.15) if mode == "steal" else (1.15, 1, 1.03, 0.4)
-        o._MIN_IMBALANCE, o._RESERVED_PASSES, o._LATE_FACTOR, self._pace.min_progress = steal
-        pace, quota = self._pace, max(self.layout.quotas[self.index])
-        pace._horizon = pace.micro_batch_work * max(0.4 * quota, 6 * (mode != "base"))
-        o._LATE_FACTOR = 1e9 if mode == "none" else o._LATE_FACTOR
-        if mode == "sort":  # Each worker loads every micro-batch, to learn its size.
-            from unbroken.numerics.batches import load_batch
-
-            model, number = self._replica.model, attempt.step.number
-            sizes = [load_batch(model, model.order, number, m).inputs[0].numel() for m in range(len(self._routes[0]))]
-            attempt.order = sorted(range(len(sizes)), key=sizes.__getitem__)
         routes = repair.routes(self.layout) if repair else self._routes_of(attempt.step.number)
         is_usual = routes is self._routes
         own_queues = self._queues if is_usual else pass_queues(self.layout, routes, self._chunks)[self.worker]
@@ -205,7 +190,7 @@ class StageRuntime:
             """In order of priority: offloading, a pass, an all-reduce, and last a deferred weight gradient."""
             if router.has_offload_work():
                 return router
-            if trial_modes.current[0] != "early" and (ready_pass := scheduler.take(arrived=router, idle=False)):
+            if ready_pass := scheduler.take(arrived=router, idle=False):
                 return ready_pass
             if (key := next((key for key in in_progress if key in self._transport), None)) is not None:
                 return in_progress.pop(key)
