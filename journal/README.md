@@ -89,6 +89,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [cost-of-passes.md](cost-of-passes.md) | Why a pass costs more than in a plain loop, item by item. |
 | [cheaper-passes.md](cheaper-passes.md) | Splitting a backward pass with one call of autograd, compared with other ways to make passes cheaper. |
 | [gemm.md](gemm.md) | Our own GEMM kernel, for the AMD processors on which PyTorch's is slow. |
+| [waiting-for-the-slowest.md](waiting-for-the-slowest.md) | Layouts for a large head, the all-reduce within a host, and balancing that did not pay. |
 | [one-machine.md](one-machine.md) | Shared memory, pings, schedules and the end of a step, with twelve workers on one machine. |
 | [checks-side-by-side.md](checks-side-by-side.md) | The preflight on all cores, early loads of the job, remembered checks, and `plan` for large models. |
 | [starting.md](starting.md) | Shortening the time from the command to the first layout. |

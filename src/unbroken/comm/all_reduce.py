@@ -109,7 +109,7 @@ class AllReduce:
         self._checksum -= bucket.summed_checksum(sums, totals, offset)
 
     def _gather(self, key: Key, elements: range, route: Sequence[Hop], depth: int = 0) -> Iterator[Key]:
-        """Stores the totals of the slices that this worker gave away in one hop. No member waits for the first hop's."""
+        """Stores the totals of the slices that this worker gave away in one hop."""
         for piece in route[depth].gives if route else ():
             received = yield from self._receive((*key, "out", depth, piece.peer))
             self._store(received, self.bucket.totals[piece.start : piece.stop])

@@ -144,7 +144,7 @@ class Receiver:
         self.release()
 
     def release(self) -> None:
-        """Frees the room of lent data that has been dropped. Call it after a system call, which orders the reads first."""
+        """Frees the room of lent data that has been dropped. Call it after a system call, which orders its reads."""
         for buffer in self._buffers.values():
             buffer.release()
 

@@ -16,7 +16,7 @@ PACKED_SUM_BYTES, PACKED_TOTAL_BYTES = 4.4, 3.45
 _SEGMENT_ELEMENTS = 1 << 21
 """Fewer than twice this many accumulator elements are reduced at a time, which bounds the memory for messages."""
 _NEARBY_PIECE_ELEMENTS = 96 << 10
-"""Within a host a slice has at most about this many, so that it fits into shared memory and is added up in the cache."""
+"""Within a host a slice has about this many, so that it fits into shared memory and is added up in the cache."""
 _MAX_ROW_WIDTH = 12
 """Up to this many members all send to each other directly, in one row."""
 _ROW_MULTIPLE = 4
