@@ -5,7 +5,6 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-import recipes
 import torch
 from averaging import (
     Average,
@@ -24,6 +23,7 @@ from averaging import (
 )
 from torch import Tensor, nn, optim
 
+import recipes
 from unbroken import Job
 
 Weights = list[Tensor]
