@@ -134,7 +134,9 @@ class Leader(Process):
     def _send_watch(self, host: "Host", watch: m.Watch | None, echo: float | None = None) -> None:
         if host.followed is self and host.running and self.run.network.connects(self, host):
             after = m.SequenceNumber(self.machine.config.generation, 0)
-            host.hear_coordinator(m.EventBatch(after, (), watch=watch, time=self.machine.membership.elapsed, echo=echo))
+            host.hear_coordinator(
+                m.EventBatch(after, (), echo is not None, watch=watch, time=self.machine.membership.elapsed, echo=echo)
+            )
 
     def _wake_hosts(self) -> None:
         for host, _, _ in self._hosts.values():

@@ -104,10 +104,11 @@ class Watcher:
     def hear_coordinator(self, batch: m.EventBatch) -> None:
         """Only an answer to a heartbeat shows that the coordinator is in touch. It may be sending, and hear nothing."""
         generation = batch.after.generation
-        if batch.echo is not None:
+        if batch.catching_up:
             if generation != self._coordinator.generation:
                 self._news_at = self.now
-            self._coordinator, self._heard_at, self._told_at = m.Stamp(generation, batch.time), self.now, batch.echo
+            self._coordinator, self._heard_at = m.Stamp(generation, batch.time), self.now
+            self._told_at = self.now if batch.echo is None else batch.echo
             self._led_elsewhere.clear()
         if batch.watch and generation == self._coordinator.generation:
             self._take_watch(batch.watch)

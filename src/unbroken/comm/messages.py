@@ -890,7 +890,7 @@ class EventBatch(_Message, frozen=True):
     time: float = 0.0
     """By the coordinator's clock."""
     echo: float | None = None
-    """`HostHeartbeat.sent` of the heartbeat that this answers."""
+    """`HostHeartbeat.sent` of the heartbeat that this answers. A host behind a relay needs none."""
 
 
 class Refusal(_Message, frozen=True):

@@ -216,7 +216,8 @@ class Coordinator:
         membership = self.membership
         self.mandate.review(self.rendezvous.last_return)
         self.commit.evict(membership.stalled(unread=frozen))
-        self._evict_cut_off()
+        if membership.has_complaints:
+            self._evict_cut_off()
         self.commit.evict_awaited()
         membership.review_charges()
         self.watchers.review()

@@ -379,6 +379,12 @@ class Membership:
     def cuts(self) -> Collection[tuple[str, str]]:
         return self._cuts.keys()
 
+    @property
+    def has_complaints(self) -> bool:
+        """Whether any worker misses a peer, or did at the last check. If not, `cut_off` has nothing to do."""
+        had_some = self._cuts or self._cut_charges or self._restarts or self._aging
+        return bool(had_some) or any(report.unreachable or report.peer_silences for report in self.live.values())
+
     def cut_off(self, workers: Collection[str], rank: Callable[[str], Any], linked: bool = True) -> dict[str, Eviction]:
         """A small set of `workers` whose eviction leaves no broken link. Ties go against the highest `rank`.
 
@@ -525,14 +531,15 @@ class Membership:
         return 2 * self.count_in_touch() < len(self.live)
 
     def count_in_touch(self) -> int:
-        return sum(not self.out_of_touch([worker]) for worker in self.live)
+        return len(self.live) - self._count_out_of_touch(self.live)
 
     def out_of_touch(self, workers: Iterable[str]) -> bool:
         """Whether any of `workers` has lacked contact for so long that its host may have found another coordinator."""
-        records = (self._records[worker] for worker in workers if worker in self.live)
-        return any(
-            max(self.now - r.heard_at, r.report.coordinator_silence) > 2 * self._reply_interval() for r in records
-        )
+        return self._count_out_of_touch(self.live.keys() & workers) > 0
+
+    def _count_out_of_touch(self, workers: Iterable[str]) -> int:
+        now, limit, records = self.now, 2 * self._reply_interval(), map(self._records.__getitem__, workers)
+        return sum(now - record.heard_at > limit or record.report.coordinator_silence > limit for record in records)
 
     def is_listening(self, worker: str) -> bool:
         """Whether the worker is known to have heard the coordinator just now."""

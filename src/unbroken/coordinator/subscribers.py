@@ -94,9 +94,8 @@ class Subscribers:
         table = self._relays.table if heartbeat.ways != self._relays.table.edition else None
         start_relay = heartbeat.relay == "" and heartbeat.host in self._relays.appointed
         after = SequenceNumber(self._generation, start)
-        self._send(
-            route, EventBatch(after, missed, True, self.size, table, start_relay, watch, self.time, heartbeat.sent)
-        )
+        echo = heartbeat.sent if heartbeat.watcher_address else None  # A relay gets equal answers only once.
+        self._send(route, EventBatch(after, missed, True, self.size, table, start_relay, watch, self.time, echo))
 
     def review_relays(self, now: float) -> None:
         self._relays.review({name: (host.heartbeat, host.heard_at) for name, host in self._hosts.items()}, now)
