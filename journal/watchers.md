@@ -39,14 +39,17 @@ A cut between two workers, or a worker that takes no command, is visible only to
 - An outnumbered coordinator used to make way once, and its successor never. Now a doubt in etcd says how many workers are behind it, and a coordinator makes way only for a larger side.
   At first only the watchers knew that number. In one of 1,000 simulated failovers other hosts won the race to doubt 16 times in a row, so the roll call now carries it.
 - The coordinator and a watcher reported the same eviction in the same millisecond in 5 of 400 failovers. Each host would show one event, but not all the same one. The coordinator now leaves the watchers their turns.
+- Rarer seeds found four false evictions, each in about one of 3,000 runs. A waking coordinator's table made a newcomer look long unseen. A charge stood although the cut's other end had stalled.
+  A watcher that had been replaced unawares missed a host that no longer answered it. And a coordinator without etcd reported a worker that had gone to a rival.
 
 ## What it costs
 
 - A host needs one more port.
+- Fed the heartbeats of 1,000 hosts in one process, without sockets, a calm coordinator takes 86 to 93 ms a second. It took 70 to 77.
 - A closed connection is a death only once the worker's host says so. If a whole host is killed and held the last copy of a layer, the restore begins 0.4 deadlines later than before.
 - A coordinator that lacks etcd and hears only a minority no longer asks the store for a rival. That gave [false evictions](bugs/store-hides-a-rival.md), and the same evidence is all that it has when the majority has really died.
   It trains on and warns, and the `evicted` events wait for etcd. In an even split it still asks the store, since two hosts with etcd on one of them are common.
-- The code grew by about 450 lines. We had hoped that it would shrink.
+- The code grew by about 550 lines. We had hoped that it would shrink.
 
 ## What is left
 

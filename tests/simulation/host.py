@@ -188,7 +188,7 @@ class Host(Process):
         if call := watcher.roll_call():
             self.world.paths["roll called"] += 1
             for host in self.run.hosts:
-                if host is not self and self.name in host.watcher.watchers and self.run.network.reaches(self, host):
+                if host is not self and self.name in host.watcher.answers_to and self.run.network.reaches(self, host):
                     self.world.after(_LATENCY, host, host._answer_roll_call, self, call)
         hangs = any(worker.hung_since is not None for worker in self.workers)
         is_needed = watcher.is_calling or (self.name in watcher.watchers and not self._reaches_the_coordinator())

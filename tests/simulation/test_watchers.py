@@ -253,6 +253,20 @@ def test_a_winner_of_an_earlier_generation_reports_no_worker_of_a_coordinator_wi
     script.until_event(events.Stepped)
 
 
+def test_a_charge_for_a_cut_lapses_if_the_other_end_has_stalled(seed: int) -> None:
+    """Seed 10000001430."""
+    script = training(seed, (0, 1, 1, 1))
+    script.declare("cut_pair", "freeze_worker", "freeze_coordinator", "etcd_away")
+    cut_off_etcd(script)
+    script.cut(["h2-0-0"], ["h3-0-0"])
+    script.until(lambda: script.run.hosts[1].watcher.table.charges)
+    (charge,) = script.run.hosts[1].watcher.table.charges.values()
+    script.leader.freeze()
+    script.run.workers[charge.peer].freeze()
+    script.wait(2 * DEADLINE)
+    assert script.evicted() == {charge.peer}
+
+
 def test_a_healthy_coordinator_needs_no_roll_call(seed: int) -> None:
     script = training(seed, (0, 1, 1, 1, 1))
     script.declare("freeze_worker")

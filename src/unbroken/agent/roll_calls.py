@@ -41,7 +41,7 @@ class RollCalls:
                 self._send(address, watcher.answer(call))
                 if relay:
                     relay.call_roll(call)
-        self._dial({*watcher.watchers.values()} - {self.address} if answers_directly else set())
+        self._dial(watcher.answers_to - {self.address} if answers_directly else set())
         for _, data in listener.receive(_BATCH):
             if (attendance := self._codec.decode(data)) and attendance.pulses:
                 watcher.hear(attendance)

@@ -34,6 +34,8 @@ _ANSWER_LASTS = 0.25
 _UNANSWERED = 0.012
 """How long a host leaves the eviction of its hung worker to the coordinator. Little of the timeout is left by then."""
 _VACANCY_LASTS = 0.3
+_NOTICE = 2
+"""For so long a host still answers a watcher that was replaced. That may not know it, and would miss this host."""
 
 
 class Watcher:
@@ -61,6 +63,8 @@ class Watcher:
         self._answered_at: dict[str, float] = {}
         self._led_elsewhere: set[str] = set()
         """The hosts that last followed a coordinator which this one does not hear. That may have other watchers."""
+        self._listed_at: dict[str, float] = {}
+        """When each address was last among the watchers'."""
         self._callers: dict[str, tuple[int, float]] = {}
         """By watcher's address: `RollCall.side` of its last call, and when that came."""
         self._unannounced: list[str] = []
@@ -114,6 +118,8 @@ class Watcher:
             self._take_watch(batch.watch)
 
     def _take_watch(self, watch: m.Watch) -> None:
+        kept = {address: self._listed_at[address] for address in self._listed_at.keys() & self.answers_to}
+        self._listed_at = kept | dict.fromkeys(self.watchers.values(), self.now)
         self.watchers, self.lacks_etcd, self._needs_roll_calls = watch.watchers, watch.lacks_etcd, watch.misses_workers
         if not watch.is_whole:  # Nobody would tell this host what becomes of the other hosts' workers.
             self.table = SightingTable(self._deadline)
@@ -122,7 +128,7 @@ class Watcher:
         # The coordinator's stream of events brings its evictions, so they are not shown from here.
         table.merge(copy, min(copy.time + shift, self._told_at + _UNCONFIRMED * self._deadline, self.now), self.now)
         shift = min(shift, self.now - copy.time)
-        table.charges = {worker: m.Charge(since + shift, reason) for worker, (since, reason) in copy.charges.items()}
+        table.charges = {worker: charge._replace(since=charge.since + shift) for worker, charge in copy.charges.items()}
         unknown = (event for event in table.unwritten if not has_ended(copy.workers.get(event.worker), event))
         table.unwritten = [*copy.unwritten, *unknown]
         table.forget_old(self.now)
@@ -132,6 +138,12 @@ class Watcher:
         self._vacant_at = self.now
 
     # Roll calls.
+
+    @property
+    def answers_to(self) -> set[str]:
+        """The addresses to which this host keeps connections."""
+        former = (address for address, time in self._listed_at.items() if self.now - time < _NOTICE * self._deadline)
+        return {*self.watchers.values(), *former}
 
     @property
     def is_calling(self) -> bool:
@@ -232,6 +244,7 @@ class Watcher:
     def _evict_the_unseen(self) -> None:
         if not self._attention.may_judge(self.now):
             return
+        missing = {*self._unseen_for(_MISSING), *self.table.gone}
         limit = TURNS[sorted(self.watchers).index(self._host)]
         for worker in self._unseen_for(limit):
             # A table that came late makes a new worker look long unseen, so a few roll calls must come first.
@@ -240,8 +253,8 @@ class Watcher:
                 continue
             if (silence := self.now - self.table.present[worker].time) > UNSEEN * self._deadline:
                 self._evict(worker, Reason.SILENT.value.format(silence))
-            else:
-                self._evict(worker, self.table.charges[worker].reason)
+            elif (charge := self.table.charges[worker]).peer not in missing:
+                self._evict(worker, charge.reason)
 
     def _evict(self, worker: str, reason: str) -> None:
         self._evictions.append(self.table.evict(worker, reason, self.now, self._wall))

@@ -784,6 +784,8 @@ class Charge(NamedTuple):
 
     since: float
     reason: str
+    peer: str = ""
+    """The other end of a cut. If that turns out to have stalled, there was no cut."""
 
 
 class Sightings(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -466,6 +466,8 @@ class Coordinator:
     def found_rival(self, request: FindRival, generation: int) -> None:
         if m.coordinator_of(generation) <= m.coordinator_of(self.config.generation):
             self.mandate.hear_of_no_rival(request.asked_at)
+        else:
+            self.mandate.hear_of_a_rival(request.asked_at)
 
     def found_doubt(self, failure: events.Failed) -> None:
         """The store has the mark of a failed spot check, which this coordinator, another, or a host has put there."""

@@ -46,8 +46,8 @@ class Mandate:
         self._outnumbered_since, self._gathering, self._present = math.inf, True, 0
         self._etcd_seen_at, self._halved_since = 0.0, math.inf
         """When etcd last confirmed the leadership, and since when half of the workers have been missing."""
-        self._asked_at = self._unrivalled_at = -math.inf
-        """When the store was last asked for a rival, and when it had none."""
+        self._asked_at = self._unrivalled_at = self._rivalled_at = -math.inf
+        """When the store was last asked for a rival, when it had none, and when it had one."""
         self._hosts: dict[str, tuple[float, float]] = {}
         """By host: since when it has been heard without a break, and when it was last heard."""
         self._pause_seconds = max(_PAUSE * deadline, _MIN_PAUSE_SECONDS)
@@ -76,6 +76,9 @@ class Mandate:
 
     def hear_of_no_rival(self, asked_at: float) -> None:
         self._unrivalled_at = asked_at
+
+    def hear_of_a_rival(self, asked_at: float) -> None:
+        self._rivalled_at = asked_at
 
     def hear_host(self, host: str) -> None:
         now = self._membership.now
@@ -106,6 +109,8 @@ class Mandate:
             return False  # A watcher's verdict may be waiting to be read.
         if now - since > settling and now - last < _IN_TOUCH * self._deadline:
             return True
+        if self._rivalled_at > max(self._etcd_seen_at, self._membership.last_heard(worker)):
+            return False  # The worker may be training with that rival.
         may_be_searching = reason is Reason.NEVER_REPORTED and (self._membership.is_large_run or not self._was_findable)
         if may_be_searching and now - self._unconfirmed_at < DISCOVERY_SECONDS:
             return False  # A host needs etcd to find a new coordinator.

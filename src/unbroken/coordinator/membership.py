@@ -53,6 +53,7 @@ class _Record:
     """What is known about a worker that has reported to this coordinator."""
 
     report: Report
+    first_heard_at: float
     heard_at: float
     arrived_at: float
     """When its last report arrived, by `Membership.elapsed`. For `heard_at`, it must hear the coordinator too."""
@@ -152,14 +153,15 @@ class Membership:
             return False
         record = self._records.get(worker)
         if record is None:
-            record = self._records[worker] = _Record(report, self.now, self.elapsed)
+            record = self._records[worker] = _Record(report, self.now, self.now, self.elapsed)
             seen = self.sightings.present.get(worker)
             gap = max(self.watched_at - seen.time, report.coordinator_silence) if seen else math.inf
             if gap > _GAP_IN_FAILOVER * self._deadline:
                 record.in_touch_since = self.now
             elif max(report.peer_silences.values(), default=0.0) > _RECENT * self._deadline:
-                # A peer's stall may have just ended, so this worker gets a moment to hear it again.
-                record.in_touch_since = self.now - (SILENCE - _COMPLAINTS) * self._deadline
+                # A peer's stall may have just ended. The last coordinator would have charged any older cut.
+                oldest = min(_RECENT + report.coordinator_silence / self._deadline, SILENCE - _COMPLAINTS)
+                record.in_touch_since = self.now - oldest * self._deadline
         elif report.serial <= record.report.serial:
             return False
         if record.eviction or worker in self.suspected or report.seq != record.report.seq:
@@ -231,8 +233,7 @@ class Membership:
         self.stop_waiting_for(self.awaited.keys() & table.gone.keys())
         self.wait_for(table.present.keys() - self.live.keys())
         for worker in sorted(copy.charges.keys() & self.awaited.keys()):
-            since, reason = copy.charges[worker]
-            charge = Charge(since + made_at - copy.time, reason)
+            charge = copy.charges[worker]._replace(since=copy.charges[worker].since + made_at - copy.time)
             # A host that has long been away may have missed that the charge was withdrawn.
             if self.elapsed - charge.since < self._deadline:
                 table.charges[worker] = self._inherited_charges[worker] = max(charge, table.charges.get(worker, charge))
@@ -396,14 +397,25 @@ class Membership:
         aging = {pair: since for pair, since in self._cuts.items() if not any(map(self._is_late, pair))}
         self._cuts = {pair: aging.get(pair, self.now) for pair in sorted(pairs)}
         stutterers, lasting = self._note_restarts(), self._lasting_cuts(workers)
-        ends = self._ends_to_evict(set(lasting), stutterers, rank)
-        began = {worker: min(since for pair, since in lasting.items() if worker in pair) for worker in ends}
-        self._cut_charges = {w: Charge(began[w] + self.skipped, eviction.describe()) for w, eviction in ends.items()}
+        ends = self._ends_to_evict(set(filter(self._may_charge, lasting)), stutterers, rank)
+        self._cut_charges = {}
+        for worker, eviction in ends.items():
+            since, (a, b) = min((since, pair) for pair, since in lasting.items() if worker in pair)
+            self._cut_charges[worker] = Charge(since + self.skipped, eviction.describe(), a if b == worker else b)
         if any(self.now - since > SILENCE * self._deadline for since in lasting.values()):
             self._cuts = dict.fromkeys(sorted(lasting), self.now) | self._cuts
         elif not stutterers and all(self.now - since < _COMPLAINTS * self._deadline for since in self._cuts.values()):
             return {}
         return self._ends_to_evict(set(self._cuts), stutterers, rank)
+
+    def _may_charge(self, cut: tuple[str, str]) -> bool:
+        """What looks like a cut may be a stall: one that goes on, or one that ended just before a failover."""
+        if any(map(self._is_late, cut)):
+            return False
+        heard_since = max(self._records[end].first_heard_at for end in cut)
+        return self.now - heard_since > _COMPLAINTS * self._deadline or not self._inherited_charges.keys().isdisjoint(
+            cut
+        )
 
     def _ends_to_evict(
         self, pairs: set[tuple[str, str]], stutterers: set[str], rank: Callable[[str], Any]
