@@ -2,10 +2,13 @@
 
 from collections.abc import Iterable
 
+import pytest
+from msgspec.structs import replace
+
 from unbroken.numerics.data_order import DataOrder, HeldOut
 from unbroken.numerics.samples import Sampler
 from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
-from unbroken.worker.sampling import evaluation_sampler, step_sampler
+from unbroken.worker.sampling import evaluation_sampler, local_interval, step_sampler
 
 LAYERS = range(3)
 LAYER = LayerProfile("Linear", Cost(144, 48, 96), 24, 24, 0.001, 0.002)
@@ -27,6 +30,21 @@ def test_another_host_gets_every_micro_batch_in_turn_and_a_short_one_in_every_se
         sent = sent_elsewhere((step_sampler(PROFILE, "w", step, LAYERS) for step in range(1, 1000)), layer, 4)
         assert set(sent) == {None, 0, 1, 2, 3}
         assert all(sent[start : start + 32].count(None) == 31 and 3 in sent[start : start + 64] for start in range(900))
+
+
+@pytest.mark.parametrize(
+    ("seconds", "micro_batches", "interval"), [(0.001, 2, 1), (1, 256, 1), (1, 48, 2), (1, 24, 4), (1, 2, 8)]
+)
+def test_each_layer_is_checked_once_in_an_interval_that_fits_the_budget(
+    seconds: float, micro_batches: int, interval: int
+) -> None:
+    order, layers = DataOrder(999, micro_batches, 1, 0, True), (replace(LAYER, backward=seconds),) * 3
+    profile = replace(PROFILE, layers=layers, order=order)
+    assert local_interval(profile) == interval
+    for start in range(1, 20):
+        samplers = [step_sampler(profile, "w", step, LAYERS, interval) for step in range(start, start + interval)]
+        assert sorted(layer for sampler in samplers for layer in sampler.chosen) == list(LAYERS)
+    assert list(step_sampler(profile, "w", profile.steps, LAYERS, interval).chosen) == list(LAYERS)
 
 
 def test_another_host_gets_one_evaluation_in_each_period() -> None:

@@ -4,6 +4,7 @@ import mmap
 import os
 import struct
 from collections.abc import Iterator, Sequence
+from typing import BinaryIO
 
 import msgspec
 import torch
@@ -12,10 +13,12 @@ from unbroken.comm import frames
 from unbroken.numerics.samples import Named, Sample
 
 _LENGTH = struct.Struct("<Q")
+_BUFFER_BYTES = 1 << 16
 
 
 class _Entry(msgspec.Struct, frozen=True):
-    sample: Sample
+    sample: Sample | None
+    """None for tensors that belong to the next sample, and were written ahead of it."""
     names: list[str]
     forms: frames.Forms
     lengths: list[int]
@@ -26,26 +29,40 @@ def new_file() -> int:
     return os.memfd_create("unbroken-samples")
 
 
-def write_samples(samples: Sequence[tuple[Sample, Named]]) -> int:
-    """Returns the file's descriptor, which the caller must close."""
-    with open(new_file(), "wb", buffering=1 << 16) as file:
+def write_ahead(tensors: Named) -> BinaryIO:
+    """Begins a file with some of its first sample's tensors."""
+    file = os.fdopen(new_file(), "wb", _BUFFER_BYTES)
+    _append(file, None, tensors)
+    return file
+
+
+def write_samples(samples: Sequence[tuple[Sample, Named]], begun: BinaryIO | None = None) -> int:
+    """Returns the file's descriptor, which the caller must close. `begun` is from `write_ahead`."""
+    with begun or os.fdopen(new_file(), "wb", _BUFFER_BYTES) as file:
         for sample, tensors in samples:
-            forms, data = frames.pack(tuple(tensors.values()))
-            header = msgspec.msgpack.encode(_Entry(sample, list(tensors), forms, [len(frame) for frame in data]))
-            file.writelines([_LENGTH.pack(len(header)), header, *data])
+            _append(file, sample, tensors)
         file.flush()
         return os.dup(file.fileno())
 
 
+def _append(file: BinaryIO, sample: Sample | None, tensors: Named) -> None:
+    forms, data = frames.pack(tuple(tensors.values()))
+    header = msgspec.msgpack.encode(_Entry(sample, list(tensors), forms, [len(frame) for frame in data]))
+    file.writelines([_LENGTH.pack(len(header)), header, *data])
+
+
 def read_samples(file: int, device: torch.device) -> Iterator[tuple[Sample, Named]]:
-    rest = contents(file)
+    rest, ahead = contents(file), Named()
     while rest:
         end = _LENGTH.size + _LENGTH.unpack_from(rest)[0]
         header, rest, data = msgspec.msgpack.decode(rest[_LENGTH.size : end], type=_Entry), rest[end:], []
         for length in header.lengths:
             data.append(rest[:length])
             rest = rest[length:]
-        yield header.sample, dict(zip(header.names, frames.unpack(header.forms, data, device), strict=True))
+        tensors = ahead | dict(zip(header.names, frames.unpack(header.forms, data, device), strict=True))
+        ahead = {} if header.sample else tensors
+        if header.sample:
+            yield header.sample, tensors
 
 
 def contents(file: int) -> memoryview:

@@ -128,6 +128,8 @@ class Sampler:
         self.recordings: dict[tuple[int, int], Recording] = {}
         """By layer and micro-batch."""
         self.chosen, self.remote, self._rank = chosen, remote, rank
+        self.on_recording: Callable[[int], None] = lambda layer: None
+        """Called with the layer as each recording begins."""
 
     def begin(self, layer: int, micro_batch: int) -> Recording | None:
         """A new recording if this forward pass is to be recorded."""
@@ -138,12 +140,15 @@ class Sampler:
             is_wanted = best is None or self._rank(micro_batch) < self._rank(best)
         if not is_wanted:
             return None
+        self.on_recording(layer)
         recording = self.recordings[layer, micro_batch] = Recording()
         return recording
 
     def for_another_host(self, layer: int) -> int | None:
         """The recorded micro-batch that another host is to check, if any."""
-        recorded = [micro_batch for index, micro_batch in self.recordings if index == layer and layer in self.remote]
+        if layer not in self.remote:
+            return None
+        recorded = [micro_batch for index, micro_batch in self.recordings if index == layer]
         return min(recorded, key=self._rank, default=None)
 
     def forget(self, layer: int, micro_batch: int) -> None:

@@ -4,21 +4,43 @@ import itertools
 from collections.abc import Sequence
 from functools import partial
 
-from unbroken.comm.settings import CHECK_PERIOD
+from unbroken.comm.settings import CHECK_LAG, CHECK_PERIOD
 from unbroken.numerics.digests import keyed
 from unbroken.numerics.samples import Sampler, chosen_micro_batch
 from unbroken.preflight.profile import JobProfile
 
+_BUDGET, _FREE_SECONDS = 0.015, 0.02
+"""A step's checks on the workers' own hosts may take this share of its passes' processor time, or these seconds."""
+_SECONDS_PER_BYTE = 2e-9
+"""What a check spends on a layer's weights, in copies, hashes and building the layer."""
+_LONGEST_INTERVAL = CHECK_LAG // 2
 _FEW_BYTES = 4 << 20
 """Where a worker sends one layer to another host, it adds others while their state takes fewer bytes than this."""
 _LAST_STEP_BYTES = 64 << 20
 """The run's end does not wait for another host to check a layer with more state than this."""
 
 
-def step_sampler(profile: JobProfile, worker: str, step: int, layers: Sequence[int]) -> Sampler:
-    """All workers send to other hosts in the same steps, so most steps stay fast."""
+def local_interval(profile: JobProfile) -> int:
+    """The steps from one check of a layer by the workers' own hosts to the next, which keeps those within the budget.
+
+    Each host has its own profile. The result is a power of two, so all hosts share the longest interval's steps.
+    """
+    passes = sum(layer.seconds for layer in profile.layers)
+    weights = sum(layer.cost.gradient for layer in profile.layers)
+    weights += sum(tie.cost.gradient * len(tie.layers) for tie in profile.ties)
+    seconds = passes + _SECONDS_PER_BYTE * weights
+    budget = max(_BUDGET * passes * profile.order.micro_batches, _FREE_SECONDS)
+    interval = 1
+    while seconds > interval * budget and interval < _LONGEST_INTERVAL:
+        interval *= 2
+    return interval
+
+
+def step_sampler(profile: JobProfile, worker: str, step: int, layers: Sequence[int], interval: int = 1) -> Sampler:
+    """The layers take turns within the `interval`. But the run's last step checks them all."""
     order = profile.order
-    chosen = {layer: chosen_micro_batch(step, layer, order.micro_batches_of(step)) for layer in layers}
+    local = [layer for layer in layers if (step + layer) % interval == 0 or step == profile.steps]
+    chosen = {layer: chosen_micro_batch(step, layer, order.micro_batches_of(step)) for layer in local}
     if step == profile.steps:
         remote = _few_layers(profile, worker, step, layers)
     else:

@@ -34,7 +34,7 @@ def train_step(
     """
     # Zero the gradient accumulators. After a fault, resume the interrupted attempt and keep its finished passes.
     number = replica.state_hashes.step + 1
-    attempt = stage.begin_step(task.seq, number, task.rescale, spot_checks.sampler(number, stage.layers))
+    attempt = stage.begin_step(task.seq, number, task.rescale, spot_checks.sampler(number, stage.layers, replica))
     step = attempt.step
 
     # Load the micro-batches, run the forward and backward passes, and all-reduce the gradients as integers.

@@ -26,6 +26,8 @@ from unbroken.torch_private import ShapeHistory, compiling_anew, has_compiled
 
 _REBUILD_AFTER = 4
 """A layer is rebuilt once its samples have taken this many times as long as its build and first sample took."""
+_MOST_CACHED = 64
+"""Layers. Each sample takes some time for every cached layer."""
 _CHAIN_SHARE, _FREE_CHAIN_SECONDS = 8, 2.0
 """Chain checks may take this many times the processor time of the samples themselves, plus this many seconds."""
 _CHAIN_MEMORY = 3
@@ -239,6 +241,7 @@ class Recomputer:
         """Builds a layer anew. If the cache is full, it drops all other layers except those listed in `beside`."""
         others = self._model.layers.keys() - {index}
         fits = sum(self._profile.layers[i].cost.gradient for i in (*others, index)) <= self._memory
+        fits &= len(others) < _MOST_CACHED
         self._model.keep([str(i) for i in others if fits or i in beside])
         with ties_as_built(self._model.layer_states.values()):
             self._model.build(index, at_start=False)
