@@ -86,29 +86,26 @@ static int32_t add_pieces(Target *target, const float *values) {
     return largest;
 }
 
-/* Whether `rounded` is the float nearest to `total`, with ties to even. Only integer instructions decide, so a fault in
- * the processor's conversion cannot confirm itself. */
-static inline uint64_t is_nearest(int64_t total, float rounded) {
-    uint32_t narrow;
-    memcpy(&narrow, &rounded, sizeof narrow);
-    uint64_t bits = narrow, magnitude = total < 0 ? -(uint64_t)total : (uint64_t)total;
-    uint64_t exponent = (bits >> 23 & 0xFF) - 127, mantissa = (bits & 0x7FFFFF) | 0x800000;
-    /* The float is mantissa * 2^(exponent - 23). One side or the other is shifted up, so that both are whole. */
-    uint64_t up = (exponent > 23 ? exponent - 23 : 0) & 63, down = exponent < 23 ? 23 - exponent : 0;
-    uint64_t claimed = mantissa << up, exact = magnitude << down, half = (UINT64_C(1) << 62) >> (63 - up);
-    uint64_t error = claimed > exact ? claimed - exact : exact - claimed;
-    uint64_t is_close = (error == 0) | (error < half) | ((error == half) & ~mantissa);
-    /* Below a power of two, floats lie twice as close together. */
-    is_close &= (mantissa != 0x800000) | (claimed <= exact) | (error <= half >> 1);
-    is_close &= (exponent < 64) & (exact >> down == magnitude) & (bits >> 31 == (uint64_t)total >> 63);
-    return is_close | ((bits | magnitude) == 0);
+/* Is 0 only if `bits` are those of the float nearest to `total`, with ties to even. Only integer instructions decide, so
+ * a fault in the processor's conversion cannot confirm itself. */
+static inline uint64_t misrounding(int64_t total, uint64_t bits) {
+    uint64_t sign = (uint64_t)total >> 63, magnitude = ((uint64_t)total ^ -sign) + sign;
+    /* The float's exponent says where the leading 1 is. It is one place lower if the rounding has carried. */
+    uint64_t zeros = (190 - (bits >> 23)) & 63;
+    zeros = (zeros + 1 - (magnitude << zeros >> 63)) & 63;
+    uint64_t aligned = magnitude << zeros, kept = aligned >> 40, dropped = aligned & 0xFFFFFFFFFF;
+    uint64_t mantissa = kept + ((dropped + 0x7FFFFFFFFF + (kept & 1)) >> 40);
+    uint64_t expected = (sign << 31) + ((189 - zeros) << 23) + mantissa; /* The leading 1 adds to the exponent. */
+    uint64_t misaligned = ((aligned >> zeros) ^ magnitude) | (~aligned >> 63);
+    return magnitude ? (expected ^ bits) | misaligned : bits;
 }
 
 FOR_EACH_PROCESSOR
-static uint64_t checksum_with_rounding(const int64_t *totals, const float *rounded, Py_ssize_t count, Py_ssize_t place) {
+static uint64_t checksum_with_rounding(const int64_t *totals, const uint32_t *rounded, Py_ssize_t count,
+                                       Py_ssize_t place) {
     uint64_t checksum = 0, weight = 2 * place + 1;
     for (Py_ssize_t i = 0; i < count; i++, weight += 2)
-        checksum += (uint64_t)totals[i] * weight + (is_nearest(totals[i], rounded[i]) ^ 1);
+        checksum += (uint64_t)totals[i] * weight + (misrounding(totals[i], rounded[i]) != 0);
     return checksum;
 }
 
