@@ -100,7 +100,9 @@ INLINE void strips(int rows, Gemm *p) {
 }
 
 void MULTIPLY(Gemm gemm) {
-    static _Thread_local _Alignas(64) float panels[ROOM]; /* A job's thread may have a smaller stack than this. */
+    static _Thread_local _Alignas(64) float room[ROOM]; /* A job's thread may have a smaller stack than this. */
+    /* Without `volatile`, the compiler asks the loader for the thread's address inside the loops that pack. */
+    float *volatile panels = room;
     Size wide = ROOM / least(gemm.depth, DEPTH) / PANEL * PANEL;
     for (Size j = 0; j < gemm.columns; j += wide)
         for (Size k = 0; k < gemm.depth; k += DEPTH) {
