@@ -355,7 +355,7 @@ def storage_users(storage: torch.UntypedStorage) -> int:
     return torch._C._storage_Use_Count(storage._cdata) - 1  # The Python object `storage` counts too.
 
 
-# The next three return None if a saved tensor has an unpack hook, as in activation checkpointing. Such a hook is the
+# The next four return None if a saved tensor has an unpack hook, as in activation checkpointing. Such a hook is the
 # user's code, and must not run outside autograd's engine.
 
 
@@ -369,6 +369,14 @@ def saved_by_addmm(node: Any) -> tuple[Tensor, Sequence[int]] | None:
 def saved_by_mm(node: Any) -> tuple[Tensor, Sequence[int]] | None:
     """The left factor of `left @ right`, and the strides of the right factor."""
     return None if node._raw_saved_self.unpack_hook is not None else (node._saved_self, node._saved_mat2_sym_strides)
+
+
+def saved_by_embedding(node: Any) -> tuple[Tensor, int, int, bool] | None:
+    """A lookup's indices, the table's length, its padding row and `scale_grad_by_freq`. None if it is sparse."""
+    if node._saved_sparse or node._raw_saved_indices.unpack_hook:
+        return None
+    padding = ctypes.c_int64(node._saved_padding_idx).value  # PyTorch gives -1, for none, as an unsigned number.
+    return node._saved_indices, node._saved_weight_sym_argsize_0, padding, node._saved_scale_grad_by_freq
 
 
 def saved_by_convolution(node: Any) -> tuple[Tensor, tuple[Any, ...]] | None:

@@ -8,6 +8,7 @@ It is linear, so the checksums of all that the replicas have added must add up t
 
 import math
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import torch
 from torch import Tensor
@@ -16,6 +17,17 @@ BLOCK = 1 << 18
 """Elements converted at a time, which keeps temporaries small. Norms are summed by block, so it affects bits."""
 MAX_SHIFT = 120
 """2**MAX_SHIFT is within the range of float32."""
+
+
+class Rows(NamedTuple):
+    """A dense gradient of a matrix, without its rows of zeros."""
+
+    indices: Tensor
+    values: Tensor
+    length: int
+
+    def to_dense(self) -> Tensor:
+        return self.values.new_zeros(self.length, self.values.size(1)).index_copy_(0, self.indices, self.values)
 
 
 class GradientSum:
@@ -54,6 +66,9 @@ class GradientSum:
         self.magnitudes.append((self._add_flat(_flat(gradient, self.precision)), layer, micro_batch))
         if self.rows:
             self._count_rows(gradient)
+
+    def add_rows(self, gradient: Rows, layer: int, micro_batch: int) -> None:
+        self.add(gradient.to_dense(), layer, micro_batch)
 
     def values_checksum(self) -> int:
         """Waits. The checksum of what was added to `values` since `begin`. It is taken on the way there."""

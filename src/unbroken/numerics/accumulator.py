@@ -17,7 +17,7 @@ import msgspec
 import torch
 from torch import Tensor
 
-from unbroken.device.gradient_sum import GradientSum, checksum_of_gradient, gradient_dtype, times_power_of_two
+from unbroken.device.gradient_sum import GradientSum, Rows, checksum_of_gradient, gradient_dtype, times_power_of_two
 from unbroken.device.interface import Device
 from unbroken.device.older_bits import Change, OlderBits
 from unbroken.errors import JobFailed
@@ -105,13 +105,16 @@ class ParameterView:
 
         return finish
 
-    def take_sample(self, gradient: Tensor, seed: int) -> None:
+    def take_sample(self, gradient: Tensor | Rows, seed: int) -> None:
         """Notes for `lost_share` which of some elements of one micro-batch's gradient are too small for the sum."""
         if sum(map(len, self._rounded_away)) < _MOST_KEPT:
-            values = gradient.detach().to_dense()
+            values = gradient.values if isinstance(gradient, Rows) else gradient.detach().to_dense()
             values = torch.view_as_real(values.resolve_conj()) if values.is_complex() else values
             places = _nonzero_places(values, seed)
             scaled = times_power_of_two(values.take(places).double().abs(), self.shift)
+            if isinstance(gradient, Rows):
+                width = values.size(1)
+                places = gradient.indices[places // width] * width + places % width
             self._sampled += len(places)
             self._rounded_away += [small] if len(small := places[scaled <= 0.5]) else []
 

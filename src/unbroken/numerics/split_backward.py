@@ -7,6 +7,8 @@ gradient and the saved input. So nothing is computed twice, and the graph is fre
 Only a weight that is used once is postponed: with more uses, the order of their sum could change. A layer with a
 gradient hook or a custom autograd function is not split, since its code could notice. No layer is split on a version of
 PyTorch that the formulas here were not tested with (see torch_private.py).
+
+The same split spares a large embedding table its dense gradient, of which a micro-batch fills only a few rows.
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -21,6 +23,7 @@ from torch.autograd.graph import GradientEdge, Node, get_gradient_edge
 from torch.overrides import has_torch_function
 
 from unbroken import torch_private
+from unbroken.device.gradient_sum import Rows
 from unbroken.torch_private import has_hook, hooks_registered, run_backward, version_of
 
 Gradients = dict[int, Tensor]
@@ -34,13 +37,18 @@ _Edges = tuple[tuple[Any, int], ...]
 class Postponed:
     """How the second half computes the weight gradients of one operation."""
 
-    formula: Callable[..., Sequence[Tensor]]
+    formula: Callable[..., Sequence[Any]]
     """Takes the output's gradient, `saved` and `arguments`. Gives a gradient for each path."""
     saved: Tensor
     version: int
     """The version of `saved` when the first half began."""
     arguments: tuple[Any, ...]
     paths: list[_Path]
+
+    def gradients(self, incoming: Tensor) -> Sequence[Any]:
+        if version_of(self.saved) != self.version:
+            raise RuntimeError("A tensor that the gradient of a weight needs was changed by an in-place operation.")
+        return self.formula(incoming, self.saved, *self.arguments)
 
 
 SecondHalf = list[tuple[Postponed, Tensor]]
@@ -79,16 +87,18 @@ class Split:
     postponed: list[Postponed]
     weights: list[Tensor]
     """The weights whose gradients the first half computes."""
+    is_for_tables: bool
 
 
-def plan_split(outputs: Sequence[Tensor | None], weights: Mapping[int, Tensor]) -> Split | None:
+def plan_split(outputs: Sequence[Tensor | None], weights: Mapping[int, Tensor], tables: bool = False) -> Split | None:
     """None if the pass must not be split, or if none of the `weights`, which are by `id`, can be postponed.
 
     `can_split` must have been true before the forward pass, and the layer must have registered no hook since.
+    With `tables`, the second half has only the embedding tables, and `backward_tables` runs it.
     """
     roots = [output for output in outputs if output is not None and output.requires_grad]
     try:
-        if not (roots and _is_ordinary(roots) and (postponed := _find_postponed(roots, weights))):
+        if not (roots and _is_ordinary(roots) and (postponed := _find_postponed(roots, weights, tables))):
             return None
     except RuntimeError:  # A saved tensor was overwritten. An unsplit pass reports that, if it needs the tensor.
         return None
@@ -100,7 +110,7 @@ def plan_split(outputs: Sequence[Tensor | None], weights: Mapping[int, Tensor]) 
         edges.append(GradientEdge(node, 0))
         for weight_id, _ in one.paths:
             del now[weight_id]
-    return Split(edges, list(postponed.values()), list(now.values()))
+    return Split(edges, list(postponed.values()), list(now.values()), tables)
 
 
 def backward_inputs(
@@ -130,14 +140,16 @@ def backward_weights(work: SecondHalf) -> Gradients:
     """The gradients of the postponed weights."""
     found = {}
     for one, incoming in work:
-        if version_of(one.saved) != one.version:
-            raise RuntimeError("A tensor that the gradient of a weight needs was changed by an in-place operation.")
-        gradients = one.formula(incoming, one.saved, *one.arguments)
-        for (weight_id, nodes), gradient in zip(one.paths, gradients, strict=True):
+        for (weight_id, nodes), gradient in zip(one.paths, one.gradients(incoming), strict=True):
             for node in nodes:
                 gradient = node(gradient)
             found[weight_id] = gradient
     return found
+
+
+def backward_tables(work: SecondHalf) -> dict[int, Rows]:
+    """The gradients of the postponed tables."""
+    return {one.paths[0][0]: one.gradients(incoming)[0] for one, incoming in work}
 
 
 def is_as_good_as_a_copy(tensor: Tensor) -> bool:
@@ -189,11 +201,11 @@ class _Graph:
         return None
 
 
-def _find_postponed(roots: Sequence[Tensor], weights: Mapping[int, Tensor]) -> dict[Node, Postponed]:
+def _find_postponed(roots: Sequence[Tensor], weights: Mapping[int, Tensor], tables: bool) -> dict[Node, Postponed]:
     if None in (nodes := [root.grad_fn for root in roots]):
         return {}
     graph, found = _Graph(nodes, weights), {}
-    if operations := _operations(frozenset(map(type, graph.edges))):
+    if operations := _operations(frozenset(map(type, graph.edges)), tables):
         for node in graph.edges:
             if type(node) in operations and (postponed := operations[type(node)](node, graph)):
                 found[node] = postponed
@@ -201,11 +213,13 @@ def _find_postponed(roots: Sequence[Tensor], weights: Mapping[int, Tensor]) -> d
 
 
 @cache
-def _operations(kinds: frozenset[type]) -> dict[type, Callable[[Any, _Graph], Postponed | None]]:
+def _operations(kinds: frozenset[type], tables: bool) -> dict[type, Callable[[Any, _Graph], Postponed | None]]:
     """How to postpone each of these kinds of node that can be postponed. Empty if any is a custom function."""
     if any(issubclass(kind, BackwardCFunction) for kind in kinds):
         return {}
     known = {"AddmmBackward0": _addmm, "MmBackward0": _mm, "ConvolutionBackward0": _convolution}
+    if tables:
+        known = {"EmbeddingBackward0": _embedding}
     return {kind: known[kind.__name__] for kind in kinds if kind.__name__ in known}
 
 
@@ -253,6 +267,24 @@ def _convolution(node: Any, graph: _Graph) -> Postponed | None:
 def _convolution_gradients(gradient: Tensor, source: Tensor, *arguments: Any) -> Sequence[Tensor]:
     results = torch.ops.aten.convolution_backward.default(gradient, source, *arguments)
     return [result for result, wanted in zip(results, arguments[-1], strict=True) if wanted]
+
+
+def _embedding(node: Any, graph: _Graph) -> Postponed | None:
+    path = graph.path(graph.edges[node][0][0])
+    if not path or path[1] or not (saved := torch_private.saved_by_embedding(node)):
+        return None
+    indices, length = saved[:2]
+    if type(indices) is not Tensor or not 0 < 2 * indices.numel() < length:
+        return None
+    return Postponed(_table_gradient, indices, version_of(indices), saved[1:], [path])
+
+
+def _table_gradient(gradient: Tensor, indices: Tensor, length: int, padding: int, by_frequency: bool) -> Sequence[Rows]:
+    """Runs PyTorch's kernel on a table of the used rows alone. It adds up each row in the order of the lookups."""
+    rows, places = indices.unique(return_inverse=True)
+    padding_place = next(iter((rows == padding).nonzero().view(-1).tolist()), -1)
+    arguments = len(rows), padding_place, by_frequency
+    return (Rows(rows.long(), torch.ops.aten.embedding_dense_backward.default(gradient, places, *arguments), length),)
 
 
 def _as_accumulated(leaf: Tensor, gradient: Tensor, has_other_owner: bool) -> Tensor:

@@ -42,7 +42,7 @@ typedef struct {
     Py_ssize_t count;
     Py_ssize_t start; /* The place of the first element in its bucket. */
     uint64_t checksum; /* Of all that has been added, as gradient_sum.py defines it. */
-    uint64_t gradients; /* How many `add_all` has added. */
+    uint64_t gradients; /* How many `add_all` and `add_rows` have added. */
     uint64_t *dense_gradients; /* A counter of those in the bucket, or NULL. */
     float factor; /* A power of two. */
     int32_t largest; /* The bits of the largest magnitude so far, as a float. It is -1 until a gradient is added. */
@@ -64,12 +64,11 @@ static inline uint64_t add_rounded(uint64_t *restrict sums, const float *restric
     return checksum;
 }
 
-/* Adds round(values * factor) to the sums, and returns the bits of the largest magnitude. Pieces that are all zeros, as
- * most rows of an embedding's gradient are, are skipped. */
+/* Adds round(values * factor) to the `count` sums from `first` on, and returns the bits of the largest magnitude.
+ * Pieces that are all zeros, as most rows of an embedding's gradient are, are skipped. */
 FOR_EACH_PROCESSOR
-static int32_t add_pieces(Target *target, const float *values) {
-    uint64_t *sums = target->elements, checksum = 0;
-    Py_ssize_t count = target->count;
+static int32_t add_pieces(Target *target, const float *values, Py_ssize_t first, Py_ssize_t count) {
+    uint64_t *sums = target->elements + first, checksum = 0;
     int32_t largest = 0;
     for (Py_ssize_t start = 0; start < count; start += PIECE) {
         Py_ssize_t length = count - start < PIECE ? count - start : PIECE;
@@ -79,7 +78,7 @@ static int32_t add_pieces(Target *target, const float *values) {
         int32_t own = largest_bits(values + start, length);
         if (!own) continue;
         for (int i = 0; ahead && i < PIECE; i += 8) __builtin_prefetch(sums + start + AHEAD + i, 1, 2);
-        checksum += add_rounded(sums + start, values + start, length, target->factor, target->start + start);
+        checksum += add_rounded(sums + start, values + start, length, target->factor, target->start + first + start);
         largest = own > largest ? own : largest;
     }
     target->checksum += checksum;
@@ -113,15 +112,44 @@ FOR_EACH_PROCESSOR
 static int is_finite(const float *values, Py_ssize_t count) { return largest_bits(values, count) < INFINITE; }
 
 static PyObject *add(PyObject *module, PyObject *arguments) {
-    unsigned long long target, values;
+    unsigned long long address, values;
     float magnitude;
     int32_t largest;
-    if (!PyArg_ParseTuple(arguments, "KK", &target, &values)) return NULL;
+    if (!PyArg_ParseTuple(arguments, "KK", &address, &values)) return NULL;
+    Target *target = (Target *)(uintptr_t)address;
     Py_BEGIN_ALLOW_THREADS
-    largest = add_pieces((Target *)(uintptr_t)target, (const float *)(uintptr_t)values);
+    largest = add_pieces(target, (const float *)(uintptr_t)values, 0, target->count);
     Py_END_ALLOW_THREADS
     memcpy(&magnitude, &largest, sizeof magnitude);
     return PyFloat_FromDouble(magnitude);
+}
+
+/* Notes a gradient whose largest magnitude has these bits, and returns whether it was finite. */
+static int count_gradient(Target *target, int32_t largest) {
+    target->gradients++;
+    if (largest > target->largest) target->largest = largest;
+    if (target->dense_gradients) ++*target->dense_gradients;
+    return largest < INFINITE;
+}
+
+static PyObject *add_rows(PyObject *module, PyObject *arguments) {
+    unsigned long long address, values_address, rows_address;
+    Py_ssize_t count, width;
+    if (!PyArg_ParseTuple(arguments, "KKKnn", &address, &values_address, &rows_address, &count, &width)) return NULL;
+    Target *target = (Target *)(uintptr_t)address;
+    const float *values = (const float *)(uintptr_t)values_address;
+    const int64_t *rows = (const int64_t *)(uintptr_t)rows_address;
+    for (Py_ssize_t i = 0; i < count; i++)
+        if (rows[i] < 0 || (width && rows[i] >= target->count / width))
+            return PyErr_Format(PyExc_IndexError, "the table has no such row");
+    int32_t largest = 0;
+    Py_BEGIN_ALLOW_THREADS
+    for (Py_ssize_t i = 0; i < count; i++) {
+        int32_t own = add_pieces(target, values + i * width, rows[i] * width, width);
+        largest = own > largest ? own : largest;
+    }
+    Py_END_ALLOW_THREADS
+    return PyBool_FromLong(count_gradient(target, largest));
 }
 
 static PyObject *add_all(PyObject *module, PyObject *list) {
@@ -134,11 +162,7 @@ static PyObject *add_all(PyObject *module, PyObject *list) {
     Py_BEGIN_ALLOW_THREADS
     for (Py_ssize_t i = 0; !failed && i + 1 < count; i += 2) {
         Target *target = addresses[i];
-        int32_t largest = add_pieces(target, addresses[i + 1]);
-        target->gradients++;
-        if (largest > target->largest) target->largest = largest;
-        if (target->dense_gradients) ++*target->dense_gradients;
-        finite &= largest < INFINITE;
+        finite &= count_gradient(target, add_pieces(target, addresses[i + 1], 0, target->count));
     }
     Py_END_ALLOW_THREADS
     PyMem_Free(addresses);
@@ -231,6 +255,7 @@ static PyObject *reseed_mt19937(PyObject *module, PyObject *arguments) {
 static PyMethodDef methods[] = {
     {"add", add, METH_VARARGS, NULL},
     {"add_all", add_all, METH_O, NULL},
+    {"add_rows", add_rows, METH_VARARGS, NULL},
     {"all_finite", all_finite, METH_VARARGS, NULL},
     {"checksum_of_totals", checksum_of_totals, METH_VARARGS, NULL},
     {"scale_totals", scale_totals, METH_VARARGS, NULL},

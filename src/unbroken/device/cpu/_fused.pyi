@@ -4,6 +4,9 @@ def add(target: int, values: int, /) -> float:
 def add_all(addresses: list[int], /) -> bool:
     """`add` for pairs of addresses: a `fused._Target` and its values. Returns whether all values were finite."""
 
+def add_rows(target: int, values: int, rows: int, count: int, width: int, /) -> bool:
+    """`add_all` for one matrix, of which `values` has only the `count` rows whose int64 numbers are at `rows`."""
+
 def all_finite(address: int, count: int, /) -> bool:
     """Whether the `count` float32 values at this address are all finite."""
 

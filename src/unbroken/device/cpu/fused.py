@@ -11,7 +11,7 @@ import torch
 from torch import Tensor, nn
 
 from unbroken.device import gradient_sum
-from unbroken.device.gradient_sum import MAX_SHIFT, GradientSum
+from unbroken.device.gradient_sum import MAX_SHIFT, GradientSum, Rows
 
 try:
     from unbroken.device.cpu import _fused as kernel
@@ -53,6 +53,14 @@ class FusedSum(GradientSum):
         self.target_address = ctypes.addressof(self._target) if direct else 0
         self._target.factor = 2.0**shift if abs(shift) <= MAX_SHIFT else 0.0
         self._target.checksum, self._target.gradients, self._target.largest = 0, 0, -1.0
+
+    def add_rows(self, gradient: Rows, layer: int, micro_batch: int) -> None:
+        indices, width = gradient.indices.contiguous(), self.size // gradient.length
+        values = _float32_address(gradient.values, len(indices) * width)
+        if not (self.target_address and values):
+            super().add_rows(gradient, layer, micro_batch)
+        elif not kernel.add_rows(self.target_address, values, indices.data_ptr(), len(indices), width):
+            self.magnitudes.append((math.nan, layer, micro_batch))
 
     def values_checksum(self) -> int:
         return super().values_checksum() + int(self._target.checksum)
