@@ -66,6 +66,8 @@ class CallTimer:
         """For each call that has just overrun, its timeout for now, and the updates for which that holds."""
         self._overran: set[str] = set()
         """The calls whose last overrun was not taken as a measurement."""
+        self._brief: set[str] = set()
+        """The calls whose last run was no first call, and ended before any tick saw it."""
         self._kinds: set[str] = set()
         """The names of the calls so far, without the numbers of their layers."""
         for name, times in preflight.items():
@@ -77,7 +79,9 @@ class CallTimer:
 
         Returns the seconds for which the new call may hold the GIL before the agent counts it as hung.
         """
-        if (ended := self._call) and not ended.name.startswith(BUILDING):
+        # Most calls end between two ticks, and the second such call in a row has nothing to teach.
+        ended = self._call
+        if ended and (ended.timed or ended.first or ended.name not in self._brief):
             self._learn_from(ended)
         if not name:
             self._call = None
@@ -112,6 +116,12 @@ class CallTimer:
 
     def _learn_from(self, ended: _Call) -> None:
         """One overrun is no measurement. If the call is that slow by nature, its retry or its next overrun is one."""
+        if ended.name.startswith(BUILDING):
+            return
+        if ended.timed or ended.first:
+            self._brief.discard(ended.name)
+        else:
+            self._brief.add(ended.name)
         seconds = ended.seconds
         overran = seconds >= _OVERRUN * ended.timeout
         if overran and ended.name in self._overran:
