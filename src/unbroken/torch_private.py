@@ -234,6 +234,11 @@ def graph_break_place(error: Exception) -> str:
     return f" at {frames[-1].filename}:{frames[-1].lineno}" if frames else ""
 
 
+def lacks_cpp_compiler(error: Exception) -> bool:
+    """Whether that is why `torch.compile` has raised this error."""
+    return type(getattr(error, "inner_exception", None)).__name__ == "InvalidCxxCompiler"
+
+
 def raise_recompile_limit() -> None:
     """Past this many variants of a function, `torch.compile` runs it eagerly, with other bits. The default is 8."""
     config = importlib.import_module("torch._dynamo").config

@@ -153,6 +153,12 @@ def test_a_bad_value_is_refused(fields: dict, message: str) -> None:
         inprocess.probe(replace(load(), **fields))
 
 
+def test_a_host_without_a_compiler_is_refused(tmp_path: Path) -> None:
+    env = {"CXX": str(tmp_path / "none"), "TORCHINDUCTOR_CACHE_DIR": str(tmp_path / "cache")}
+    errors = unbroken("run", JOB, "--dir", tmp_path / "run", *sets(compile=True), env=env, status=2).errors
+    assert "needs a C++ compiler" in errors and "Traceback" not in errors and not (tmp_path / "run").exists()
+
+
 def test_a_resume_must_keep_the_fields(tmp_path: Path) -> None:
     unbroken("reference", JOB, "--dir", tmp_path)
     changed = sets(precision=32, activation_checkpointing=False)

@@ -16,7 +16,8 @@ import torch
 from torch import Tensor, nn
 from torch.utils.checkpoint import checkpoint
 
-from unbroken.torch_private import graph_break_errors, graph_break_place, tree_flatten, tree_map
+from unbroken.errors import Refused
+from unbroken.torch_private import graph_break_errors, graph_break_place, lacks_cpp_compiler, tree_flatten, tree_map
 
 Forward = Callable[..., Any]
 _GeneratorStates = tuple[Any, Any]
@@ -99,6 +100,10 @@ class CompiledCall:
             except graph_break_errors() as error:  # Raised while tracing, so none of the module's code has run yet.
                 self._eager_kinds.add(kind)
                 self.eager_reason = f"it has a graph break{graph_break_place(error)}"
+            except RuntimeError as error:
+                if lacks_cpp_compiler(error):
+                    raise Refused("compile=True needs a C++ compiler. Install g++, or name one in CXX.") from None
+                raise
         return module(*positional, **named)
 
 
