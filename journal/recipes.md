@@ -31,6 +31,21 @@ A worker compiles only its own layers and micro-batches, in an order that depend
 An error of the host, such as a missing C++ compiler, is never a reason to go eager. Of a Hugging Face model only the blocks are compiled.
 Llama's and GPT-2's compile. Mixtral's with the balance loss and Gemma 4's with shared keys stay eager, and the preflight says so.
 
+## What each costs
+
+Seconds for a step of `python benchmarks/recipes.py`: a GPT of four blocks on one core, as the median and range of seven steps taken in turn.
+The machine was busy, so only the large differences mean anything.
+
+| | width 32 | width 128 | width 768 |
+|---|---|---|---|
+| none | 0.14 (0.12-0.20) | 0.28 (0.27-0.32) | 4.9 (4.4-5.2) |
+| bfloat16 | 0.27 (0.24-0.51) | 0.40 (0.32-0.45) | 3.3 (3.0-4.0) |
+| checkpointing | 0.25 (0.18-0.40) | 0.42 (0.35-0.48) | 6.3 (5.5-6.7) |
+| `compile` | 0.20 (0.12-0.29) | 0.30 (0.25-0.35) | 5.0 (4.5-6.3) |
+| bfloat16 and `compile` | 0.30 (0.23-0.39) | 0.40 (0.36-0.49) | 4.3 (3.4-5.0) |
+
+`compile` gained nothing on this model, and added 10 to 26 s to the first step.
+
 ## Metrics
 
 Each micro-batch's sums travel in the vote, and are added with `math.fsum`, like the losses. Spot checks compare them. A step that is computed again
@@ -48,6 +63,13 @@ The writer is a process beside the coordinator's agent that reads the history, a
 - **Asking the tracker** was chosen. A resumed run says which step comes next. Offline that is always 0, so each writer logs everything, and
   then deletes the run's earlier folders.
 
+`unbroken wandb` took 1.4 s for 80 steps and 18 s for 50,000, offline.
+
 A row cannot be added to later, and step N is evaluated during step N+1. So row N waits for its evaluation, across a stop if need be.
 All tests use the real client offline. The server's answer to a resume was only imitated, by setting the client's next step.
 Nothing fences a writer whose host freezes with rows in its buffer, and wakes after a failover.
+
+## All fields under faults
+
+`tests/chaos/every_field.py` failed when it was first run. The bits were the reference's, but after two failovers in three seconds a dead worker was
+evicted only after 8.6 s. With [the watchers](watchers.md), the same faults and job passed.
