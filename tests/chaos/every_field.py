@@ -31,10 +31,10 @@ def test_every_field_on_a_mixture_from_s3_has_the_reference_s_bits_under_chaos(
             chaos.wait_for("restored")
             (tmp_path / "hurry").touch()
             verdict = chaos.wait_for("verdict")
-            assert verdict["passed"], json.dumps(verdict["findings"])
-            chaos.wait()
+            chaos.wait(status=None)
     printed = (tmp_path / "run/chaos/hosts.log").read_text()
     assert "updated 60" in printed and set(re.findall(r"\((\w+)\) is not compiled", printed)) == {"Fading"}
     steps = steps_of(tmp_path / "run")
     from_low = [round(steps[step]["metrics"]["low"] * len(steps[step]["examples"])) for step in range(1, 61)]
     assert (sum(from_low[:20]), sum(from_low[20:])) == (152 * 3 / 4, 320 / 4)
+    assert verdict["passed"] and chaos.process.returncode == 0, json.dumps(verdict["findings"])
