@@ -4,6 +4,7 @@ import os
 import sys
 from typing import Any
 
+import psutil
 import torch
 from torch import Tensor, nn
 from torch.optim.adam import adam
@@ -40,6 +41,17 @@ class Scaled(torch.autograd.Function):
         return gradient * (1 + 2**-20)
 
 
+def _is_the_one_wrong_pass() -> bool:
+    """The test creates the file."""
+    try:
+        if psutil.Process().name() == "ub-worker":
+            os.remove(os.environ["TRIGGER"])
+            return True
+    except FileNotFoundError:
+        pass
+    return False
+
+
 class Mixer(nn.Linear):
     def __init__(self) -> None:
         super().__init__(WIDTH, WIDTH)
@@ -47,6 +59,8 @@ class Mixer(nn.Linear):
     def forward(self, x: Tensor) -> Tensor:
         flag = x[:, -1:]
         weight = Scaled.apply(self.weight) if FAULT == "gradient" and flag.any() else self.weight
+        if FAULT == "once" and _is_the_one_wrong_pass():
+            weight = Scaled.apply(weight)
         return torch.cat([nn.functional.linear(x, weight, self.bias)[:, :-1].tanh(), flag], 1)
 
 

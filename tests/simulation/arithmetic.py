@@ -176,7 +176,7 @@ class Step:
     def __init__(
         self, model: Model, buckets: Sequence[Bucket], number: int, rescale: bool = False, sampler: None = None
     ) -> None:
-        self.number, self.buckets, self.rescale = number, buckets, rescale
+        self.number, self.buckets, self.rescale, self.sampler = number, buckets, rescale, sampler
         self.losses: Losses = {}
         self.examples: dict[int, tuple[int, ...]] = {}
         self._model, self._last = model, len(model.profile.layers) - 1

@@ -1,5 +1,8 @@
 """A machine that computes wrongly is singled out by two others. The run bars it, and goes back by itself."""
 
+import os
+import re
+import signal
 import subprocess
 from contextlib import ExitStack
 from pathlib import Path
@@ -62,3 +65,33 @@ def test_a_witness_notices_the_first_wrong_update_of_a_stage_on_one_machine(tmp_
         assert "at step 230: the replicas' hashes differ" in one.wait(1).errors and "faulty" in one.errors
     reference = unbroken("reference", JOB, "--dir", tmp_path / "reference", "--json", *steps).bits()
     assert one.bits().items() <= reference.items()
+
+
+def test_checks_all_needs_two_machines_and_lets_no_single_wrong_pass_count(tmp_path: Path) -> None:
+    if subprocess.call([*on_machine("trial"), "true"]):
+        pytest.skip("Host names of their own need root.")
+    run, trigger = tmp_path / "run", tmp_path / "trigger"
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as stack:
+
+        def join(machine: str, fault: str = "") -> Command:
+            flags = "--dir", run, "--etcd", etcd.endpoints, "--json", "--workers", 2, "--stages", 2, "--checks", "all"
+            env = {"UNBROKEN_TOKEN": "the secret of a test", "FAULT": fault, "TRIGGER": str(trigger)}
+            return stack.enter_context(Command("join", JOB, *flags, env=env, prefix=on_machine(machine)))
+
+        sound = join("sound")
+        sound.wait_for("warning", lambda event: "--checks all" in event["message"])
+        assert not sound.all("step")
+        faulty = join("faulty", "once")
+        sound.wait_for("step", lambda event: event["step"] >= 10)
+        os.kill(sound.all("layout")[-1]["workers"][0]["pid"], signal.SIGKILL)
+        sound.wait_for("evicted")
+        sound.wait_for("step", lambda event: event["step"] >= 30)
+        trigger.touch()
+        (failure,) = sound.wait(1).all("failed")
+        faulty.wait(1)
+    wrong = re.search(r"the gradient of weight in layer .*? at step (\d+)", failure["message"])
+    assert wrong and "faulty" in failure["message"]
+    last = int(wrong[1]) - 1
+    reference = unbroken("reference", JOB, "--dir", tmp_path / "reference", "--json", "--set", f"steps={last}").bits()
+    assert sound.bits() == reference
+    assert "every pass, sum and update of steps 1 to " in unbroken("verify", run, status=1).output

@@ -22,7 +22,7 @@ from unbroken.cli.parser import (
     step_list,
     steps_or_duration,
 )
-from unbroken.comm.settings import FAN_IN, FEWEST_KEPT, KEPT, BackendName, Settings
+from unbroken.comm.settings import FAN_IN, FEWEST_KEPT, KEPT, BackendName, Checks, Settings
 from unbroken.device.arithmetic import Arithmetic, environment
 from unbroken.errors import Refused
 from unbroken.numerics.job_file import JobFile
@@ -118,6 +118,15 @@ def add_host_flags(parser: Parser) -> None:
     # because a crash then cost a median of 0.64 s in place of 0.15 s, and it gained no speed beyond the noise. Turn it
     # on if that memory matters more than the time lost to faults (journal/repair.md).
     parser.switch("--no-repair", "after a failure, recompute the entire step instead of the lost work; saves memory")
+    # `all` finds even a single wrong pass, before its step counts. It is off because it takes more than half the speed,
+    # and a second machine. Turn it on for machines that you distrust, or to track down a rare fault
+    # (journal/checks-all.md).
+    parser.add_argument(
+        "--checks",
+        choices=get_args(Checks),
+        default="sampled",
+        help="whether a second machine repeats samples of the work, or all of it (default: sampled)",
+    )
     option("--ports LOW-HIGH", port_range, "ports for the coordinator and workers to listen on", unset="any free ports")
     option("--fan-in N", at_least(2), "hosts and workers per relay; relays are used above 2N workers", FAN_IN)
 

@@ -302,6 +302,8 @@ class Assign(_Message, frozen=True):
     """Use the ZeroMQ backend whatever `--exchange` says, because torch.distributed keeps failing."""
     open_checks: tuple[OpenChecks, ...] = ()
     blame: BlameRecord = BlameRecord()
+    checks_all: bool = False
+    """Whether another machine must repeat every pass before the vote."""
 
 
 class Learner(msgspec.Struct, frozen=True):
@@ -513,6 +515,8 @@ class Peer(msgspec.Struct, frozen=True):
     memory: int
     machine: str = ""
     """Equal for hosts that share a kernel, as containers do. Messages between those are cheap."""
+    checks_all: bool = False
+    """Whether its host was given `--checks all`."""
 
 
 class Progress(msgspec.Struct, frozen=True):

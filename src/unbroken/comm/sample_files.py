@@ -18,7 +18,7 @@ _BUFFER_BYTES = 1 << 16
 
 class _Entry(msgspec.Struct, frozen=True):
     sample: Sample | None
-    """None for tensors that belong to the next sample, and were written ahead of it."""
+    """None for tensors that belong to all of the file's samples, and were written ahead of them."""
     names: list[str]
     forms: frames.Forms
     lengths: list[int]
@@ -30,7 +30,7 @@ def new_file() -> int:
 
 
 def write_ahead(tensors: Named) -> BinaryIO:
-    """Begins a file with some of its first sample's tensors."""
+    """Begins a file with tensors that all its samples share."""
     file = os.fdopen(new_file(), "wb", _BUFFER_BYTES)
     _append(file, None, tensors)
     return file
@@ -60,9 +60,10 @@ def read_samples(file: int, device: torch.device) -> Iterator[tuple[Sample, Name
             data.append(rest[:length])
             rest = rest[length:]
         tensors = ahead | dict(zip(header.names, frames.unpack(header.forms, data, device), strict=True))
-        ahead = {} if header.sample else tensors
         if header.sample:
             yield header.sample, tensors
+        else:
+            ahead = tensors
 
 
 def contents(file: int) -> memoryview:

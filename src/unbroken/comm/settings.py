@@ -8,6 +8,7 @@ from unbroken.numerics.job_file import JobFile
 from unbroken.plan.layout import LayoutConfig
 
 BackendName = Literal["zeromq", "torch"]
+Checks = Literal["sampled", "all"]
 KEPT, FEWEST_KEPT = 4, 3
 """How many checkpoints a run keeps by default, and at least. See checkpoint/retention.py."""
 DOUBT_STEPS = 100
@@ -66,6 +67,7 @@ class Settings(msgspec.Struct, frozen=True):
     trace: tuple[int, ...] = ()
     repair: bool = True
     """Whether workers keep what is needed to repair an interrupted step, if they have the memory."""
+    checks: Checks = "sampled"
     folder: str = ""
     """A folder that is private to this host's processes, for their Unix sockets."""
     keep_saves: int | None = None

@@ -51,6 +51,7 @@ from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog, StepTimer
 from unbroken.coordinator.stopping import Stop
 from unbroken.coordinator.votes import Rescale, Retry, VoteCounter
+from unbroken.coordinator.witnesses import NEEDS_TWO_MACHINES, has_stage_on_one_machine
 from unbroken.errors import UnbrokenError, error_for
 from unbroken.numerics.step_result import StepResult, nondeterminism_error
 
@@ -509,6 +510,10 @@ class CommitProtocol:
         if not (plan := self.recovery.lay_out(workers, reports, state, avoided)):
             return self._pause(held)
         layout, repair = plan
+        checks_all = self.recovery.checks_all()
+        if checks_all and has_stage_on_one_machine(layout):
+            self.out.warn("left out", NEEDS_TWO_MACHINES)
+            return self._pause(held)
         if not self.recovery.evidence.allows(layout, self.round.inventories()):
             return None
         assert state.step >= self.log.saved, "the run never goes behind a checkpoint that it has reported"
@@ -530,6 +535,7 @@ class CommitProtocol:
             transfers=transfers,
             repair=repair,
             results=results,
+            checks_all=checks_all,
             force_zeromq=self.recovery.failures.groups_given_up,
             open_checks=self.open_checks.current(),
             blame=self.recovery.blame.record(self.out.wall),

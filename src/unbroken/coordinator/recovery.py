@@ -30,7 +30,7 @@ from unbroken.coordinator.restore import Restore
 from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog
 from unbroken.coordinator.ties import Culprits, Results, Risk, Ties, summarise
-from unbroken.coordinator.witnesses import add_witnesses
+from unbroken.coordinator.witnesses import add_witnesses, has_stage_on_one_machine
 from unbroken.errors import JobFailed
 from unbroken.numerics.digests import Digests
 from unbroken.plan.costs import Costs
@@ -341,7 +341,15 @@ class Recovery:
 
     def avoided(self, workers: Set[str]) -> set[str]:
         """The `workers` that get no place because of their faults. They still send their state."""
-        return self.blame.avoided(workers - self._membership.leaving, self._balancer.usable)
+        return self.blame.avoided(workers - self._membership.leaving, self._suffice)
+
+    def _suffice(self, workers: Set[str]) -> bool:
+        usable = self._balancer.usable(workers)
+        return len(set(map(m.machine_of, usable))) > 1 or (bool(usable) and not self.checks_all())
+
+    def checks_all(self) -> bool:
+        """Whether some host was given `--checks all`."""
+        return any(report.peer.checks_all for report in self._membership.live.values())
 
     def out_of_reach(self, reported: Mapping[str, m.StateHashes]) -> set[str]:
         """The workers that are left out because their messages get lost, and so cannot hand their state over either."""
@@ -467,7 +475,10 @@ class Recovery:
         repaired = self._repair(reports, held, state.step + 1, new_plan) if self._may_repair else None
         proposal = self._balancer.take_proposal(workers, state.step, repairing=repaired is not None)
         self.restore.needed, self._may_repair = False, True
-        return repaired or (proposal or new_plan(), None)
+        chosen = repaired or (proposal or new_plan(), None)
+        if self.checks_all() and has_stage_on_one_machine(self._witnessed(chosen[0])):
+            return self._balancer.plan_as_equals({worker: held[worker] for worker in workers}), None
+        return chosen
 
     def _repair(
         self, reports: Mapping[str, m.Report], held: Mapping[str, Set[str]], step: int, new_plan: Callable[[], Layout]

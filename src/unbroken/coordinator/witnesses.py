@@ -13,6 +13,11 @@ from unbroken.comm import messages as m
 from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout
 
+NEEDS_TWO_MACHINES = (
+    "With --checks all, two machines must hold each stage, so the run pauses. Add a host on another machine, give the "
+    "workers more memory, or start the hosts without that flag."
+)
+
 
 def add_witnesses(layout: Layout, costs: Costs, reports: Mapping[str, m.Report], disputing: Container[str]) -> Layout:
     """Replaces the layout's witnesses. A stage gets none if no worker of another machine has the memory.
@@ -37,6 +42,11 @@ def add_witnesses(layout: Layout, costs: Costs, reports: Mapping[str, m.Report],
                 layout = witnessed
                 break
     return layout
+
+
+def has_stage_on_one_machine(layout: Layout) -> bool:
+    """Whether some stage has neither a replica nor a witness on a second machine."""
+    return any(len(set(map(m.machine_of, group))) < 2 for group in layout.replica_groups)
 
 
 def _workers_after(layout: Layout, stage: int) -> list[str]:

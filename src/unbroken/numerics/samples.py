@@ -156,6 +156,17 @@ class Sampler:
         self.recordings.pop((layer, micro_batch), None)
 
 
+class FullSampler(Sampler):
+    """Records every pass."""
+
+    def __init__(self) -> None:
+        super().__init__({})
+
+    def begin(self, layer: int, micro_batch: int) -> Recording:
+        recording = self.recordings[layer, micro_batch] = Recording()
+        return recording
+
+
 def chosen_micro_batch(step: int, layer: int, micro_batches: int) -> int:
     """The micro-batch to record. All workers agree, so a layer is checked once a step however many replicas it has."""
     return keyed("spot check", step, layer) % micro_batches

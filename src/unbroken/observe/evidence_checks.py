@@ -53,6 +53,7 @@ class EvidenceCheck:
         self._of_format_2: set[tuple[int, str, Digests]] = set()  # Hashes of the same states, which those replaced.
         self._losses: dict[int, dict[int, tuple[float, float]]] = defaultdict(dict)
         self._loaded: dict[int, set[int]] = defaultdict(set)
+        self._fully_checked: dict[int, bool] = {}
         layouts = [event for event in events if isinstance(event, LaidOut)]
         self._layouts = {e.generation: {worker.id: worker.layers for worker in e.workers} for e in layouts}
         self._corrupt = {e.worker for e in events if isinstance(e, Evicted) and e.for_corruption}
@@ -87,6 +88,14 @@ class EvidenceCheck:
             for step in self._steps
         )
 
+    def fully_checked(self) -> list[range]:
+        """The stretches of steps that ran with `--checks all`."""
+        stretches: list[range] = []
+        for step in sorted(step for step, is_checked in self._fully_checked.items() if is_checked):
+            start = stretches.pop().start if stretches and stretches[-1].stop == step else step
+            stretches.append(range(start, step + 1))
+        return stretches
+
     def _take_hashes(self, record: Evidence) -> Iterator[Finding]:
         for name, digests in record.after.items():
             agreed = (self._in_graphs if name in record.in_graphs else self.after)[record.step]
@@ -106,6 +115,7 @@ class EvidenceCheck:
 
     def _take_update(self, record: Evidence) -> Iterator[Finding]:
         self.updates += 1
+        self._fully_checked[record.step] = record.is_fully_checked and self._fully_checked.get(record.step, True)
         prefix, size = f"at step {record.step}, {record.worker}", self._run.job.order.micro_batch
         for name, digests in record.before.items():
             self._before.setdefault((record.step, name, digests), record.worker)

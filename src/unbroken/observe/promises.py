@@ -28,6 +28,7 @@ class Verification:
     compared: int = 0  # Steps that the --against run has computed too, for itself.
     evidence_from: int = 0
     """The run has deleted the evidence of earlier steps, to leave room for its checkpoints."""
+    fully_checked: list[range] = field(default_factory=list)
 
     @property
     def ok(self) -> bool:
@@ -41,6 +42,9 @@ class Verification:
             lines += [f"      - {finding}" for finding in found[:_MAX_SHOWN]]
             lines += [f"      - and {len(found) - _MAX_SHOWN} more"] if len(found) > _MAX_SHOWN else []
         lines.append(f"{self.witnessed} of {self.steps} steps have full evidence from the workers.")
+        if self.fully_checked:
+            stretches = ", ".join(f"{steps[0]} to {steps[-1]}" for steps in self.fully_checked)
+            lines.append(f"Two machines computed every pass, sum and update of steps {stretches}.")
         if self.evidence_from:
             lines.append(
                 f"The run has deleted the workers' evidence from before step {self.evidence_from}, to leave room for "

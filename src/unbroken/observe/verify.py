@@ -94,7 +94,9 @@ def _verify(directory: str, against: str | None) -> Verification:
         compared = f", {len(evaluations.keys() & other_evaluations.keys())} of them compared" if against else ""
         checked[Promise.EXACT] += f"; {len(evaluations)} evaluations{compared}"
     findings = {promise: [text for broken, text in found if broken is promise] for promise in Promise}
-    return Verification(findings, checked, len(steps), evidence.witnessed(), len(independent), evidence_from)
+    return Verification(
+        findings, checked, len(steps), evidence.witnessed(), len(independent), evidence_from, evidence.fully_checked()
+    )
 
 
 def _skipped_examples(origin: Origin, order: DataOrder) -> str:

@@ -85,7 +85,15 @@ def work(
     network = Network(Keys(credentials.token, credentials.run, credentials.launch), settings)
     transport = Transport(network, name, deadline)
     backend = TorchBackend(transport, deadline) if settings.exchange == "torch" else ZeroMQBackend(transport)
-    peer = m.Peer(name, socket.gethostname(), os.getpid(), transport.address, settings.memory, _machine_id())
+    peer = m.Peer(
+        name,
+        socket.gethostname(),
+        os.getpid(),
+        transport.address,
+        settings.memory,
+        _machine_id(),
+        settings.checks == "all",
+    )
     protocol, inbox = WorkerProtocol(peer), Inbox()
     timer = CallTimer(deadline, settings.call_timeout, preflight.call_times, restarted)
     training = _TrainingThread(transport, CallWatchdog(watchdog), timer, StateAccess())

@@ -8,8 +8,10 @@ from unbroken.checkpoint.records.logs import Evidence
 from unbroken.checkpoint.writer import Writer
 from unbroken.comm.messages import Decision, Vote
 from unbroken.data.watch import DataWatch
+from unbroken.numerics.samples import FullSampler
 from unbroken.worker.attempt import for_vote
 from unbroken.worker.evaluation import EvaluationShare
+from unbroken.worker.full_checks import confirm_all_passes
 from unbroken.worker.pipeline import StageRuntime
 from unbroken.worker.protocol import Compute
 from unbroken.worker.replica import Replica
@@ -50,6 +52,8 @@ def train_step(
     with trace("commit", "spot checks"):
         spot_checks.files = data.pins_for_samples()
         spot_checks.submit(step, replica, task.seq.generation, stage.peers, stage.layout)
+        if isinstance(full := step.sampler, FullSampler):
+            confirm_all_passes(spot_checks, full, replica, task.seq.generation, stage.worker, stage.layout.workers)
         if task.evaluate:
             spot_checks.submit_evaluation(replica, task.seq.generation, stage.peers, stage.layout)
 
@@ -70,7 +74,7 @@ def train_step(
 
     # Record what this worker saw, for `unbroken verify`.
     after, generation = replica.state_hashes.digests, decision.voted_seq.generation
-    seen = before, after, step.examples, step.losses, replica.model.in_graphs()
+    seen = before, after, step.examples, step.losses, replica.model.in_graphs(), isinstance(full, FullSampler)
     writer.record_evidence(Evidence(stage.worker, number, generation, *seen))
 
     # One replica of each layer state shows it to the job's `after_update`.

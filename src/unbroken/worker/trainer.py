@@ -225,7 +225,7 @@ class Trainer:
         self.spot_checks.settle_updates(
             kept=held.step == command.step and held.digests.items() <= command.digests.items()
         )
-        self._prepared = None
+        self._prepared, self.spot_checks.checks_all = None, command.checks_all
         if replica.attempt and command.repair and transport.me in command.repair.resuming:
             replica.attempt.generation = generation
         else:

@@ -51,6 +51,7 @@ class _Request:
     message: SpotCheck
     file: int  # The samples. The file stays open until the answer arrives, in case the checker is lost.
     checkers_lost: int = 0
+    checked: bool = True  # By every answer so far. A trace of side effects gives a second one.
     arrived: float = field(default_factory=time.monotonic)  # Unlike the agent's clock, this runs during a freeze.
 
 
@@ -235,8 +236,9 @@ class CheckDispatcher:
             self._errors[subject] = self._errors[subject] + 1 if raised else 0
             if self._errors[subject] == _MAX_FAILURES:
                 self._warn_skipped("the job fails in a fresh process", f"That concerns {subject}. {answer.error}")
+        request.checked &= answer.checked
         if not self._trace_side_effects(request, answer):
-            _answer(request, encode(msgspec.structs.replace(answer, raised={})))
+            _answer(request, encode(msgspec.structs.replace(answer, raised={}, checked=request.checked)))
 
     def decide_disputes(self, now: float) -> None:
         self.finding = most_serious(self.finding, *(finding for due, finding in self._disputes if due <= now))

@@ -47,6 +47,8 @@ class Evidence(msgspec.Struct, frozen=True):
     losses: dict[int, tuple[float, float]]  # By micro-batch: the summed loss and the count.
     in_graphs: tuple[str, ...] = ()
     """The layer states that numerics/update/graph.py saves. Format 2 gave the same state another hash."""
+    is_fully_checked: bool = False
+    """Whether the step ran with `--checks all`."""
 
 
 class Log:

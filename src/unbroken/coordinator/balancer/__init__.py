@@ -205,6 +205,10 @@ class Balancer:
         config = msgspec.structs.replace(self._config.layout_config, max_stages=stages)
         return Planner(self.profile, config, self._link).plan(candidates).layout
 
+    def plan_as_equals(self, held: Mapping[str, frozenset[str]]) -> Layout:
+        """A plan that leaves out no worker for being slow."""
+        return self.planner.plan([self._candidate(*pair)._replace(speed=1.0) for pair in held.items()]).layout
+
     def has_planned_for(self, workers: Set[str]) -> bool:
         return workers == self.planned_for and not self._plan_is_stale
 

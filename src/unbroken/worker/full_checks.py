@@ -1,0 +1,39 @@
+"""`--checks all`: before a worker votes, another machine's checker repeats every pass that the worker has computed.
+
+The step's checksums cover the sums. The coordinator sees to it that two machines apply and hash each update.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from itertools import count
+
+from unbroken.comm.messages import machine_of
+from unbroken.numerics.samples import FullSampler, Named, Sample
+from unbroken.worker.replica import Replica
+from unbroken.worker.spot_checks import SpotChecks
+
+
+def confirm_all_passes(
+    checks: SpotChecks, sampler: FullSampler, replica: Replica, generation: int, me: str, workers: Sequence[str]
+) -> None:
+    """Returns only once each pass is confirmed. A finding, or any other new generation, ends it with `Abandoned`.
+
+    One layer is under way at a time, which bounds the memory for copies of weights.
+    """
+    samples: dict[int, list[tuple[Sample, Named]]] = defaultdict(list)
+    for (layer, micro_batch), recording in sampler.recordings.items():
+        assert recording.complete, "a worker runs the backward pass of each forward pass that it has kept"
+        samples[layer].append((checks.pass_sample(replica, layer, micro_batch, recording), recording.tensors))
+    others = [worker for worker in workers if machine_of(worker) != machine_of(me)]
+    turns = count(workers.index(me))
+    for layer, own in samples.items():
+        while not checks.confirm(own, replica, layer, generation, _one_on_each_machine(others, next(turns))):
+            pass
+
+
+def _one_on_each_machine(workers: Sequence[str], turn: int) -> list[str]:
+    """The first is asked first. Over the turns, a machine is that as often as it has workers."""
+    start, chosen = turn % len(workers), dict[str, str]()
+    for worker in (*workers[start:], *workers[:start]):
+        chosen.setdefault(machine_of(worker), worker)
+    return list(chosen.values())
