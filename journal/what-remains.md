@@ -9,7 +9,7 @@ An independent reader, who wrote none of the code, checked that each default is 
 | issue | is the default built? | does the argument hold? |
 |---|---|---|
 | [late-mount-and-an-emptied-etcd](bugs/late-mount-and-an-emptied-etcd.md) | Yes: a host waits for a mount that `/etc/fstab` or an enabled systemd unit names, and etcd and its note remember the ledger's last entry. Missing folders above DIR are not used as a sign. | Yes for an old copy. For a bare mount point that a script fills, it holds only because `join` makes missing folders. Refusing a `join` whose DIR has no parent would close most such cases, and break `--dir runs/a`. The remainder is so wider than the design's, which named only the old copy. |
-| [sampling-misses-rare-faults](bugs/sampling-misses-rare-faults.md) | Yes: the spot checks. The optional `--checks all` is not built. | Yes for passes and updates. It did not for the all-reduce, which is now checked: see below. |
+| [sampling-misses-rare-faults](bugs/sampling-misses-rare-faults.md) | Yes: the spot checks. So is the optional [`--checks all`](checks-all.md). | Yes for passes and updates. It did not for the all-reduce, which is now checked: see below. |
 | [group-on-one-host-shares-a-mistake](bugs/group-on-one-host-shares-a-mistake.md) | Yes, since the reading: a stage on one machine has [a witness](evidence.md#a-stage-on-one-machine) on another. Without the memory for that, one update in 32 is repeated there. | It did not while only the samples were built. What remains is a case of sampling. |
 | [finding-lost-in-a-stop-without-the-store](bugs/finding-lost-in-a-stop-without-the-store.md) | Yes: the finding goes to the host's disk, to etcd and to the ledger. | Yes. A checkpoint that waited for the checks of its steps would keep out the one step that was proved wrong, but not the 100 before it. A dead host's checks would then hold up every checkpoint. |
 | [finding-of-a-long-silent-host](bugs/finding-of-a-long-silent-host.md) | Yes: four checkpoints, also in a converted run. | It is closed, in that a safe checkpoint is left. That one may be as old as the run's first lost host, and the run now goes back to it by itself if the finding names a machine. |

@@ -2,20 +2,19 @@
 
 Severity: wrong answer. Status: open.
 
-**How it showed.** A machine that miscalculates one micro-batch is found only by chance. So is a wrong update in a stage that is on one machine. An error in adding a gradient to a worker's own sum, or in rounding a total, is never found. A host that dies whole takes its open checks with it. A rare fault may have begun before the checkpoint that a finding names.
+**How it showed.** A machine that miscalculates one micro-batch is found only by chance. So is a wrong update in a stage that is on one machine. A host that dies whole takes its open checks with it. A rare fault may have begun before the checkpoint that a finding names.
 
 **Found by.** Not recorded.
 
 **Cause.** A result that was computed once has no witness. Telling a wrong gradient from a right one takes computing it again, so any check that recomputes less than everything misses some fault. No finding can show when such a fault began.
 
-**Fix.** None that keeps sampling. What is systematic is now closed: counts, evaluations, the checks of dead workers and of a stop, late answers, [the additions of the all-reduce](../evidence.md#the-all-reduce), and [the updates of a stage on one machine](../evidence.md#a-stage-on-one-machine). These were weighed, and not built:
+**Fix.** None that keeps sampling. [`--checks all`](../checks-all.md) closes it for steps, at less than half the speed. What is systematic is now closed: counts, evaluations, the checks of dead workers and of a stop, late answers, [the additions and roundings of the sum](../checked-sums.md), and [the updates of a stage on one machine](../evidence.md#a-stage-on-one-machine). These were weighed, and not built:
 
-- Computing every pass, sum and update on two hosts would close it, at half the speed. `unbroken reference` with `verify --against` does that for a user who wants it, which is also why `reference` has no checks of its own.
 - Waiting for each answer before the vote would save the last 16 steps of a host that dies. It would put the checker on every step's critical path, and with many replicas that host has few samples in those steps.
 - Advising step 0 is the only advice that is always right. After going back, the steps between the checkpoint and the doubt are computed again and compared with the history, which is a full check of those.
 - Waiting for a checker that lacks memory or never answers would let a check stop a sound job. Those checks are skipped with a warning.
 
-**Left to try.** Computing every pass, sum and update on two machines, where a run has two. That costs half the speed, but it is possible.
+**Left to try.** Nothing for the default.
 
 **Test.** `tests/preflight/test_recompute.py::test_one_wrong_micro_batch_is_found_whichever_it_is`, expected to fail.
 In each, a side of a dispute computes the disputed result rightly, and so is cleared. In that same step it gets another layer's result wrong, which it holds alone and nobody has disputed.
