@@ -5,18 +5,16 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
 
 import psutil
 from torch import Tensor
-from xxhash import xxh3_128_hexdigest
 
 from unbroken.device.arithmetic import Arithmetic
 from unbroken.device.cpu import fused, kernels, least_squares, seeds
-from unbroken.device.host import is_plain, memory_of, tensor_digest
+from unbroken.device.host import tensor_digest
 from unbroken.device.interface import Device
 from unbroken.torch_private import forbid_eager_fallback, raise_recompile_limit
 
@@ -24,8 +22,6 @@ _WORTH_TRIMMING = 32 << 20
 """Bytes. The planner allows for smaller holes, and a trim also drops the pages of the next step's activations."""
 _WORTH_MAPPING = 256 << 10
 """Bytes. A mapping is rounded up to whole pages, and a process may have only so many."""
-_WORTH_A_THREAD, _HASHING_THREADS = 4 << 20, 3
-"""Tensors of this many elements are hashed side by side, on at most this many threads."""
 _LIBC, _M_MMAP_THRESHOLD = ctypes.CDLL(None), -3
 
 
@@ -59,17 +55,7 @@ class CpuDevice(Device):
         return number.item()
 
     def hash_tensors(self, tensors: Sequence[Tensor]) -> list[str]:
-        """A large state is hashed on several cores. At the end of a step, the workers of other stages leave theirs."""
-        large = [
-            place for place, tensor in enumerate(tensors) if tensor.numel() >= _WORTH_A_THREAD and is_plain(tensor)
-        ]
-        threads = min(len(large), len(os.sched_getaffinity(0)), _HASHING_THREADS) if large else 0
-        if threads < 2:
-            return list(map(tensor_digest, tensors))
-        with ThreadPoolExecutor(threads) as pool:
-            pending = {place: pool.submit(xxh3_128_hexdigest, memory_of(tensors[place])) for place in large}
-            own = {place: tensor_digest(tensor) for place, tensor in enumerate(tensors) if place not in pending}
-        return [own.get(place) or pending[place].result() for place in range(len(tensors))]
+        return list(map(tensor_digest, tensors))
 
     def to_host(self, tensor: Tensor) -> Tensor:
         return tensor
