@@ -526,6 +526,8 @@ class Progress(msgspec.Struct, frozen=True):
     generation: int
     cuts: tuple[int, ...]
     done: tuple[Pass, ...]
+    witnesses: tuple[tuple[int, str], ...] = ()
+    """Those of its layout. The worker has gradient sums only for the stages that it held in that."""
 
 
 class Inventory(_Message, frozen=True):

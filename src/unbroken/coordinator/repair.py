@@ -92,6 +92,7 @@ def _resuming_workers(layout: Layout, step: int, survivors: Mapping[str, Progres
         worker: progress
         for worker, progress in sorted(survivors.items())
         if progress and progress.done and (progress.step, progress.cuts) == (step, layout.cuts)
+        if progress.witnesses == layout.witnesses
         if all(layout.chunks[finished.chunk].stage == stages[worker] for finished in progress.done)
     }
     common = Counter(progress.generation for progress in usable.values()).most_common(1)
