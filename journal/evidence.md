@@ -80,3 +80,4 @@ A claim names one result, and a side that got this one right was trusted with al
 An independent audit let one machine make wrong updates for 370 steps, and then added two others. They copied its state, proved it wrong at once, barred it, and finished on its wrong steps.
 Each step's event now names the machines that were alone within the last 100 steps. If all workers of such a machine are proved wrong twice, its lone steps are in doubt.
 The run stops and does not go back by itself, since that could give up weeks. One wrong update is not enough, because a passing error says nothing about earlier steps.
+We first forgot wrong gradients: a spot check convicted the machine, and the run went back by itself to a checkpoint among its lone steps. A finding now reaches back over those steps too, unless it names another machine.

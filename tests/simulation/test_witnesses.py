@@ -3,11 +3,13 @@
 import pytest
 
 from tests.simulation.arithmetic import Shape
+from tests.simulation.run import simulate
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.test_disputes import spoil
 from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.checkpoint import ledger
+from unbroken.checkpoint.records import in_doubt
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
 from unbroken.plan.layout import LayoutConfig
@@ -75,3 +77,19 @@ def test_a_machine_that_keeps_losing_disputes_puts_the_steps_that_it_computed_al
     script.until(lambda: ledger.read(script.run.storage.files).doubt)
     doubt = ledger.read(script.run.storage.files).doubt
     assert doubt.first == 1 and doubt.message.startswith("h1 computed steps 1 to ")
+
+
+@pytest.mark.parametrize(("culprit", "joined", "first"), [("h1", 2, 1), ("", 1, 1), ("", 0, 121)])
+def test_so_does_a_failed_spot_check_that_may_be_about_that_machine(culprit: str, joined: int, first: int) -> None:
+    script = Script(scenario((0, 1), _SHAPE, LayoutConfig(1, 1), 0.1, cadence=Cadence(50), steps=400), 0)
+    script.until_event(events.Stepped, step=170)
+    for _ in range(joined):
+        script.run.add_host(1)
+    script.until_event(events.Stepped, step=220)
+    failure = in_doubt.record(script.run.storage.files, m.Finding("It differs.", 220, 220, culprit), 220, 400)
+    assert failure.in_doubt == (first, 221)
+
+
+@pytest.mark.parametrize("seed", [698, 8000000546, 8000002342])
+def test_a_worker_resumes_no_attempt_from_a_layout_with_other_witnesses(seed: int) -> None:
+    assert not (result := simulate(seed)).check, str(result)

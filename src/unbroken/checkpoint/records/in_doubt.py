@@ -11,11 +11,12 @@ from collections.abc import Sequence
 from unbroken.checkpoint import catalog, ledger
 from unbroken.checkpoint.ledger import Ledger, LedgerState
 from unbroken.checkpoint.ledger import changes as c
+from unbroken.checkpoint.records.logs import read_backwards
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm.messages import LAST_TIMELINE, Finding
 from unbroken.comm.settings import DOUBT_STEPS, FEWEST_KEPT
 from unbroken.errors import Damaged, JobFailed, Refused, UnbrokenError
-from unbroken.events import Failed, Started, describe_doubt
+from unbroken.events import Failed, Started, Stepped, describe_doubt
 
 
 def record(store: Store, finding: Finding, reached: int, steps: int, timeline: int = 0) -> Failed | None:
@@ -35,6 +36,7 @@ def record(store: Store, finding: Finding, reached: int, steps: int, timeline: i
         return [] if _is_known(state, doubt, finding) else [_going_back(store, state, doubt, steps) or doubt]
 
     try:
+        finding = _with_lone_steps(store, finding)
         state = Ledger(store).update(decide)
     except StoreError:
         raise
@@ -43,6 +45,22 @@ def record(store: Store, finding: Finding, reached: int, steps: int, timeline: i
     if not state.doubt and any(later.barred for later in state.timelines[timeline : timeline + 1]):
         return None
     return _failure(state, state.doubt or doubt_in(state))
+
+
+def _with_lone_steps(store: Store, finding: Finding) -> Finding:
+    """Extends a finding to the steps that a machine which it may be about has lately computed alone."""
+    history = (event for event in read_backwards(store, skip=lambda _: None) if isinstance(event, Stepped))
+    if (event := next((event for event in history if event.step <= finding.step), None)) is None:
+        return finding
+    for lone in event.alone:
+        is_suspect = lone.machine == finding.culprit if finding.culprit else lone.last < event.step
+        due = lone.first + DOUBT_STEPS - 1
+        if is_suspect and due < finding.due:
+            # Only a user may give up many more steps than a finding usually costs.
+            culprit = finding.culprit if finding.due - due <= DOUBT_STEPS else ""
+            why = f"{lone.machine} computed steps {lone.first} to {lone.last} with no other machine to check it."
+            finding = Finding(f"{finding.message} {why}", finding.step, due, culprit)
+    return finding
 
 
 def first_doubted(state: LedgerState, finding: Finding, reached: int) -> int:
