@@ -18,6 +18,8 @@ from unbroken.checkpoint.store import open_store
 from unbroken.data import Mixture, TokenShards
 from unbroken.data.memory import DataInMemory
 from unbroken.errors import Refused
+from unbroken.numerics.batches import Batch
+from unbroken.worker.batch_codec import decode_batch, encode_batch
 
 JOB = JOBS / "mixed.py"
 SHARDS = {"a/0.bin": range(33), "a/1.bin": range(0), "a/2.bin": range(10, 34), "b/0.bin": range(63, 0, -1)}
@@ -122,6 +124,17 @@ def test_a_mixture_from_s3_survives_chaos_and_a_new_version_is_refused(
         assert DataInMemory(mixed.job(*patterns)).digests != pinned
         with pytest.raises(Refused, match=r"a/0\.bin has changed"):
             remote.dataset.datasets[0][0]
+
+
+def test_a_batch_reaches_the_worker_unchanged_or_not_at_all() -> None:
+    tensors = torch.rand(3, 1, 5).bfloat16().permute(2, 1, 0), torch.tensor(True), torch.empty(0, 2)
+    target = {"names": ["a", ("tensor", None)], 3: [1.0, 1, False]}
+    sent = Batch(tensors, target, (4, 2), 2**64 - 1, frozenset({(0, 1, -1)}))
+    received = decode_batch(encode_batch(sent))
+    assert repr(replace(received, inputs=())) == repr(replace(sent, inputs=()))
+    torch.testing.assert_close(received.inputs, tensors, rtol=0, atol=0, check_stride=True)
+    for other in (torch.ones(2).requires_grad_(), torch.eye(2).to_sparse(), numpy.ones(2), torch.Size([1]), 2**70):
+        assert encode_batch(replace(sent, target=[other])) is None
 
 
 def test_slow_loads_move_to_a_loader_and_back_with_the_same_bits(folder: Path, tmp_path: Path) -> None:

@@ -5,7 +5,6 @@ It loads the job by itself, so it shares no connection, file offset or pool with
 
 import math
 import os
-import pickle
 import queue
 import sys
 import threading
@@ -14,21 +13,19 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from multiprocessing.connection import Connection
 from typing import NoReturn
-
-import numpy
-import torch
 
 from unbroken.agent.linux import die_with_parent
 from unbroken.agent.preflight_runner.runner import has_other_sources, open_profiled
-from unbroken.data.helper_process import connection_to_parent
+from unbroken.comm.settings import Settings
+from unbroken.data.helper_process import Channel, connection_to_parent
 from unbroken.data.watch import DataWatch
 from unbroken.errors import UnbrokenError
 from unbroken.numerics.batches import load_batch
 from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.names import DATA_FILES
-from unbroken.numerics.state import SCALARS
+from unbroken.preflight.fingerprint import PreflightResult
+from unbroken.worker.batch_codec import encode_batch
 from unbroken.worker.prefetch import BUFFER_BYTES, IMPORTED, READY, Key, Loaded, Plan
 
 _QUIET_SECONDS = 0.02
@@ -40,7 +37,7 @@ def main() -> None:
     die_with_parent(os.getppid())
     worker = connection_to_parent("ub-loader")
     worker.send(IMPORTED)
-    preflight, settings = worker.recv()
+    preflight, settings = worker.receive(tuple[PreflightResult, Settings])
     if has_other_sources(preflight):  # The worker has the code from before the edit.
         return
     data, outbox = DataWatch(preflight.data, settings.directory), _Outbox(worker)
@@ -52,7 +49,7 @@ def main() -> None:
     worker.send(READY)
     sys.setswitchinterval(_SWITCH_SECONDS)
     plans = queue.SimpleQueue[Plan]()
-    for task in (lambda: plans.put(worker.recv()), outbox.send_one):
+    for task in (lambda: plans.put(worker.receive(Plan)), outbox.send_one):
         threading.Thread(target=_until_the_worker_ends, args=(task,), daemon=True).start()
     _follow(plans, model, data, outbox)
 
@@ -81,28 +78,15 @@ def _load(model: Model, data: DataWatch, key: Key) -> Loaded:
     except UnbrokenError:
         return Loaded(key, b"", {})  # The next batch has the pins of what this one has read.
     data.confirm({})
-    if not _survives_pickling([batches[0].inputs, batches[0].target]):
+    if (encoded := encode_batch(batches[0])) is None:
         os._exit(0)
-    return Loaded(key, pickle.dumps(batches[0]) if batches[0].hash == batches[-1].hash else b"", pins)
-
-
-def _survives_pickling(value: object) -> bool:
-    """An object of the job's may lose attributes, an array its strides, and a tensor its graph."""
-    if isinstance(value, torch.Tensor):
-        return type(value) is torch.Tensor and not (value.requires_grad or value.is_nested or vars(value))
-    if isinstance(value, numpy.ndarray):
-        return type(value) is numpy.ndarray and value.flags.c_contiguous and not value.dtype.hasobject
-    if isinstance(value, dict):
-        return type(value) is dict and _survives_pickling(list(value.items()))
-    if isinstance(value, tuple | list):
-        return not hasattr(value, "__dict__") and all(map(_survives_pickling, value))
-    return type(value) in SCALARS
+    return Loaded(key, encoded if batches[0].hash == batches[-1].hash else b"", pins)
 
 
 class _Outbox:
     """What waits to be sent. A socket holds only a few small batches."""
 
-    def __init__(self, worker: Connection) -> None:
+    def __init__(self, worker: Channel) -> None:
         self._worker, self._changed = worker, threading.Condition()
         self._waiting, self._bytes = deque[Loaded | str](), 0
         self._call, self._announced = "", 0.0

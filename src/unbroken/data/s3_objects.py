@@ -4,10 +4,9 @@ S3's client hangs in a fork of a process that has used it, and the checks before
 """
 
 import os
-from multiprocessing.connection import Connection
 from typing import Any, NamedTuple
 
-from unbroken.data.helper_process import start_helper
+from unbroken.data.helper_process import Channel, start_helper
 from unbroken.errors import Refused
 
 
@@ -20,7 +19,7 @@ class StoredFile(NamedTuple):
 
 class S3Objects:
     def __init__(self) -> None:
-        self._idle: dict[int, list[Connection]] = {}
+        self._idle: dict[int, list[Channel]] = {}
         """By the process that started them: the readers that no request is using."""
 
     def matching(self, pattern: str) -> list[StoredFile]:
@@ -44,7 +43,7 @@ class S3Objects:
         except IndexError:
             reader = start_helper("unbroken.checkpoint.store.s3_reader")
         reader.send(request)
-        answer = reader.recv()
+        answer = reader.receive()
         idle.append(reader)
         if isinstance(answer, str):
             raise OSError(answer)

@@ -6,22 +6,21 @@ a cache: whatever it fails to load, the worker loads itself, and so meets any er
 
 import math
 import os
-import pickle
 import statistics
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
-from multiprocessing.connection import Connection
 from typing import Any, NamedTuple
 
 from unbroken.comm.settings import Settings
-from unbroken.data.helper_process import start_helper
+from unbroken.data.helper_process import Channel, start_helper
 from unbroken.data.watch import DataWatch
 from unbroken.events import Pins
 from unbroken.numerics.batches import Batch
 from unbroken.numerics.model import Model
 from unbroken.numerics.names import DATA_SET
 from unbroken.preflight.fingerprint import PreflightResult
+from unbroken.worker.batch_codec import decode_batch
 from unbroken.worker.pipeline import StageRuntime
 
 Scope = Callable[[], AbstractContextManager[Any]]
@@ -49,7 +48,7 @@ class Plan(NamedTuple):
 class Loaded(NamedTuple):
     key: Key
     batch: bytes
-    """Pickled. Empty if the load has failed."""
+    """From `encode_batch`. Empty if the load has failed."""
     pins: Pins
 
 
@@ -57,7 +56,7 @@ class Prefetcher:
     def __init__(self, model: Model, data: DataWatch, preflight: PreflightResult, settings: Settings) -> None:
         """Takes over the model's loads."""
         self._model, self._data, self._preflight, self._settings = model, data, preflight, settings
-        self._loader: Connection | None = None
+        self._loader: Channel | None = None
         self._may_start, self._is_ready = not preflight.older_run, False
         self._has_spare_core = len(os.sched_getaffinity(0)) > settings.workers * settings.job.arithmetic.threads
         self._loads, self._hashings = list[float](), list[float]()
@@ -83,7 +82,7 @@ class Prefetcher:
             ):
                 self._is_measuring, self._measured_since = True, time.monotonic()
             if self._loader and not self._is_ready and self._loader.poll():
-                self._is_ready = self._loader.recv() == READY
+                self._is_ready = self._loader.receive(str) == READY
                 if not self._is_ready:
                     self._loader.send((self._preflight, self._settings))
             if self._loader and self._is_ready:
@@ -116,7 +115,7 @@ class Prefetcher:
             self._loader, self._may_start = start_helper("unbroken.agent.loader"), False
             self._data.on_confirm = self._new_pins.update
 
-    def _plan(self, loader: Connection, keys: list[Key]) -> None:
+    def _plan(self, loader: Channel, keys: list[Key]) -> None:
         if keys != self._planned:
             loader.send(Plan(keys, self._new_pins))
             self._awaited = (self._awaited & set(keys)) | set(keys).difference(self._planned)
@@ -131,15 +130,14 @@ class Prefetcher:
         if not (loaded := self._received.get(key)):
             return None
         self._data.add_loader_s(loaded.pins)
-        batch: Batch = pickle.loads(loaded.batch)
-        return batch
+        return decode_batch(loaded.batch)
 
-    def _receive(self, loader: Connection) -> None:
+    def _receive(self, loader: Channel) -> None:
         """The wait counts as the call that the loader is in, so a load that hangs has the usual effect."""
         if not loader.poll():
             with self._model.calls(self._call, "in the loader"):
                 loader.poll(None)
-        if isinstance(message := loader.recv(), str):
+        if isinstance(message := loader.receive(Loaded | str), str):
             self._call = message
             return
         self._data.add_loader_s(message.pins)  # The data set may have cached the files for later batches.

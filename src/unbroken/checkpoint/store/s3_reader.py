@@ -12,9 +12,10 @@ from unbroken.errors import Refused
 
 
 def main() -> None:
-    with suppress(EOFError, ConnectionError), connection_to_parent("ub-s3-reader") as parent:
+    parent = connection_to_parent("ub-s3-reader")
+    with suppress(EOFError, ConnectionError):
         while True:
-            kind, *arguments = parent.recv()
+            kind, *arguments = parent.receive()
             try:
                 answer: object = _matching(*arguments) if kind == "matching" else _read(*arguments)
             except (StoreError, Refused) as error:
