@@ -117,11 +117,12 @@ class Stepped(_Event, frozen=True, tag="step"):
     pins: Pins = {}  # Of the data files that this step was the first to use. The store has them in a log of their own.
     alone: tuple[LoneSteps, ...] = ()  # See coordinator/lone_steps.py.
     metrics: Metrics = {}  # Those of the job's loss, and `lr`.
+    skipped: bool = False  # With `on_nonfinite="skip"`: there was no update, and `loss`, `grad_norm` and `count` are 0.
 
     def brief(self) -> "Stepped":
         """The event as users see it, without the fields that only the stored history needs."""
         figures = self.loss, self.grad_norm, self.count, self.hash, self.seconds
-        return Stepped(self.time, self.step, *figures, metrics=self.metrics)
+        return Stepped(self.time, self.step, *figures, metrics=self.metrics, skipped=self.skipped)
 
 
 class Saved(_Event, frozen=True, tag="saved"):

@@ -79,6 +79,9 @@ class Job:
         Example: `lambda step, named: print(step, {name: p.norm().item() for name, p in named})`
     clip_norm: float, default None
         Clips the gradient to this L2 norm over the entire model, as `torch.nn.utils.clip_grad_norm_` does.
+    on_nonfinite: `"stop"` or `"skip"`, default 'stop'
+        What a step does whose loss or gradient is not finite. "stop" saves the step before it, and ends the run. With
+        "skip" it uses up its examples and advances the schedules, but changes no parameter and no optimizer state.
     tied: list of lists of `(layer index, parameter name)`, default ()
         Groups of parameters that are one shared weight. The first of each group gives the initial value.
         Example: `[[(0, "tokens.weight"), (-1, "logits.weight")]]`
@@ -122,6 +125,7 @@ class Job:
     per_layer: bool = False
     after_update: Callable[[int, list[tuple[str, nn.Parameter]]], object] | None = None
     clip_norm: float | None = None
+    on_nonfinite: Literal["stop", "skip"] = "stop"
     tied: Sequence[Sequence[tuple[int, str]]] = ()
     seed: int = 0
     shuffle: bool = True
@@ -177,6 +181,8 @@ class Job:
             raise _invalid(f"seed must be an integer of 64 bits at most, not {self.seed!r}")
         if self.clip_norm is not None and not (isinstance(self.clip_norm, int | float) and self.clip_norm > 0):
             raise _invalid(f"clip_norm must be a positive number or None, not {self.clip_norm!r}")
+        if self.on_nonfinite not in ("stop", "skip"):
+            raise _invalid(f'on_nonfinite must be "stop" or "skip", not {self.on_nonfinite!r}')
 
     def _check_choices(self) -> None:
         for name in ("per_layer", "activation_checkpointing", "compile"):

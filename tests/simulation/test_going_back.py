@@ -16,6 +16,7 @@ from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger import changes as c
 from unbroken.checkpoint.records import in_doubt
+from unbroken.comm import messages as m
 from unbroken.comm.messages import Finding
 from unbroken.comm.settings import DOUBT_STEPS, Cadence
 from unbroken.numerics.step_result import NonFinite, StepStats
@@ -87,6 +88,37 @@ def test_a_number_that_is_not_finite_stops_the_run_if_its_machine_was_needed(mon
     (failure,) = script.events(events.Failed)
     assert failure.in_doubt and "worker h1-0-0 got a number that is not finite" in failure.message
     assert not state(script).timelines
+
+
+@pytest.fixture
+def skipping(monkeypatch: pytest.MonkeyPatch) -> None:
+    real = Shape.profile
+    monkeypatch.setattr(Shape, "profile", lambda *arguments: replace(real(*arguments), skips_nonfinite=True))
+
+
+@pytest.mark.usefixtures("skipping")
+@pytest.mark.parametrize("stages", [1, 3])
+def test_a_number_that_only_one_machine_finds_not_finite_is_never_skipped(
+    stages: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    get_nan(script := training(0, stages), lambda host, _: host == "h1", monkeypatch)
+    script.run.checks._event = lambda *_: None
+    script.until(lambda: script.events(events.Failed) or state(script).barred_machines)
+    assert ("h1" in state(script).barred_machines) == (stages == 1)
+    assert not any(event.skipped for event in script.events(events.Stepped))
+
+
+@pytest.mark.usefixtures("skipping")
+@pytest.mark.parametrize("stages", [1, 2, 3])
+def test_a_step_is_skipped_once_a_second_machine_has_got_such_a_number(
+    stages: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def runs_the_first_layer(host: str, step: int) -> bool:
+        return step == 8 and any(worker.host == host for worker in script.dp_groups()[0])
+
+    get_nan(script := training(0, stages), runs_the_first_layer, monkeypatch)
+    script.until(lambda: (decision := script.commands(m.Work)[-1].decision) and decision.result.step == 8)
+    assert script.commands(m.Work)[-1].decision.result.skipped
 
 
 def test_a_job_that_fails_each_first_attempt_at_a_step_gets_only_one_machine_barred(

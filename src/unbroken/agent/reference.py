@@ -7,6 +7,8 @@ from contextlib import ExitStack, suppress
 from functools import partial
 from typing import cast
 
+import msgspec
+
 from unbroken import events
 from unbroken.agent import older_runs
 from unbroken.agent.fork_server import warm_up
@@ -122,11 +124,12 @@ def reference(
             if not warned and (warning := step.beyond_range()):
                 report(events.Warned(now, warning))
                 warned = True
-            seen = before, after, step.examples, step.losses, model.in_graphs()
+            seen = before, after, step.examples, {} if result.skipped else step.losses, model.in_graphs()
             evidence.append(Evidence("reference", result.step, generation, *seen))
             figures = result.loss, result.grad_norm, result.count, model_hash(after), now - began
             inputs = result.data, result.rates, 0, result.rates_from
-            report(events.Stepped(now, result.step, *figures, result.examples, None, *inputs, metrics=result.metrics))
+            event = events.Stepped(now, result.step, *figures, result.examples, None, *inputs, metrics=result.metrics)
+            report(msgspec.structs.replace(event, skipped=result.skipped))
             if now - flushed > _FLUSH_SECONDS or result.step == job.steps:
                 evidence.flush()
                 history.flush()

@@ -92,7 +92,8 @@ class _ProgressLine:
         seconds = max(sum(step.seconds for step in self._recent), 1e-9)
         rate = sum(step.count for step in self._recent) / seconds
         left = timedelta(seconds=round((self.total_steps - event.step) * seconds / len(self._recent)))
-        line = f"step {event.step}/{self.total_steps}  loss {event.loss:.4f}  {rate:,.0f} tokens/s  {left} left"
+        loss = "skipped, not finite" if event.skipped else f"loss {event.loss:.4f}"
+        line = f"step {event.step}/{self.total_steps}  {loss}  {rate:,.0f} tokens/s  {left} left"
         return line + self._separator + format_metrics({"grad_norm": event.grad_norm} | event.metrics)
 
 

@@ -119,9 +119,8 @@ class Decision(msgspec.Struct, frozen=True):
         result = self.result
         figures = result.loss, result.grad_norm, result.count, model_hash(digests), self.seconds
         inputs = result.data, result.rates, self.held_out, result.rates_from, whole_hash(digests)
-        return Stepped(
-            time, result.step, *figures, None, self.evaluated, *inputs, self.pins, self.alone, metrics=result.metrics
-        )
+        rest = self.pins, self.alone, result.metrics, result.skipped
+        return Stepped(time, result.step, *figures, None, self.evaluated, *inputs, *rest)
 
 
 class RecentHistory(msgspec.Struct, frozen=True):

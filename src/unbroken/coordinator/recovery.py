@@ -393,8 +393,22 @@ class Recovery:
                 self._wait_for_a_witness(min(unchecked))
                 return None
             layout, repair = first, None
+        if self._profile.skips_nonfinite and not repair:
+            layout = min(self._with_a_second_opinion(layout, reports), layout, key=lambda one: risk(one).rank)
         self.blame.lacks_witness(sorted((lone | alone).difference(layout.workers)), state.step)
         return self._witnessed(layout), repair
+
+    def _with_a_second_opinion(self, layout: Layout, reports: Mapping[str, m.Report]) -> Layout:
+        """A worker that got a NaN and cannot be left out changes places, so that another machine runs its layers."""
+        faults = (f for f in self.blame.faults if (f.kind, f.status) == ("nan", m.OPEN) and f.worker in layout.workers)
+        for worker in (fault.worker for fault in faults):
+            stage = layout.stage_of(worker)
+            if reports[worker].state_hashes.digests.keys().isdisjoint(map(str, layout.layers_of(stage))):
+                continue  # The planner has moved it already.
+            others = (w for w in layout.workers if m.machine_of(w) != m.machine_of(worker))
+            swaps = (_swapped(layout, worker, other) for other in others if other not in layout.dp_groups[stage])
+            return next(filter(self._balancer.fits, swaps), layout)
+        return layout
 
     def _witnessed(self, layout: Layout) -> Layout:
         live = self._membership.live

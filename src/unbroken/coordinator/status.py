@@ -21,7 +21,9 @@ def describe(coordinator: Coordinator, time: float, routes: RouteTable, etcd: st
         detail=detail,
         step=step,
         steps=coordinator.config.profile.steps,
-        loss=log.last.loss if log.last and log.last.step == step and math.isfinite(log.last.loss) else None,
+        loss=log.last.loss
+        if log.last and log.last.step == step and not log.last.skipped and math.isfinite(log.last.loss)
+        else None,
         saved=log.saved,
         layout=layout,
         slow=coordinator.balancer.speeds.slow(),

@@ -82,13 +82,14 @@ class VoteCounter:
         if retry := self._check_finite(step, votes):
             return retry
         all_stats = [vote.stats for vote in votes.values()]
+        rates_before, may_skip = self._rates_before(step, votes), self._may_skip(step, votes)
         try:
-            result = combine_step_stats(step, all_stats, self.profile.clip_norm, self._rates_before(step, votes))
+            result = combine_step_stats(step, all_stats, self.profile.clip_norm, rates_before, may_skip)
         except JobFailed as not_finite:
             return Retry(failure=not_finite)
         if result is None:
             return Rescale()
-        if not self.referee.accepts_sums(step):
+        if not (result.skipped or self.referee.accepts_sums(step)):
             return Retry()
         self._warn(result, votes)
         try:
@@ -131,7 +132,7 @@ class VoteCounter:
     def _check_finite(self, step: int, votes: Votes) -> Retry | None:
         """A step is tried once more, without the host that had a NaN. If that helps, the host computes wrongly."""
         blame, origin = self.recovery.blame, _origin_of_non_finite(votes)
-        first = next((f for f in blame.faults if (f.kind, f.step, f.status) == ("nan", step, m.OPEN)), None)
+        first = self._first_nan(step)
         if first and all(vote.stats.finite for vote in votes.values()):
             return Retry(finding=_own_nan(first, votes))
         if origin and not first and (cause := votes[origin].stats.non_finite):
@@ -143,6 +144,19 @@ class VoteCounter:
         if origin and first and m.host_of(origin) == m.host_of(first.worker):
             self.out.emit(events.Warned(self.out.wall, f"It came from worker {origin} this time. {_IF_FAULTY}"))
         return None
+
+    def _first_nan(self, step: int) -> m.Fault | None:
+        faults = self.recovery.blame.faults
+        return next((f for f in faults if (f.kind, f.step, f.status) == ("nan", step, m.OPEN)), None)
+
+    def _may_skip(self, step: int, votes: Votes) -> bool:
+        """With several machines, a NaN that only one of them has computed may be its fault, and is never skipped."""
+        if not self.profile.skips_nonfinite:
+            return False
+        first, origin = self._first_nan(step), _origin_of_non_finite(votes)
+        if not (first and origin) or len(set(map(m.machine_of, self.membership.live))) == 1:
+            return True
+        return m.machine_of(origin) != m.machine_of(first.worker)
 
     def _rates_before(self, step: int, votes: Votes) -> int:
         """The running hash of the learning rates before `step`. Raises if the run has trained with other rates."""

@@ -91,6 +91,13 @@ class LayerState:
             with self._making_state(), self.switching():
                 self.update.step(step, rate, without_gradient)
 
+    def skip(self, step: int) -> None:
+        """Advances the schedulers past a step that has no update."""
+        if self.update:
+            self._as_loaded = {}
+            with self._making_state(), self.switching():
+                self.update.skip(step)
+
     @contextmanager
     def switching(self) -> Iterator[None]:
         """Wraps code between two steps, to learn which parameters it freezes, thaws or lays out anew."""

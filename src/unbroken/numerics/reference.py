@@ -45,7 +45,8 @@ def _compute(model: Model, bucket: Bucket, number: int) -> tuple[Step, StepResul
             step.forward(layers, micro_batch)
             step.backward(layers, micro_batch)
         bucket.settle(bucket.local_amaxes())
-        if result := combine_step_stats(number, [step.stats()], model.job.clip_norm):
+        may_skip = model.job.on_nonfinite == "skip"
+        if result := combine_step_stats(number, [step.stats()], model.job.clip_norm, may_skip=may_skip):
             return step, result
     raise nondeterminism_error(number)
 

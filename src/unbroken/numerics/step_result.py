@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from unbroken.errors import JobFailed
 from unbroken.events import Metrics
@@ -72,6 +73,8 @@ class StepResult(msgspec.Struct, frozen=True, omit_defaults=True):
     without_gradient: tuple[str, ...] = ()
     """As in `StepStats`, for the whole model."""
     metrics: Metrics = {}
+    skipped: bool = False
+    """Whether the step has no update, since its loss or gradient was not finite. Its figures are then 0."""
 
     @property
     def rates_from(self) -> Literal["table", "votes"]:
@@ -84,19 +87,24 @@ def data_hash(hashes: Iterable[int]) -> int:
 
 
 def combine_step_stats(
-    step: int, all_stats: Sequence[StepStats], clip_norm: float | None, rates_before: int = 0
+    step: int, all_stats: Sequence[StepStats], clip_norm: float | None, rates_before: int = 0, may_skip: bool = False
 ) -> StepResult | None:
     """Combines all workers' statistics. None means that the step must be computed again, with new scales.
 
-    `rates_before` is the previous step's `carried_rates`, in case no worker has applied that step.
+    `rates_before` is the previous step's `carried_rates`, in case no worker has applied that step. A step that is
+    not finite raises `JobFailed`, unless the job `may_skip` it.
     """
-    if not all(stats.finite for stats in all_stats):
+    result = _without_update(step, all_stats, rates_before)
+    is_finite = all(stats.finite for stats in all_stats)
+    if is_finite and not all(stats.fits for stats in all_stats):
+        return None
+    loss, count = totals([pair for stats in all_stats for pair in stats.losses.values()])
+    if may_skip and (not is_finite or math.isnan(loss)):
+        return replace(result, skipped=True)
+    if not is_finite:
         causes = sorted(stats.non_finite for stats in all_stats if stats.non_finite)
         detail = f" First seen in {causes[0].text}." if causes else ""
         raise JobFailed(f"The job failed at step {step}: the loss or a gradient is not finite.{detail}")
-    if not all(stats.fits for stats in all_stats):
-        return None
-    loss, count = totals([pair for stats in all_stats for pair in stats.losses.values()])
     if math.isnan(loss) or math.isnan(count):
         what = "losses" if math.isnan(loss) else "counts"
         raise JobFailed(f"The job failed at step {step}: the sum of the micro-batches' {what} is not finite.")
@@ -104,6 +112,18 @@ def combine_step_stats(
     norms = {name: norm for stats in all_stats for name, norm in stats.norms.items()}
     norm = math.hypot(*(norms[name] for name in sorted(norms))) / divisor
     clip = 1.0 if clip_norm is None else min(1.0, clip_norm / (norm + 1e-6))
+    return replace(
+        result,
+        loss=loss / divisor,
+        count=_as_int(count),
+        grad_norm=norm,
+        factor=clip / divisor,
+        without_gradient=tuple(sorted({name for stats in all_stats for name in stats.without_gradient})),
+    )
+
+
+def _without_update(step: int, all_stats: Sequence[StepStats], rates_before: int) -> StepResult:
+    """The part of a result that holds even if the step is skipped: what it has loaded, its rates and its metrics."""
     loaded = sorted(item for stats in all_stats for item in stats.examples.items())
     from_table = max(stats.rates for stats in all_stats)
     carried = carried_hash(
@@ -111,15 +131,14 @@ def combine_step_stats(
     )
     return StepResult(
         step=step,
-        loss=loss / divisor,
-        count=_as_int(count),
-        grad_norm=norm,
-        factor=clip / divisor,
+        loss=0.0,
+        count=0,
+        grad_norm=0.0,
+        factor=0.0,
         examples=tuple(index for _, indices in loaded for index in indices),
         data=data_hash({batch: hashed for stats in all_stats for batch, hashed in stats.batches}.values()),
         rates=from_table or carried,
         carried_rates=carried,
-        without_gradient=tuple(sorted({name for stats in all_stats for name in stats.without_gradient})),
         metrics=_step_metrics(all_stats),
     )
 

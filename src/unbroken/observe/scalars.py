@@ -13,7 +13,8 @@ def scalars_of(event: events.Event, totals: Totals) -> dict[str, float]:
         return {}
     match event:
         case events.Stepped():
-            return _tagged("train", {"loss": event.loss, "grad_norm": event.grad_norm} | event.metrics) | {
+            figures = {"skipped": 1.0} if event.skipped else {"loss": event.loss, "grad_norm": event.grad_norm}
+            return _tagged("train", figures | event.metrics) | {
                 "throughput/tokens_per_second": event.count / max(event.seconds, 1e-9),
                 "throughput/step_seconds": event.seconds,
                 "throughput/goodput": totals.goodput,

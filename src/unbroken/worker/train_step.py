@@ -74,7 +74,8 @@ def train_step(
 
     # Record what this worker saw, for `unbroken verify`.
     after, generation = replica.state_hashes.digests, decision.voted_seq.generation
-    seen = before, after, step.examples, step.losses, replica.model.in_graphs(), isinstance(full, FullSampler)
+    losses = {} if decision.result.skipped else step.losses
+    seen = before, after, step.examples, losses, replica.model.in_graphs(), isinstance(full, FullSampler)
     writer.record_evidence(Evidence(stage.worker, number, generation, *seen))
 
     # One replica of each layer state shows it to the job's `after_update`.

@@ -113,6 +113,15 @@ class SealedUpdate:
             if self._rehearsals:
                 self._rehearsals.check(partial(self._rehearse, rate))
 
+    def skip(self, number: int) -> None:
+        """A step whose gradient is not finite advances only the schedulers."""
+        with self.naming(f"at step {number}, "), self._surroundings.unchanged():
+            self.check_frozen()
+            self.step_schedulers(number)
+            self.check_frozen()
+            if self.graph:
+                self.graph.note_changes()
+
     def step_schedulers(self, number: int) -> None:
         """Call it after the update of this step."""
         if self.built.schedulers:

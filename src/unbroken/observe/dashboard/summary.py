@@ -127,6 +127,8 @@ class Summary:
             self.evaluated = event
 
     def _add_step(self, event: events.Stepped) -> None:
+        if event.skipped and self.last:  # It has no figures of its own, so the curves stay level.
+            event = msgspec.structs.replace(event, loss=self.last.loss, grad_norm=self.last.grad_norm)
         elapsed, loss = self.totals.elapsed, event.loss
         seconds, self._elapsed = elapsed - self._elapsed, elapsed
         point = ChartPoint(event.step, 1, loss, loss, loss, event.count, seconds, self.totals.workers, self._next.marks)

@@ -43,6 +43,7 @@ def assemble(
     layers, ties, held = layer_profiles(probes, job.layers), _ties(job, probes), held_out(job)
     profile = JobProfile(layers, ties, data_order(job), job.steps, job.clip_norm, aliases, footprint, held)
     profile = msgspec.structs.replace(profile, sparse_dims=sparse_dims(probes))
+    profile = msgspec.structs.replace(profile, skips_nonfinite=job.on_nonfinite == "skip")
     identity = JobIdentity(FORMAT, file.arithmetic, profile.order, _settings(job, probes), rates, held)
     bits = BitsIdentity(*model.device.describe(), kernels, examples, {name: p.digest for name, p in by_name.items()})
     record, defined = probes[0].model_record, tuple(probe.definition for probe in probes)

@@ -1,0 +1,21 @@
+"""`on_nonfinite="skip"`: a step that is not finite has no update, alike in a run and in its reference."""
+
+from pathlib import Path
+
+import pytest
+
+from tests.support.harness import JOBS, unbroken
+
+JOB = JOBS / "skipping.py"
+
+
+def test_a_step_that_is_not_finite_advances_only_the_data_and_the_schedule(tmp_path: Path) -> None:
+    reference = unbroken("reference", JOB, "--dir", tmp_path / "reference", "--json")
+    run = unbroken("run", JOB, "--dir", tmp_path / "run", "--json", "--workers", 3, "--stages", 2, "--save-every", 5)
+    assert run.bits() == reference.bits()
+    steps = {event["step"]: event for event in run.all("step")}
+    skipped = [number for number, event in steps.items() if event.get("skipped")]
+    assert skipped == [5, 9, 16] == [event["step"] for event in reference.all("step") if event.get("skipped")]
+    assert skipped == [number for number in range(2, 21) if steps[number]["hash"] == steps[number - 1]["hash"]]
+    assert steps[10]["metrics"]["lr"] == pytest.approx(0.01 * 0.5**9)
+    assert "ok    The run is exact" in unbroken("verify", tmp_path / "run", "--against", tmp_path / "reference").output
