@@ -127,7 +127,7 @@ def test_a_mixture_from_s3_survives_chaos_and_a_new_version_is_refused(
 
 
 def test_a_batch_reaches_the_worker_unchanged_or_not_at_all() -> None:
-    tensors = torch.rand(3, 1, 5).bfloat16().permute(2, 1, 0), torch.tensor(True), torch.empty(0, 2)
+    tensors = torch.rand(3, 1, 5).bfloat16().permute(2, 1, 0), torch.tensor(7, dtype=torch.uint16), torch.empty(0, 2)
     target = {"names": ["a", ("tensor", None)], 3: [1.0, 1, False]}
     sent = Batch(tensors, target, (4, 2), 2**64 - 1, frozenset({(0, 1, -1)}))
     received = decode_batch(encode_batch(sent))
