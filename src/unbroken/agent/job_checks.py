@@ -21,7 +21,7 @@ from unbroken.agent.fork_client import (
 )
 from unbroken.agent.host import Host
 from unbroken.agent.init_from import start as init_from
-from unbroken.agent.init_from.forked_job import for_run, has_own_optimizer
+from unbroken.agent.init_from.forked_preflight import for_run, has_own_optimizer
 from unbroken.agent.spot_checks.source_snapshot import read_sources
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.origin import Origin

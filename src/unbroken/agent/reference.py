@@ -14,7 +14,8 @@ from unbroken.agent import older_runs
 from unbroken.agent.fork_server import warm_up
 from unbroken.agent.init_from import start as init_from
 from unbroken.agent.init_from.copying import copy_checkpoint
-from unbroken.agent.init_from.forked_job import as_forked, for_run
+from unbroken.agent.init_from.forked_job import as_forked
+from unbroken.agent.init_from.forked_preflight import for_run
 from unbroken.agent.memory_limit import memory_share
 from unbroken.agent.preflight_runner.runner import open_profiled, preflight
 from unbroken.agent.preflight_runner.subprocesses import NoAnswer, in_child

@@ -6,7 +6,8 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 
 from unbroken.agent import older_runs
-from unbroken.agent.init_from.forked_job import as_forked, for_run
+from unbroken.agent.init_from.forked_job import as_forked
+from unbroken.agent.init_from.forked_preflight import for_run
 from unbroken.agent.preflight_runner.batch_reader import BatchReader
 from unbroken.agent.preflight_runner.recorded_inputs import InputCheck
 from unbroken.agent.reference import load_checkpoint, preflight_in_child

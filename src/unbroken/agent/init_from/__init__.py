@@ -7,7 +7,7 @@ start          the steps of a start, and their order. Begin here.
 parent         finds the parent's checkpoint, and refuses one that cannot be trusted
 recipe         says how the fork's job may differ from the parent's
 copying        writes the fork's checkpoint, in a process that has loaded the job
-forked_job     gives the job in each process the fork's position and initial weights
+forked_job     gives the job in each process the fork's position and initial weights, from `forked_preflight`
 parts          lets any number of hosts share that work, and take it up after a crash
 adopting       puts the fork's settings and schedule into one layer state
 saved_record   fits the parent's record of an optimizer to the fork's groups and trainable weights

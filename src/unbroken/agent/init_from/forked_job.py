@@ -3,11 +3,10 @@
 from collections.abc import Callable, Collection
 from contextlib import closing
 
-from msgspec.structs import replace
-
 from unbroken.agent.init_from import parts
+from unbroken.agent.init_from.forked_preflight import has_own_optimizer
 from unbroken.checkpoint.manifest import Manifest
-from unbroken.checkpoint.records.run import RunRecord, open_registered
+from unbroken.checkpoint.records.run import open_registered
 from unbroken.checkpoint.shards import read_layer_states
 from unbroken.checkpoint.store.timeouts import CancellableStore, ReadThreads
 from unbroken.comm.system import REAL_SYSTEM
@@ -19,23 +18,10 @@ from unbroken.preflight.fingerprint import InitialWeights, PreflightResult
 _SILENCE_SECONDS = 10.0
 
 
-def for_run(preflight: PreflightResult, run: RunRecord, directory: str) -> PreflightResult:
-    """The preflight is the same for a fork as for any run. This adds what differs."""
-    if run.origin is None:
-        return preflight
-    weights = InitialWeights(directory, run.id, run.origin.parts) if run.origin.weights_only else None
-    order = replace(preflight.profile.order, offset=run.origin.offset)
-    return replace(preflight, profile=replace(preflight.profile, order=order), initial_weights=weights)
-
-
 def as_forked(job: Job, preflight: PreflightResult) -> Job:
     """`preflight` is from `for_run`."""
     read = _WeightsReader(preflight.initial_weights).read if preflight.initial_weights else None
     return with_fork_start(job, ForkStart(preflight.profile.order.offset, read, has_own_optimizer(preflight)))
-
-
-def has_own_optimizer(preflight: PreflightResult) -> bool:
-    return any(layer.first_values for layer in preflight.definitions)
 
 
 class _WeightsReader:

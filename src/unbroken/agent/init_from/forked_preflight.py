@@ -1,0 +1,19 @@
+"""Adds a fork's origin to the preflight's result. The agent does that, so this file must not import PyTorch."""
+
+from msgspec.structs import replace
+
+from unbroken.checkpoint.records.run import RunRecord
+from unbroken.preflight.fingerprint import InitialWeights, PreflightResult
+
+
+def for_run(preflight: PreflightResult, run: RunRecord, directory: str) -> PreflightResult:
+    """The preflight is the same for a fork as for any run. This adds what differs."""
+    if run.origin is None:
+        return preflight
+    weights = InitialWeights(directory, run.id, run.origin.parts) if run.origin.weights_only else None
+    order = replace(preflight.profile.order, offset=run.origin.offset)
+    return replace(preflight, profile=replace(preflight.profile, order=order), initial_weights=weights)
+
+
+def has_own_optimizer(preflight: PreflightResult) -> bool:
+    return any(layer.first_values for layer in preflight.definitions)
