@@ -84,23 +84,23 @@ def time_export(folder: Path) -> None:
 def llama_12(folder: Path) -> None:
     """The processor time outside the training threads is compared between steps with a checkpoint and without."""
     run, background = folder / "run", {}
-    with start(run, "blocks=8 width=512 steps=35", "--workers 12 --stages 4 --save-every 10 --trace 21,31") as host:
+    with start(run, "blocks=8 width=512 steps=21", "--workers 12 --stages 4 --save-every 5 --trace 11,16") as host:
         assert host.stdout
         for event in map(json.loads, host.stdout):
             if event["event"] == "layout":
                 workers = [psutil.Process(worker["pid"]) for worker in event["workers"]]
                 coordinator = psutil.Process(event["coordinator"]["pid"])
-            elif event["event"] == "step" and event["step"] < 35:
+            elif event["event"] == "step" and event["step"] < 20:
                 total = sum(sum(process.cpu_times()[:2]) for process in (*workers, coordinator))
                 training = sum(sum(one[1:]) for worker in workers for one in worker.threads() if one.id == worker.pid)
                 background[event["step"]] = total - training, event["seconds"]
-    used = {step: background[step][0] - background[step - 1][0] for step in range(15, 35)}
-    usual = statistics.mean(seconds for step, seconds in used.items() if step % 10 > 2)
-    extra = (sum(used.values()) - 20 * usual) / 2 / len(workers)
-    stall = statistics.mean(stalls(run, 21) + stalls(run, 31))
+    used = {step: background[step][0] - background[step - 1][0] for step in range(10, 20)}
+    usual = statistics.mean(seconds for step, seconds in used.items() if step % 5 > 1)
+    extra = (sum(used.values()) - len(used) * usual) / 2 / len(workers)
+    stall = statistics.mean(stalls(run, 11) + stalls(run, 16))
     step = statistics.median(seconds for _, seconds in background.values())
     print(f"Step: {step:.2f} s. For each worker and checkpoint: {stall:.3f} s of stall, {extra:.3f} s of background.")
-    print(f"Checkpoints cost {100 * (stall + extra) / (10 * step):.2f}%.")
+    print(f"Checkpoints every 10 steps cost {100 * (stall + extra) / (10 * step):.2f}%.")
 
 
 if __name__ == "__main__":
