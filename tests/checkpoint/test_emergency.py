@@ -2,12 +2,15 @@
 
 import pytest
 
+from tests.checkpoint.test_in_doubt import Storage
+from tests.checkpoint.test_timelines import save
 from tests.simulation.store import Files
 from unbroken.checkpoint import catalog, emergency
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger.changes import Abort, Launch
 from unbroken.checkpoint.manifest import Manifest, shard_prefix
 from unbroken.comm import messages as m
+from unbroken.coordinator.effects import FindCheckpoint
 from unbroken.errors import Superseded
 from unbroken.events import Stepped
 from unbroken.numerics.digests import Digests, digest, state_hash, whole_hash
@@ -55,3 +58,15 @@ def test_a_worker_of_a_superseded_launch_commits_nothing_and_writes_no_history()
 def test_the_stages_of_two_launches_are_never_mixed() -> None:
     contribute(launched(files := Files(), "first"), "0")
     assert contribute(launched(files, "second"), "1") is None
+
+
+def test_a_coordinator_that_finds_the_last_step_saved_asks_the_history_whether_it_was_evaluated() -> None:
+    storage, asked = Storage(files := Files()), list[int]()
+    storage.machine.must_reproduce = lambda _, step: asked.append(step)
+    storage.thread.submit(FindCheckpoint())
+    storage.until(lambda: asked)
+    save(files, 0, last := storage.machine.config.profile.steps)
+    storage.thread.submit(FindCheckpoint())
+    storage.until(lambda: storage.machine.log.saved == last)
+    storage.thread.close(0)
+    assert asked == [0, last]

@@ -276,8 +276,9 @@ class StorageThread:
         return checkpoint
 
     def _read_recorded(self, checkpoint: Manifest | UnbrokenError | None) -> None:
-        """Reads the history before the first restore."""
-        if self._recorded is None and not isinstance(checkpoint, UnbrokenError):
+        """Reads the history before the first restore. A stop may save the last step unevaluated, so also for that."""
+        is_last = isinstance(checkpoint, Manifest) and checkpoint.step == self._coordinator.config.profile.steps
+        if (self._recorded is None or is_last) and not isinstance(checkpoint, UnbrokenError):
             self._stored_checks = read_open_checks(self._store)
             self._post(partial(self._coordinator.open_checks.add, self._stored_checks))
             self._read_results(checkpoint.step if checkpoint else 0, retractions(self._store))
