@@ -58,6 +58,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [checkpoints.md](checkpoints.md) | A checkpoint with many writers counts completely or not at all. |
 | [ledger.md](ledger.md) | One chain of entries in the store decides who may write and what was saved. |
 | [emergency-checkpoints.md](emergency-checkpoints.md) | Workers save a stop by themselves, with or without a coordinator. |
+| [checkpoint-speed.md](checkpoint-speed.md) | Checkpoints without a stall, a faster export, and `--keep-every`. |
 | [checkpoints-under-churn.md](checkpoints-under-churn.md) | A checkpoint outlives its writers and its coordinator. |
 | [forks.md](forks.md) | A new run begins from another's checkpoint, with a changed recipe. |
 | [edited-resumes.md](edited-resumes.md) | Refusing a resume whose data or code has changed where the preflight does not look. |

@@ -34,6 +34,8 @@ and the ledger may have no mismatch from that step on. The committer then writes
 - The first worker offered the hashes of its last report. In a long load it had dropped layers since, and wrote nothing. It now reads the replica's own.
 - A writer whose attempt was abandoned wrote its evidence three times before it asked for the next permit. With requests of 3 s, that alone made the stop too slow.
 - When two hosts were stopped together, one handed over to the other in the 50 ms between their signals, in 2 of 24 runs. The other lacked the store, so nothing was saved. A hand-over now waits 0.3 s by default, while training goes on.
+- An independent tester stopped a host whose wrong update had lost its witness. Rightly nothing was saved, but the host had written its evidence, and `verify` failed the exact run that followed.
+  `verify` now passes over an update that no coordinator reported and that the run has replaced. In a variant the steps were left unsaved without a warning, which the coordinator now gives.
 
 ## What remains
 

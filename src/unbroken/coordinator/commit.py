@@ -331,6 +331,8 @@ class CommitProtocol:
             return
         self.stop.tend(self.state.step)
         if self.membership.leaving and self.stop.is_over():
+            if not self.paused:  # The hosts of a paused run warn by themselves.
+                self.stop.warn_if_unsaved()
             self.dismiss(self.membership.leaving)
             self.quiesce()  # Tells the others who has left, in case this coordinator leaves too.
         elif self.stop.interrupts_round():

@@ -90,6 +90,14 @@ class Stop:
             return False
         return all(report.emergency and report.emergency.step == report.state_hashes.step for report in able)
 
+    def warn_if_unsaved(self) -> None:
+        if self._holders():
+            message = (
+                f"The stop could not save the steps after step {self.log.saved}, since no whole, confirmed state of "
+                "them is left. A resume computes them again."
+            )
+            self.out.emit(events.Warned(self.out.wall, message))
+
     def hear(self, report: m.Report) -> None:
         """Takes any worker's report, after the membership has."""
         worker, progress = report.peer.id, report.emergency

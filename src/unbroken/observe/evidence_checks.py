@@ -23,6 +23,16 @@ def _rejected_updates(events: Sequence[Event]) -> Iterator[tuple[int, int]]:
             yield coordinator_of(generation), event.rejected
 
 
+def _reported_updates(events: Sequence[Event]) -> Iterator[tuple[int, int]]:
+    """The (coordinator, step) of each update whose hashes were agreed before another coordinator made a layout."""
+    generation = 0
+    for event in events:
+        if isinstance(event, LaidOut):
+            generation = event.generation
+        elif isinstance(event, Stepped):
+            yield coordinator_of(generation), event.step
+
+
 def _outvoted_for_good(events: Sequence[Event]) -> Iterator[tuple[str, int]]:
     """The (worker, generation) of each state that the replicas' hashes rejected, unless a restore followed.
 
@@ -58,10 +68,11 @@ class EvidenceCheck:
         self._layouts = {e.generation: {worker.id: worker.layers for worker in e.workers} for e in layouts}
         self._corrupt = {e.worker for e in events if isinstance(e, Evicted) and e.for_corruption}
         self._rejected = set(_rejected_updates(events))
+        self._reported = set(_reported_updates(events))
         self._outvoted = set(_outvoted_for_good(events))
 
     def check(self, evidence: Iterable[Evidence]) -> Iterator[Finding]:
-        rejected = []
+        rejected, unconfirmed = [], []
         for record, following in pairwise(chain(evidence, [None])):
             if record is None or record.step not in self._steps:
                 continue  # The update was applied, but no coordinator has reported it yet.
@@ -70,10 +81,15 @@ class EvidenceCheck:
             continues = following and (following.worker, following.generation) == (record.worker, record.generation)
             # A corrupt worker's last update may be the one for which it was evicted.
             if continues or record.worker not in self._corrupt:
-                yield from self._take_hashes(record)
+                if continues or self._was_reported(record):
+                    yield from self._take_hashes(record)
+                else:
+                    unconfirmed.append(record)
             elif (record.worker, record.generation) in self._outvoted and record.step >= self._first:
                 rejected.append(record)
             yield from self._take_update(record)
+        for record in [record for record in unconfirmed if not self._was_replaced(record)]:
+            yield from self._take_hashes(record)
         yield from self._merge_formats()
         yield from self._check_unused(rejected)
         yield from self._check_chain()
@@ -95,6 +111,17 @@ class EvidenceCheck:
             start = stretches.pop().start if stretches and stretches[-1].stop == step else step
             stretches.append(range(start, step + 1))
         return stretches
+
+    def _was_reported(self, record: Evidence) -> bool:
+        """False if its coordinator was lost first. `reference` has no layouts, and needs no confirmation."""
+        return (
+            record.generation not in self._layouts or (coordinator_of(record.generation), record.step) in self._reported
+        )
+
+    def _was_replaced(self, unconfirmed: Evidence) -> bool:
+        """Whether the run has another result for an update that never counted. `_check_chain` finds any use of it."""
+        agreed = self.after[unconfirmed.step] | self._in_graphs[unconfirmed.step]
+        return any(agreed.get(name, digests) != digests for name, digests in unconfirmed.after.items())
 
     def _take_hashes(self, record: Evidence) -> Iterator[Finding]:
         for name, digests in record.after.items():

@@ -1,0 +1,31 @@
+"""`verify` passes over a wrong update only if it never counted."""
+
+from unittest.mock import Mock
+
+import pytest
+
+from unbroken.checkpoint.records.logs import Evidence
+from unbroken.comm.messages import first_generation
+from unbroken.events import LaidOut, Stepped
+from unbroken.numerics.digests import Digests, model_hash
+from unbroken.observe.evidence_checks import EvidenceCheck
+
+RIGHT, WRONG = ({"0": Digests(value, value)} for value in ("right", "wrong"))
+FIRST, SECOND = (first_generation(term, 0) + 1 for term in (1, 2))
+
+
+def layout(generation: int) -> LaidOut:
+    return LaidOut(0.0, generation, Mock(), (Mock(id="a", layers=(0,)), Mock(id="b", layers=(0,))), "1f1b")
+
+
+@pytest.mark.parametrize("update_was", ["dropped", "reported", "built on"])
+def test_a_wrong_update_whose_coordinator_died(update_was: str) -> None:
+    run = Mock(layer_states=("0",), job=Mock(order=Mock(micro_batch=1, micro_batches_of=lambda _: 1)))
+    steps = {step: Stepped(0.0, step, 0.0, 0.0, 1, model_hash(RIGHT), 0.0) for step in (1, 2)}
+    events = [layout(FIRST), *[steps[1]] * (update_was == "reported"), layout(SECOND), *steps.values()]
+    evidence = [
+        Evidence("a", 1, FIRST, RIGHT, WRONG, {}, {}),
+        Evidence("a", 2, SECOND, WRONG if update_was == "built on" else RIGHT, RIGHT, {}, {}),
+        Evidence("b", 1, SECOND, RIGHT, RIGHT, {}, {}),
+    ]
+    assert any(EvidenceCheck(run, events, steps).check(evidence)) == (update_was != "dropped")
