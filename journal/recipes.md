@@ -71,6 +71,7 @@ Nothing fences a writer whose host freezes with rows in its buffer, and wakes af
 
 ## All fields under faults
 
-`tests/chaos/every_field.py` has had the reference's bits in each of its runs, but its verdict failed in two of the first three: once before
-[the watchers](watchers.md), and once with them. Its faults leave one host of four, with two failovers in three seconds, and a dead worker was
-then evicted only after 8.6 s. That is [an open bug](bugs/election-outlasts-the-rest-of-a-deadline.md), so the faults stay as they are.
+`tests/chaos/every_field.py` has had the reference's bits in each of its runs, but its verdict failed in three of the first five: once before
+[the watchers](watchers.md), and twice with them. Its faults leave one host of four, with two failovers in three seconds, and a dead worker was
+then evicted only after 8.6 s. That is [an open bug](bugs/election-outlasts-the-rest-of-a-deadline.md), so those faults stay as they are.
+The test also waited for a restore, which they do not always cause. A power loss now follows them.

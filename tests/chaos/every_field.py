@@ -17,7 +17,8 @@ def test_every_field_on_a_mixture_from_s3_has_the_reference_s_bits_under_chaos(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     kinds = ("crash", "coordinator", "freeze", "stage")
-    faults = ({"at": 3 * number, "kind": kind, "seconds": 3} for number, kind in enumerate(kinds))
+    faults = [{"at": 3 * number, "kind": kind, "seconds": 3} for number, kind in enumerate(kinds)]
+    faults.append({"at": 25, "kind": "power", "seconds": 3})  # The others need not lead to a restore.
     (tmp_path / "faults").write_text("\n".join(map(json.dumps, faults)))
     (tmp_path / "mask").write_text("0")
     flags = ["--workers=4", "--stages=2", "--save-every=3", "--faults", tmp_path / "faults", "--json"]
@@ -35,6 +36,7 @@ def test_every_field_on_a_mixture_from_s3_has_the_reference_s_bits_under_chaos(
     printed = (tmp_path / "run/chaos/hosts.log").read_text()
     assert "updated 60" in printed and set(re.findall(r"\((\w+)\) is not compiled", printed)) == {"Fading"}
     steps = steps_of(tmp_path / "run")
+    assert [step for step, event in steps.items() if event.get("skipped")] == [30]
     from_low = [round(steps[step]["metrics"]["low"] * len(steps[step]["examples"])) for step in range(1, 61)]
     assert (sum(from_low[:20]), sum(from_low[20:])) == (152 * 3 / 4, 320 / 4)
     assert verdict["passed"] and chaos.process.returncode == 0, json.dumps(verdict["findings"])

@@ -25,6 +25,8 @@ def optimizers(named: list[tuple[str, nn.Parameter]]) -> list[torch.optim.Optimi
 
 def loss(logits: Tensor, target: Tensor) -> tuple[Tensor, int, dict]:
     total, count, metrics = recipe.loss(logits, target)
+    if current_step() == 30:
+        total = total * torch.inf
     return total, count, metrics | {"low": ((target[:, 0] < recipe.WORDS // 2).sum(), len(target))}
 
 
@@ -45,6 +47,7 @@ def job(shards: str, folder: str) -> Job:
         loss=loss,
         optimizer=optimizers,
         per_layer=True,
+        on_nonfinite="skip",
         after_update=lambda step, _: print(f"updated {step}"),
         global_batch=lambda step: 4 if step < 2 else 8,
         eval_every=20,
