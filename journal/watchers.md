@@ -55,3 +55,17 @@ A cut between two workers, or a worker that takes no command, is visible only to
 
 If half of the hosts or more are lost at once, or all three watchers with the coordinator, no roll call has a quorum. Then only an elected coordinator can evict, once etcd has
 named it for three doubt timeouts with no doubt from a larger side. The survivors cannot tell the others' death from their own cut, so that event must be late or false.
+With relays, losing two watchers with the coordinator [can be late too](bugs/election-outlasts-the-rest-of-a-deadline.md).
+
+## What was run
+
+All of it shared a busy machine. Neither `make simulate`, `make storm` nor `make storm-scale` ran whole.
+
+| test | result |
+|---|---|
+| The simulation's 4,000 failovers and pauses, at b6f31d9 | No violation. |
+| About 3,000 seeds from 8000000000, at b6f31d9 | No late or false eviction. |
+| About 10,000 seeds of seven ranges, at 9c0f6ab | Four false evictions, whose seeds pass since 1b9b064, and the late one above. |
+| Five of the storm's runs, with 545 faults at a deadline of 1 s, before a165214 | All passed. Three of them had [failed before](last-long-runs.md). |
+| 320 workers on 12 cores, through two lost coordinators, a freeze and the loss of an eighth | Only struck hosts' workers were evicted, within 4.3 s. We ended it before `verify`. |
+| Three short audits of failovers, splits and newcomers | Two kept every promise. One had the eviction after 2.25 s. |

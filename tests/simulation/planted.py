@@ -17,7 +17,6 @@ from unbroken.comm.all_reduce import AllReduce
 from unbroken.comm.timings import Stopwatch
 from unbroken.coordinator import commit, recovery, repair
 from unbroken.coordinator.admission import Admission
-from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.catch_up import CatchUpTracker
 from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.commit import CommitProtocol
@@ -297,7 +296,4 @@ BUGS = {
     "an offload's outputs are sent again": Bug(Router, "send", _send_outputs_again, "memory", "kill_in_offload"),
     "a quiesce cuts an offload short": Bug(Router, "unfinished_offload", _nothing, "memory", "kill_in_offload"),
     "an offload ignores the peer's memory": Bug(Offloader, "receive", _ignore_capacity, "memory", "kill_in_offload"),
-    "new quotas ignore the memory for repairs": Bug(
-        Balancer, "_displaces_repairs", _nothing, "memory", "kill_in_offload"
-    ),
 }

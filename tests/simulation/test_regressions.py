@@ -14,6 +14,7 @@ from tests.simulation.arithmetic import Shape
 from tests.simulation.checks.promise import PromiseCheck
 from tests.simulation.planted import BUGS, Bug
 from tests.simulation.run import simulate
+from tests.simulation.scenario import costs_of
 from tests.simulation.script import JITTERS, Script, is_grant, scenario
 from tests.simulation.world import DEADLINE
 from unbroken import events
@@ -21,6 +22,7 @@ from unbroken.checkpoint.manifest import folder
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
 from unbroken.coordinator import blame, repair
+from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import CommitCheckpoint, Send
 from unbroken.coordinator.failure_counter import FailureCounter
@@ -183,6 +185,18 @@ def upload_outlasts_its_aborted_checkpoint(seed: int) -> None:
     script.finish()
 
 
+def new_quotas_would_need_the_memory_for_repairs(seed: int) -> None:
+    """Seed 13235. Under GPipe a larger quota takes more memory, and the fast worker has little to spare."""
+    shape = Shape(6, False, 12)
+    memory = int(costs_of(shape).worker_memory([(0, shape.layers, shape.micro_batches)])) + (32 << 20)
+    layout_config = LayoutConfig(1, 1, "gpipe")
+    script = Script(scenario((2,), shape, layout_config, memory=memory, steps=10, cadence=Cadence(50)), seed)
+    script.until_event(events.Stepped, step=2)
+    script.declare("slow_worker")
+    script.run.workers["h0-0-0"].speed = 0.25
+    script.finish()
+
+
 def _evict_the_awaited_at_once(real: Any, rendezvous: Rendezvous) -> set[str]:
     return set(rendezvous._membership.awaited) if rendezvous._membership.now > 0.2 else set()
 
@@ -230,6 +244,7 @@ _WITHOUT_THE_FIX = {
         SightingTable, "merge", lambda *_: [], "unreported: "
     ),
     latecomer_is_slow_to_find_a_second_successor: Bug(Rendezvous, "overdue", _evict_the_awaited_at_once, "healthy: "),
+    new_quotas_would_need_the_memory_for_repairs: Bug(Balancer, "_displaces_repairs", lambda *_: False, "memory: "),
     upload_outlasts_its_aborted_checkpoint: BUGS["uploads to an aborted checkpoint are not awaited"],
 }
 """For each script, the bug that its fix removed. `caught_by` is a pattern for how the script then fails."""

@@ -249,12 +249,11 @@ def test_a_seed_gives_one_transcript_whatever_the_order_of_sets() -> None:
 
 _TRIED_FIRST = {
     "uploads to an aborted checkpoint are not awaited": 108,
-    "new quotas ignore the memory for repairs": 13235,
     "keepers of two generations mixed": 253,
     "a quiesce cuts an offload short": 4343,
-    "an offload ignores the peer's memory": 3023,
-    "a silent fall back to an older checkpoint": 746,
-    "shards of an unfinished checkpoint cleaned up": 87,
+    "an offload ignores the peer's memory": 3503,
+    "a silent fall back to an older checkpoint": 274,
+    "shards of an unfinished checkpoint cleaned up": 14,
     "a worker that hears nothing is waited for": 5,
 }
 """The seeds that caught the rarest bugs last time. If one no longer does, the search only takes longer."""
