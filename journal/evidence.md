@@ -75,6 +75,8 @@ A claim names one result, and a side that got this one right was trusted with al
 | No claimant may be alone in the disputed step. | Both seeds passed, but 34 more scripted cases paused or failed, such as a newcomer that agrees with a side that has died. |
 | The first claim of an attempt carries all of that attempt's results. What a claimant computes alone must equal another party's. | Chosen. Both seeds pass without witnesses. It replaces the rule that put a cleared side on the disputed stage. |
 
+At first a run could then repeat one tie 30 times. A loser with no claim about the new result looked like a third party that might confirm it. Whoever has computed a result now counts as heard.
+
 ## Steps that one machine computed alone
 
 An independent audit let one machine make wrong updates for 370 steps, and then added two others. They copied its state, proved it wrong at once, barred it, and finished on its wrong steps.

@@ -12,6 +12,8 @@ from unbroken.checkpoint import ledger
 from unbroken.checkpoint.records import in_doubt
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
+from unbroken.coordinator.blame import Blame
+from unbroken.coordinator.ties import Ties
 from unbroken.plan.layout import LayoutConfig
 
 _SHAPE = Shape(4, False, 6)
@@ -93,3 +95,16 @@ def test_so_does_a_failed_spot_check_that_may_be_about_that_machine(culprit: str
 @pytest.mark.parametrize("seed", [698, 8000000546, 8000002342])
 def test_a_worker_resumes_no_attempt_from_a_layout_with_other_witnesses(seed: int) -> None:
     assert not (result := simulate(seed)).check, str(result)
+
+
+def test_a_worker_that_has_had_its_say_is_not_asked_to_confirm_a_result_again_and_again() -> None:
+    """`bad` lost on layer 1, and differed on layer 0 too. Only `third` can confirm the layer 0 of `sound`."""
+    bad, sound, third = workers = "h1-a-0-0", "h2-a-0-0", "h3-a-0-0"
+    results = ((bad, "0", "x"), (bad, "1", "x"), (sound, "0", "y"), (sound, "1", "y"), (third, "2", "z"))
+    blame = Blame(DEADLINE, lambda: 0.0)
+    for generation in (1, 2):
+        blame.note(m.Fault(bad, "wrong", 4, generation, claim=m.DisputedResult(3, "update", "1", "x"), results=results))
+    blame.confirm(m.DisputedResult(3, "update", "1", "y"))
+    blame.note(m.Fault(sound, "wrong", 4, 3, claim=m.DisputedResult(3, "update", "0", "y")))
+    ties, names = Ties(blame, workers), [["0", "1"], ["2"]].__getitem__
+    assert ties.risk([[third], [sound]], names, 3).rank < ties.risk([[sound, bad], [third]], names, 3).rank

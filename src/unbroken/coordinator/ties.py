@@ -71,6 +71,8 @@ class _Dispute:
         self.right = next((claim.value for fault, claim in claims.items() if fault.status == m.CLEARED), None)
         self.sides = {m.slot_of(fault.worker): claim for fault, claim in claims.items() if fault.status == m.OPEN}
         self.claimants = {fault.worker for fault in claims if fault.worker}
+        self.heard = self.claimants | {worker for worker, _ in earlier.get(self.about.name, ())}
+        """The workers that have had their say. One that differed about several results has a claim for only one."""
         self.losers = {m.slot_of(fault.worker) for fault in claims if fault.status != m.CLEARED}
 
     def winners(self, since: int) -> set[str]:
@@ -285,7 +287,7 @@ class Ties:
         for party, slots in self._early(step).items():
             unchecked |= lone(party, slots)
         disputes, promising = self._at(step, "sum") + self._at(step, "update"), set[str]()
-        doubted = self._blame.doubted({worker for dispute in disputes for worker in dispute.claimants})
+        doubted = self._blame.doubted({worker for dispute in disputes for worker in dispute.heard})
         for dispute in disputes:
             on_trial |= (alone := lone(dispute.party, dispute.sides))
             holders = [w for stage, group in enumerate(groups) if dispute.about.name in names(stage) for w in group]
@@ -295,13 +297,13 @@ class Ties:
             if dispute.right is not None:
                 unchecked |= untested
                 continue
-            if not (parties := dispute.parties(holders)) <= dispute.parties(dispute.claimants):
+            if not (parties := dispute.parties(holders)) <= dispute.parties(dispute.heard):
                 promising |= alone
                 continue
             if len(parties) == 1:
                 on_trial.update(holders)
                 unchecked.update(holders if dispute.only_repeat(holders) else ())
-            if not doubted.isdisjoint(dispute.claimants):
+            if not doubted.isdisjoint(dispute.heard):
                 deadlocked.update(holders)
                 repeating.update(worker for worker in holders if m.slot_of(worker) in dispute.sides)
         # Even a doubted side may be alone for this one step, if that can show whether it was right.
