@@ -16,7 +16,6 @@ from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger import changes as c
 from unbroken.checkpoint.records import in_doubt
-from unbroken.comm import messages as m
 from unbroken.comm.messages import Finding
 from unbroken.comm.settings import DOUBT_STEPS, Cadence
 from unbroken.numerics.step_result import NonFinite, StepStats
@@ -109,16 +108,24 @@ def test_a_number_that_only_one_machine_finds_not_finite_is_never_skipped(
 
 
 @pytest.mark.usefixtures("skipping")
-@pytest.mark.parametrize("stages", [1, 2, 3])
+@pytest.mark.parametrize("stage", [0, -1])
+@pytest.mark.parametrize(
+    ("hosts", "stages"), [((1, 1, 1), 1), ((1, 1, 1), 2), ((1, 1, 1), 3), ((2, 1), 2), ((4, 1), 2), ((4, 2), 3)]
+)
 def test_a_step_is_skipped_once_a_second_machine_has_got_such_a_number(
-    stages: int, monkeypatch: pytest.MonkeyPatch
+    hosts: tuple[int, ...], stages: int, stage: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    def runs_the_first_layer(host: str, step: int) -> bool:
-        return step == 8 and any(worker.host == host for worker in script.dp_groups()[0])
+    def stats(step: Any, fits: bool = True) -> StepStats:
+        sound = real(step, fits)
+        if step.number == 8 and getattr(step, "_worker", None) in script.dp_groups()[stage]:
+            return replace(sound, finite=False, non_finite=NonFinite(0, "a layer"))
+        return sound
 
-    get_nan(script := training(0, stages), runs_the_first_layer, monkeypatch)
-    script.until(lambda: (decision := script.commands(m.Work)[-1].decision) and decision.result.step == 8)
-    assert script.commands(m.Work)[-1].decision.result.skipped
+    script, real = training(0, stages, hosts=(0, *hosts)), Step.stats
+    monkeypatch.setattr(Step, "stats", stats)
+    log = script.leader.machine.log
+    script.until(lambda: any(decision.result.step == 8 for decision in log.decisions.values()))
+    assert all(decision.result.skipped for decision in log.decisions.values())
 
 
 def test_a_job_that_fails_each_first_attempt_at_a_step_gets_only_one_machine_barred(

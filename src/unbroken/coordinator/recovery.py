@@ -34,7 +34,7 @@ from unbroken.coordinator.witnesses import add_witnesses, has_stage_on_one_machi
 from unbroken.errors import JobFailed
 from unbroken.numerics.digests import Digests
 from unbroken.plan.costs import Costs
-from unbroken.plan.layout import Layout
+from unbroken.plan.layout import Layout, balance_quotas, can_run_both_ways
 
 _PAUSE_SECONDS = 1.0
 """The wait before the third and later attempts at a step that raises, so that a short outage of all hosts can end."""
@@ -112,6 +112,22 @@ def _swapped(layout: Layout, one: str, other: str) -> Layout:
     places = {one: other, other: one}
     dp_groups = tuple(tuple(places.get(w, w) for w in group) for group in layout.dp_groups)
     return replace(layout, dp_groups=dp_groups, witnesses=())
+
+
+def _without_machine(layout: Layout, stage: int, machine: str) -> Layout | None:
+    """Takes the machine's workers out of one stage. None if the other machines have too few workers to run it."""
+    group, needed = layout.dp_groups[stage], 2 if layout.bidirectional else 1
+    own = [worker for worker in group if m.machine_of(worker) == machine]
+    others = [worker for worker in layout.workers if m.machine_of(worker) != machine and worker not in group]
+    for pair in islice(zip(own, others, strict=False), max(needed - (len(group) - len(own)), 0)):
+        layout = _swapped(layout, *pair)
+    groups, quotas = list(layout.dp_groups), list(layout.quotas)
+    groups[stage] = tuple(worker for worker in groups[stage] if m.machine_of(worker) != machine)
+    size, micro_batches = len(groups[stage]), sum(quotas[stage])
+    if not size or (layout.bidirectional and not can_run_both_ways(micro_batches, size)):
+        return None
+    quotas[stage] = balance_quotas(micro_batches, [1.0] * size, layout.bidirectional)
+    return replace(layout, dp_groups=tuple(groups), quotas=tuple(quotas), witnesses=())
 
 
 def _holders(reports: Mapping[str, m.Report], workers: Iterable[str]) -> dict[str, set[str]]:
@@ -398,17 +414,17 @@ class Recovery:
         self.blame.lacks_witness(sorted((lone | alone).difference(layout.workers)), state.step)
         return self._witnessed(layout), repair
 
-    def _with_a_second_opinion(self, layout: Layout, reports: Mapping[str, m.Report]) -> Layout:
-        """A worker that got a NaN and cannot be left out changes places, so that another machine runs its layers."""
-        faults = (f for f in self.blame.faults if (f.kind, f.status) == ("nan", m.OPEN) and f.worker in layout.workers)
-        for worker in (fault.worker for fault in faults):
-            stage = layout.stage_of(worker)
-            if reports[worker].state_hashes.digests.keys().isdisjoint(map(str, layout.layers_of(stage))):
-                continue  # The planner has moved it already.
-            others = (w for w in layout.workers if m.machine_of(w) != m.machine_of(worker))
-            swaps = (_swapped(layout, worker, other) for other in others if other not in layout.dp_groups[stage])
-            return next(filter(self._balancer.fits, swaps), layout)
-        return layout
+    def _with_a_second_opinion(self, planned: Layout, reports: Mapping[str, m.Report]) -> Layout:
+        """If a machine that got a NaN cannot be left out, that stage of the last layout goes to other machines."""
+        last, present = self._balancer.layout, reports.keys() - self._membership.leaving
+        origin = next((f.worker for f in self.blame.faults if (f.kind, f.status) == ("nan", m.OPEN)), "")
+        machine = m.machine_of(origin)
+        if machine not in map(m.machine_of, planned.workers):
+            return planned
+        if last is None or origin not in last.workers or not present.issuperset(last.workers):
+            return planned
+        layout = _without_machine(last, last.stage_of(origin), machine)
+        return layout if layout and self._balancer.fits(layout) else planned
 
     def _witnessed(self, layout: Layout) -> Layout:
         live = self._membership.live
