@@ -39,7 +39,7 @@ Two of 11de66a's three large runs did not end within the benchmark's limit of 20
 - The work has moved, and has not gone. With one core for each worker, llama-12 pays no less than before, within the noise of that difference of two sums. It now also makes copies for its peers, which 11de66a did not.
 - A step that is shorter than the copy of a share still waits for the rest of that copy.
 - `export` misses its target of 1.5 times a copy, with 1.5 to 2.2. Importing PyTorch takes 1.4 to 2 s of it. Left to try: copying the bytes without PyTorch when no type or name changes.
-- `export` no longer notices damage to a shard that has only the optimizer's state. `verify` does.
+- `export` no longer notices damage to a shard of 4 MiB or more that has only the optimizer's state. `verify` does.
 
 ## Keeping every Nth step
 

@@ -37,6 +37,7 @@ T = TypeVar("T")
 FILE_BYTES = 64 << 20  # Limit per file, unless one tensor is larger.
 _THREADS, _BYTES_IN_FLIGHT = 4, 256 << 20
 """For reading shards, and again for writing files. A larger tensor goes by itself."""
+_SMALL_SHARD = 4 << 20
 _TRIES = 5
 SINGLE, INDEX = "model.safetensors", "model.safetensors.index.json"
 EXTRA_STATE, ADAPTERS = "extra_state.safetensors", "adapter_model.safetensors"
@@ -189,7 +190,9 @@ def _write(store: Store, run: RunRecord, manifest: Manifest, out: Path, form: Fo
 
 
 def _is_needed(shard: Shard, flattened: tuple[str, ...]) -> bool:
-    """False if the shard has only the optimizer's state."""
+    """False if a large shard has only the optimizer's state. A small one costs nothing to check for damage."""
+    if shard.size < _SMALL_SHARD:
+        return True
     names = (name for tensors in shard.tensors.values() for name in tensors)
     return any(not name.startswith(EXTRA) or name.startswith(flattened) for name in names)
 
