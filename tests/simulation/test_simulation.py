@@ -250,7 +250,8 @@ def test_a_seed_gives_one_transcript_whatever_the_order_of_sets() -> None:
 _TRIED_FIRST = {
     "uploads to an aborted checkpoint are not awaited": 108,
     "keepers of two generations mixed": 253,
-    "a quiesce cuts an offload short": 4343,
+    "a quiesce cuts an offload short": 4193,
+    "no self-check between vote and update": 255,
     "an offload ignores the peer's memory": 3503,
     "a silent fall back to an older checkpoint": 274,
     "shards of an unfinished checkpoint cleaned up": 14,
