@@ -1424,3 +1424,32 @@ It ends at 922e303. Of the deleted tests of the optimizer's trials and of marks 
 Each of the 20 wrong answers and losses that the design could close has a passing test with the job or the script of its expected failure, or with a stricter one. So has `fresh-copy-of-a-live-run`.
 Three needed another script. `gap-after-deleted-marks` now accepts the doubt with a flag, since no mark is left to delete. `earlier-checkpoint-lacks-state` uses a store that 11de66a wrote, and `trials-delete-a-hook-s-files` a hook that is refused.
 `optimizer-counts-out-of-reach` is closed for a file, but a count in the environment is now left to the spot checks. For `larger-newcomer-takes-the-run`, see the first table.
+
+## Watchers, emergency checkpoints and witnesses, from 8afb2cf
+
+By a reader who wrote none of it. It covers the changed assertions, checks, seeds and expected failures of fault tests, but not the simulation's models of hosts and workers.
+
+### Weaker than before
+
+| test | finding | state |
+|---|---|---|
+| The three "most" cases of `test_dead_hosts_are_reported_without_etcd_…` | They passed, and were not wrong. A coordinator that lacks etcd and most hosts now reports nobody, so that it never reports a healthy worker. `unreported` excuses that for as long as it lasts, where it allowed half a deadline. | **Weaker.** They are expected failures of [a known issue](bugs/evictions-need-etcd-in-a-failover.md). |
+| `test_a_successor_evicts_on_time_while_a_large_run_still_gathers` | A worker that the watchers see, but that never arrives, has 1.9 deadlines to be evicted, where it had one. The other two limits stand. | **Weaker** by design. |
+| `capacity` | An emergency checkpoint is exempt until the next clean-up. Nothing bounds their number until then. | **Weaker** by design. |
+| Scripts with the fixture `no_room_for_witnesses` | They keep their assertions, but no longer cover the default. Without the fixture, 78 of 116 cases end as before, and most others wait in vain for their scenario. But in ten cases of `test_the_history_catches_a_faulty_side_…` and `test_the_run_pauses_rather_than_…`, the run fails with "again and again", where the tests demand a pause. No check reported a wrong bit. | **Weaker.** With witnesses, such a run ends and does not wait for a sound host. |
+| The nine seeds of `test_a_seed_with_many_quick_faults_…` | They had that fixture too. Five lost their mark, which proves little, since they now draw other faults. 804 fresh seeds of their families and of wrong hosts (from 700000 in each) passed. | They now run with and without witnesses. |
+| The golden case "records" | A stored run that resumed is now refused until `per_layer=True`. It keeps its recorded hashes, but resumes once, and without `verify`. | **Weaker** in those two points. |
+
+### As strict, or rightly removed
+
+| change | judgement |
+|---|---|
+| A host's verdict in `Checks.evicted`, copies of it, and `_CROSSING` | As strict for readers of events. A verdict is judged as a coordinator's is. Two reports count as one only under one key and within 10 ms. |
+| Expected failures that moved to `test_watchers.py`, `test_stops.py` and `test_witnesses.py` | Their scripts and limits are unchanged, and the last also demands the eviction. |
+| Tests and planted bugs of rosters, hurried elections, probes of ports, and a death under two keys | Rightly removed with their code, or ported to tables with the same limits. |
+| Three tests of a stop in `test_stops.py` | Their triggers were removed by design. The paused run is now judged by its `saved` events. The hand-over needs a stop timeout of 12 s to reach its case, and keeps its limits. |
+| Seed 108 for 1204 in `_TRIED_FIRST` | As strict. The hint only orders a search of the same seeds. |
+| `TieSchedule.explains` | As strict. It allows a doubt only if that names a host that really computes wrongly. |
+| The fault "update" of `test_faulty_machine.py` without witnesses, and the planted float sum without its checksum | As strict. New tests hold the default to finding each sooner. |
+| The trap in a logger, `unpinned_files` for traps, the paced loader, the survey's process in tests of memory, and the warning that `test_a_host_whose_data_goes_stale_…` no longer awaits | As strict. Each follows the product, with the same faults and limits. |
+| The audit's `second_starts`, and the trigger of `test_a_run_whose_etcd_cannot_start_says_so` | Another reader found both as strict. |

@@ -303,7 +303,7 @@ def still_failing(bug: str, *seeds: int) -> list[object]:
         *(6000000340, 8000004552, 8000008065, 22000000177, 48000000535),
     ],
 )
-@pytest.mark.usefixtures("no_room_for_witnesses")
+@pytest.mark.usefixtures("with_and_without_witnesses")
 def test_a_seed_with_many_quick_faults_has_only_the_evictions_that_are_owed(seed: int) -> None:
     assert not (result := simulate(seed)).check, str(result)
 
