@@ -1453,3 +1453,6 @@ By a reader who wrote none of it. It covers the changed assertions, checks, seed
 | The fault "update" of `test_faulty_machine.py` without witnesses, and the planted float sum without its checksum | As strict. New tests hold the default to finding each sooner. |
 | The trap in a logger, `unpinned_files` for traps, the paced loader, the survey's process in tests of memory, and the warning that `test_a_host_whose_data_goes_stale_…` no longer awaits | As strict. Each follows the product, with the same faults and limits. |
 | The audit's `second_starts`, and the trigger of `test_a_run_whose_etcd_cannot_start_says_so` | Another reader found both as strict. |
+| The audit's P8 counts the reads of a worker's loader (seed 5302) | As strict. The old check knew no loaders. A checker's reads still do not count, and the weight `0.uses` still shows what went into the updates. |
+| The planted bug "new quotas ignore the memory for repairs" has a script, and five hints in `_TRIED_FIRST` are new | As strict for the check `memory`, which must now catch it with every jitter. Nothing shows any longer that the random runs reach that case. |
+| `test_a_step_is_skipped_once_a_second_machine_has_got_such_a_number` | Stricter. It has more layouts, and either end of the pipeline. |
