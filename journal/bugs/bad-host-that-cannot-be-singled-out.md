@@ -16,7 +16,10 @@ If eight attempts do not help, or no worker can be spared, four more end the run
 **What remains.** Two hosts that each repeat their own result look the same whichever is faulty, so to go on with either gives wrong bits in one of the two cases.
 Likewise, results that keep differing whichever host is left out are just what a job gives that is not deterministic, and that must end the run.
 
-**Left to try.** The argument holds for a run of two hosts, but not for two wrong hosts among four or more. Two sound hosts agree, which a job that is not deterministic does not, so the run could try each pair before it fails.
+Witnesses have widened this. If a faulty host's sound replica dies in their tie, the run used to pause until another host joined. Now the third host, as a witness, ties with the faulty one, and the run ends.
+So can a run of three machines in three stages. [Ten cases](../changed-tests.md) pass only without witnesses.
+
+**Left to try.** Pause where two hosts keep tying, since a third may join. The argument holds for a run of two hosts, but not for two wrong hosts among four or more. Two sound hosts agree, which a job that is not deterministic does not, so the run could try each pair before it fails.
 
 **Test.** `tests/simulation/test_bad_hosts.py::test_a_host_that_garbles_tensors_between_stages_is_left_out`, `tests/simulation/test_bad_hosts.py::test_a_garbling_host_that_is_needed_ends_the_run_and_is_named`.
 `tests/simulation/test_known_issues.py::test_the_sound_one_of_two_hosts_goes_on_although_the_other_makes_wrong_updates` is expected to fail.
