@@ -272,6 +272,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | bug | status |
 |---|---|
 | [A bad host still ends the run if nothing shows which host it is](bad-host-that-cannot-be-singled-out.md) | **open** |
+| [A fault while a skipped step is confirmed can end the run](fault-while-a-skip-is-confirmed.md) | **open** |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
 | [A MemoryError, or an exception with a huge or non-UTF-8 message, was blamed on Unbroken or paused the run](odd-exceptions-are-misreported.md) | fixed |
 | [A NaN from one faulty host ends the run](nan-of-one-host-ends-the-run.md) | fixed |
