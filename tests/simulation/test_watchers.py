@@ -289,3 +289,16 @@ def test_hosts_behind_relays_are_watched_through_a_long_vacancy(seed: int) -> No
     script.until(lambda: script.evicted() == struck, within=DEADLINE)
     script.wait(2 * DEADLINE)
     assert len(script.events(events.Evicted)) == 2
+
+
+def test_a_second_eviction_is_shown_although_every_whole_table_is_lost(seed: int) -> None:
+    script = with_relays(seed, hosts=12, steps=200)
+    script.declare("freeze_worker", "kill_host")
+    (worker := relay_and_leaf(script)[0].workers[0]).freeze()
+    script.until(script.evicted)
+    worker.thaw()
+    script.until(lambda: worker.name in {placed.id for placed in script.events(events.LaidOut)[-1].workers})
+    for host in [host for host in script.run.hosts if host.connections.is_direct]:
+        host.kill()
+    script.wait(2 * DEADLINE)
+    assert evictions_in_the_history(script).count(worker.name) == 2

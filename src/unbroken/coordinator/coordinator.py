@@ -63,6 +63,7 @@ _MAX_BUSY = 0.3
 _PAUSED_POLL_INTERVAL = 4
 """How often a paused coordinator asks the store whether a rival has finished the run and exited."""
 
+_INCARNATIONS_PER_TERM = 10**6
 _TRIERS = 3
 """Workers that are asked at a time whether they can write."""
 _TIMEOUT_GROWTH = 1.5
@@ -80,6 +81,7 @@ class Coordinator:
         self.config = config
         self.out = out = EffectQueue(config.deadline, lambda: self.membership.now)
         self.membership: Membership = Membership(config.deadline, self._emit_eviction)
+        self.membership.sightings.first_incarnation = m.term_of(config.generation) * _INCARNATIONS_PER_TERM
         self.mandate = Mandate(config.deadline, config.vacancy, self.membership)
         self.membership.evictions.may_report = self.mandate.may_report
         self.watchers = Watchers(config.agent or config.process.host, config.deadline, self.membership, self.mandate)
@@ -315,14 +317,15 @@ class Coordinator:
         if heartbeat.sightings and not self.ended:
             # A host that has not heard this coordinator yet made its copy at some time after the election.
             stamp = heartbeat.stamp
-            self._merge(heartbeat.sightings, stamp.time if stamp and stamp.generation == self.config.generation else 0)
+            is_new_here = not stamp or stamp.generation != self.config.generation
+            self._merge(heartbeat.sightings, stamp.time if stamp and not is_new_here else 0)
+            self.rendezvous.heard_sightings(is_inherited=is_new_here and bool(heartbeat.watcher_address))
         if self.membership.recalled:
             self.commit.advance()
 
     def _merge(self, sightings: m.Sightings, made_at: float) -> None:
         membership = self.membership
         news = membership.merge(sightings, min(made_at, membership.elapsed))
-        self.rendezvous.heard_sightings()
         for event in news:
             self._evictions_logged.append(event)
             self.out.emit(replace(event, is_copy=True))

@@ -61,8 +61,9 @@ class Rendezvous:
 
     # The previous coordinator's workers.
 
-    def heard_sightings(self) -> None:
-        self._has_sightings = True
+    def heard_sightings(self, is_inherited: bool) -> None:
+        """`is_inherited` says that they are the whole table of an earlier coordinator."""
+        self._has_sightings |= is_inherited
         if self._finished:
             self.found_finished()
 

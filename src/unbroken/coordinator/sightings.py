@@ -39,6 +39,8 @@ class SightingTable:
         """The evictions that the history may lack. They are passed on until a coordinator has written them."""
         self.merged_at: dict[str, float] = {}
         """For the present workers that a copy has brought: when it did."""
+        self.first_incarnation = 0
+        """For a worker that this table lacks. If all tables were lost, it must exceed those that the worker has had."""
         self.edition = 0
         """Rises whenever a worker comes or goes."""
         self._deadline = deadline
@@ -57,7 +59,7 @@ class SightingTable:
     def admit(self, worker: str, time: float) -> None:
         """Begins the worker's next incarnation. Only a coordinator does that."""
         last = self.gone.get(worker)
-        self._put(worker, Sighting(last.incarnation + 1 if last else 0, False, time))
+        self._put(worker, Sighting(last.incarnation + 1 if last else self.first_incarnation, False, time))
 
     def remove(self, worker: str, now: float) -> None:
         if entry := self.present.get(worker):

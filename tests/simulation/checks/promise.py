@@ -85,6 +85,11 @@ class PromiseCheck:
         if not any(_separates(cut, worker, other) for cut in cuts for other in others):
             raise Violation("healthy", f"no fault touched {worker.name}, which was evicted: {event.reason}")
 
+    def passed_on(self, event: Evicted) -> None:
+        """A coordinator has published another's eviction, which its own hosts may only now see."""
+        self._owed.pop(event.worker, None)
+        self._settled.add(event.worker)
+
     def heard(self, name: str) -> None:
         """A worker that wakes, is heard and stops again has a new fault, even if all that falls between two looks."""
         worker, owed = self._run.workers[name], self._owed.get(name)
