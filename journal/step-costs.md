@@ -7,17 +7,19 @@ Unless a figure says otherwise, it is from a busy virtual machine with 32 cores 
 
 ## Spot checks within a budget
 
-The layers now take turns, in an interval of 1, 2, 4 or 8 steps that keeps the checks within 1.5% of the passes. Training may run ahead of a check by 17 steps less the interval, so a layer that is always wrong still shows within 16 steps.
+Layers with 4 MiB of weights or more now take turns, in an interval of 1, 2, 4 or 8 steps that keeps their checks within 1.5% of the passes. Training may run ahead of a check by 17 steps less the interval, so a layer that is always wrong still shows within 16 steps.
 The checks on other hosts and of updates are as frequent as before. The steps in doubt still reach 84 steps behind a sample, so the safe checkpoint is still from before a lasting fault.
 
 The price is the chance of finding a rare fault. These are the chances of missing one for those 84 steps:
 
 | interval | example | a fault in half of the micro-batches | in a tenth | in a hundredth |
 |---|---|---|---|---|
-| 1, as every job had before | 96 micro-batches or more, or a tiny model | 5e-26 | 0.014% | 43% |
-| 2 | local-12 | 2e-13 | 1.2% | 66% |
+| 1, as every job had before | a small layer, as in local-12; or 96 micro-batches or more | 5e-26 | 0.014% | 43% |
+| 2 | 48 micro-batches | 2e-13 | 1.2% | 66% |
 | 4 | | 5e-7 | 11% | 81% |
 | 8 | 16 micro-batches or fewer | 0.07% | 33% | 90% |
+
+At first the budget held for all layers. That made local-12 miss a fault in a tenth of the micro-batches once in 80 runs instead of once in 7,000, and gained nothing that we could measure.
 
 A second thread copies a large layer's weights from the moment at which its sample is chosen, since they do not change until the update. The sample still leaves only after the worker has checked its state.
 On llama-12, the wait before the vote fell from 94 ms in the first stage to 1 ms, and the checkers' processor time from 1.9 s a step to 0.24.

@@ -12,6 +12,7 @@ from unbroken.worker.sampling import evaluation_sampler, local_interval, step_sa
 
 LAYERS = range(3)
 LAYER = LayerProfile("Linear", Cost(144, 48, 96), 24, 24, 0.001, 0.002)
+LARGE = Cost(12 << 20, 4 << 20, 8 << 20)
 PROFILE = JobProfile((LAYER,) * 3, (), DataOrder(999, 15, 4, 0, True), 10_000, None, {}, 0, HeldOut(10, 4, 5))
 """The last of its four micro-batches is short."""
 
@@ -33,18 +34,26 @@ def test_another_host_gets_every_micro_batch_in_turn_and_a_short_one_in_every_se
 
 
 @pytest.mark.parametrize(
-    ("seconds", "micro_batches", "interval"), [(0.001, 2, 1), (1, 256, 1), (1, 48, 2), (1, 24, 4), (1, 2, 8)]
+    ("seconds", "micro_batches", "interval"), [(0.001, 2, 2), (1, 256, 1), (1, 48, 2), (1, 24, 4), (1, 2, 8)]
 )
-def test_each_layer_is_checked_once_in_an_interval_that_fits_the_budget(
+def test_each_large_layer_is_checked_once_in_an_interval_that_fits_the_budget(
     seconds: float, micro_batches: int, interval: int
 ) -> None:
-    order, layers = DataOrder(999, micro_batches, 1, 0, True), (replace(LAYER, backward=seconds),) * 3
+    order, layers = DataOrder(999, micro_batches, 1, 0, True), (replace(LAYER, cost=LARGE, backward=seconds),) * 3
     profile = replace(PROFILE, layers=layers, order=order)
     assert local_interval(profile) == interval
     for start in range(1, 20):
         samplers = [step_sampler(profile, "w", step, LAYERS, interval) for step in range(start, start + interval)]
         assert sorted(layer for sampler in samplers for layer in sampler.chosen) == list(LAYERS)
     assert list(step_sampler(profile, "w", profile.steps, LAYERS, interval).chosen) == list(LAYERS)
+
+
+def test_a_small_layer_is_checked_in_every_step_however_slow_it_is() -> None:
+    small, large = replace(LAYER, backward=1), replace(LAYER, cost=LARGE, backward=1)
+    assert local_interval(replace(PROFILE, layers=(small,) * 3)) == 1
+    mixed = replace(PROFILE, layers=(large, small, large))
+    assert local_interval(mixed) == 8
+    assert all(1 in step_sampler(mixed, "w", step, LAYERS, 8).chosen for step in range(1, 20))
 
 
 def test_another_host_gets_one_evaluation_in_each_period() -> None:

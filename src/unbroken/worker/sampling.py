@@ -9,8 +9,10 @@ from unbroken.numerics.digests import keyed
 from unbroken.numerics.samples import Sampler, chosen_micro_batch
 from unbroken.preflight.profile import JobProfile
 
+_LARGE_LAYER_BYTES = 4 << 20
+"""A layer with fewer bytes of trained weights is checked in every step. Larger ones take turns."""
 _BUDGET, _FREE_SECONDS = 0.015, 0.02
-"""A step's checks on the workers' own hosts may take this share of its passes' processor time, or these seconds."""
+"""A step's checks of large layers may take this share of its passes' processor time, or these seconds."""
 _SECONDS_PER_BYTE = 2e-9
 """What a check spends on a layer's weights, in copies, hashes and building the layer."""
 _LONGEST_INTERVAL = CHECK_LAG // 2
@@ -21,14 +23,15 @@ _LAST_STEP_BYTES = 64 << 20
 
 
 def local_interval(profile: JobProfile) -> int:
-    """The steps from one check of a layer by the workers' own hosts to the next, which keeps those within the budget.
+    """The steps from one check of a large layer by its worker's host to the next, which keeps those within the budget.
 
     Each host has its own profile. The result is a power of two, so all hosts share the longest interval's steps.
     """
     passes = sum(layer.seconds for layer in profile.layers)
-    weights = sum(layer.cost.gradient for layer in profile.layers)
-    weights += sum(tie.cost.gradient * len(tie.layers) for tie in profile.ties)
-    seconds = passes + _SECONDS_PER_BYTE * weights
+    seconds = 0.0
+    for index, layer in enumerate(profile.layers):
+        if (size := _trained_bytes(profile, index)) >= _LARGE_LAYER_BYTES:
+            seconds += layer.seconds + _SECONDS_PER_BYTE * size
     budget = max(_BUDGET * passes * profile.order.micro_batches, _FREE_SECONDS)
     interval = 1
     while seconds > interval * budget and interval < _LONGEST_INTERVAL:
@@ -37,10 +40,12 @@ def local_interval(profile: JobProfile) -> int:
 
 
 def step_sampler(profile: JobProfile, worker: str, step: int, layers: Sequence[int], interval: int = 1) -> Sampler:
-    """The layers take turns within the `interval`. But the run's last step checks them all."""
-    order = profile.order
-    local = [layer for layer in layers if (step + layer) % interval == 0 or step == profile.steps]
-    chosen = {layer: chosen_micro_batch(step, layer, order.micro_batches_of(step)) for layer in local}
+    """The large layers take turns within the `interval`. But the run's last step checks them all."""
+    order, chosen = profile.order, {}
+    for layer in layers:
+        has_turn = (step + layer) % interval == 0 or step == profile.steps
+        if has_turn or _trained_bytes(profile, layer) < _LARGE_LAYER_BYTES:
+            chosen[layer] = chosen_micro_batch(step, layer, order.micro_batches_of(step))
     if step == profile.steps:
         remote = _few_layers(profile, worker, step, layers)
     else:
@@ -58,6 +63,11 @@ def evaluation_sampler(profile: JobProfile, worker: str, step: int, layers: Sequ
     remote = _few_layers(profile, worker, step, layers) if is_due else []
     turn, short = step // max(CHECK_PERIOD, held_out.every), held_out.size // held_out.micro_batch
     return Sampler(chosen, remote, partial(_rank, turn, short))
+
+
+def _trained_bytes(profile: JobProfile, layer: int) -> int:
+    tied = sum(tie.cost.gradient for tie in profile.ties if layer in tie.layers)
+    return profile.layers[layer].cost.gradient + tied
 
 
 def _rank(turn: int, short: int, micro_batch: int) -> int:
