@@ -52,9 +52,32 @@ exited 2, and all progress since the older checkpoint was lost. We chose among t
 Checkpoints that a spot check put in doubt are not kept, since the run may compute their steps with other results. While a withdrawn checkpoint is kept, there is
 room for one fewer of the run's own, so the checkpoint that a spot check tells the user to go back to may be older than usual.
 
-## Limits
+## Pinning what the user wrote
 
-Two kinds of edit go unnoticed: an edit to an example of a step that the check does not reach within its time limit, and an edit to code that only steps before the checkpoint ran.
-A `collate` that leaves bytes uninitialised would give a false refusal.
+The checks above try the job, and a trial cannot show that an edit is harmless: a weight for a rare class, or a branch for step 10,000, passes them all. Each later guess at which changes matter
+left others open. A `--set` passed if it had a slash, followed a failure, or moved only an integer in the data set, and an edit of code was not compared at all.
 
-These limits have since been narrowed: see [stale copies of the data](bugs/stale-copy-of-the-data.md), [other rates](bugs/resume-with-other-rates.md) and [uninitialised padding](bugs/uninitialised-padding-blocks-a-resume.md).
+| option | why, or why not |
+|---|---|
+| Hash all objects that the `Job` can reach | It misses a setting of PyTorch, a patch of a library and any object in C, and it must guess which values are paths or ranks. Kept only as a second condition, below. |
+| Hash the bytes of the files, and the `--set` | A comment would end a run. So would raising `steps` or moving the data, which the manual has always allowed. |
+| Store the source, and show the difference | The best message, but a token in a job file would land in a shared bucket. |
+| **Hash the syntax trees, the arguments and the files of settings, without what cannot reach a step** | An edit is refused unless a rule says why it is harmless. |
+
+There are two such rules.
+
+1. **The edit lies outside the slice.** Some fields of `Job` change no trained step, or are compared by value for every such step: `steps` and `learning_rate` are examples. They are cut from the tree, and so is each function,
+   plain assignment and argument of the job file that nothing else names.
+2. **Only paths differ, or one number while `steps` has moved.** This is for `config.steps` from a YAML file, which no slice can follow. With one difference and a new `steps`, that number is what moved it.
+   It may have moved more, so the layers, the loss, `collate` and the optimizer must hold the same settings. The data set must hold the same numbers and read the run's files, or else give the same batch for every step so far.
+
+Imports inside functions are followed without running them. A run that has ended without a checkpoint computes and compares every step again, so its next host may pin anew. That keeps the loop of fixing a new job.
+
+What is not pinned: the environment, since it is how hosts rightly differ, and the libraries that the job's code does not import itself. The trials and the hashes of the batches still cover those.
+Version 0.2 recorded no code, so its runs are pinned at their next start, and only their `--set` is compared then.
+
+## Data that is edited before its first use
+
+A block is pinned before the first step that reads it counts. If it was edited earlier, no step has read its old contents. Every step so far is then the same on the edited data, and the run equals the reference on that data.
+The pins therefore describe one data set, on which the whole run is exact. A pass that pins everything in the background would only move the moment of pinning forward, and could not reach the start either.
+It would read terabytes beside the training, so we did not build it.

@@ -160,6 +160,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A resume lost what an optimizer kept in plain attributes](optimizer-attributes-lost.md) | fixed |
 | [A resume misses an edit that changes few examples](resume-compares-one-second.md) | fixed |
 | [A resume on other data was accepted if the data was within objects](data-within-objects-not-compared.md) | fixed |
+| [A resume takes an edit that only a later step shows](edit-that-acts-later.md) | fixed |
 | [A resume thawed a layer that the optimizer had frozen](requires-grad-not-saved.md) | fixed |
 | [A resume was accepted although it changed the rates of steps that were already trained](resume-with-other-rates.md) | fixed |
 | [A run exited after a failed spot check without marking the store, so a plain resume was accepted](finding-never-reaches-the-store.md) | fixed |

@@ -191,6 +191,19 @@ def test_a_bad_example_may_be_mended_although_the_fingerprint_has_sampled_it(tmp
     assert "the data set differs" in train_on({80: 99}, 2).errors
 
 
+def test_an_edit_that_acts_later_is_taken_only_before_the_first_checkpoint(tmp_path: Path) -> None:
+    def train_with(factor: str, steps: int, status: int) -> Command:
+        (job := tmp_path / "job.py").write_text(BAD_LABEL.replace('"sum")', f'"sum") * ({factor})'))
+        return unbroken("run", job, "--dir", tmp_path / "run", "--json", *sets(steps=steps), status=status)
+
+    assert not train_with("1 // (open('/proc/self/comm').read() != 'ub-worker' + chr(10))", 3, status=1).bits()
+    assert max(train_with("1 + (unbroken.current_step() > 900)", 3, status=0).bits()) == 3
+    before = files(tmp_path / "run")
+    refusal = train_with("1 + (unbroken.current_step() > 800)", 5, status=2).errors
+    assert "the code of the job file has changed" in refusal and f"`--init-from {tmp_path / 'run'}`" in refusal
+    assert files(tmp_path / "run") == before
+
+
 def test_a_host_that_is_refused_leaves_the_run_s_record_alone(tmp_path: Path) -> None:
     (job := tmp_path / "job.py").write_text(BAD_LABEL)
     with EtcdCluster(tmp_path, size=1) as etcd:

@@ -162,6 +162,16 @@ def test_files_that_a_library_opens_in_c_are_found(store: Store, tmp_path: Path)
     assert [worker.step(step).changed for step in (1, 10, 11)] == ["", "", f"{data}/2.bin"]
 
 
+def test_the_names_in_a_folder_are_pinned_if_a_library_reads_its_files_in_c(tmp_path: Path) -> None:
+    (frames := tmp_path / "frames").mkdir()
+    (frames / "1.png").write_text("1")
+    job = with_side_effect(files.write_shards(tmp_path / "data"), lambda _: read_in_c(bytes(min(frames.iterdir()))))
+    worker = Worker(job, DataPlan(unseen={str(frames): [".png"]}))
+    assert not worker.step(1).changed
+    (frames / "0.png").write_text("0")
+    assert worker.step(2).changed == f"{frames}/*"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bystander-beside-shards-read-in-c.md")
 def test_another_program_may_write_beside_shards_that_are_read_in_c(store: Store, tmp_path: Path) -> None:
     data = files.write_shards(tmp_path / "data")
@@ -260,17 +270,18 @@ def test_data_that_cannot_be_pinned_gets_a_warning(store: Store) -> None:
     assert "reads data that is not pinned" in start(store, job)[0]
 
 
-@pytest.mark.parametrize("name", ["labels.xml", "recipe.yaml"])
-def test_a_file_that_job_reads_is_pinned_unless_it_has_settings(store: Store, tmp_path: Path, name: str) -> None:
-    def start_with(text: str) -> None:
+@pytest.mark.parametrize("second_name", ["labels.xml", "labels-v2.xml"])
+def test_a_file_that_job_reads_is_pinned_under_any_name(store: Store, tmp_path: Path, second_name: str) -> None:
+    def start_with(name: str, text: str) -> None:
         (tmp_path / name).write_text(text * 100)
         with noting_reads() as read:
             (tmp_path / name).read_text()
         DataCheck(InputCheck(store, 0, pytest.fail), LoadedJob(JOB, read, connections()), Samples(), 9, True, "").run()
 
-    start_with("cat")
-    with pytest.raises(Refused, match=r"labels\.xml, which job") if name == "labels.xml" else nullcontext():
-        start_with("dog")
+    start_with("labels.xml", "cat")
+    start_with(second_name, "cat")
+    with pytest.raises(Refused, match=f"{second_name}, which job"):
+        start_with(second_name, "dog")
 
 
 def ask_a_server() -> int:
@@ -360,11 +371,32 @@ def test_a_start_does_not_wait_for_a_second_reading_in_vain(
     odd = -2
     if case == "others are training":
         monkeypatch.setattr(recorded_inputs, "read_status", lambda _: object())
-        assert run.resume() == [] and not pins.read_loader(store)
+        assert run.resume() == [] and run.now < 30
+        monkeypatch.setattr(recorded_inputs, "read_status", lambda _: None)
+        assert run.resume() == [] and run.now > 100, "the next start makes up for it"
     else:
         run.seconds = 0.5
-        assert "code, arguments or libraries have changed" in run.resume()[0]
-    assert run.now < 30
+        assert "files, paths or libraries have changed" in run.resume()[0] and run.now < 30
+
+
+@pytest.mark.usefixtures("too_slow")
+@pytest.mark.parametrize("change", ["moved files", "other files", "other settings"])
+def test_an_edit_that_cannot_be_compared_must_only_move_the_run_s_files(
+    store: Store, tmp_path: Path, change: str
+) -> None:
+    start(store, job := files.job(str(data := files.write_shards(tmp_path / "first"))))
+    train(store, job, 3)
+    del job
+    gc.collect()
+    job = files.job(str(copy := shutil.copytree(data, tmp_path / "second")))
+    if change == "other settings":
+        job.dataset.steps = 80
+    if change == "other files":
+        (copy / "more.mask").write_bytes(bytes(777))
+        job.dataset.mask = numpy.memmap(copy / "more.mask", mode="r")
+    recorded = InputCheck(store, None, lambda _: None)
+    with nullcontext() if change == "moved files" else pytest.raises(Refused, match=f"has {change} now"):
+        DataCheck(recorded, LoadedJob(job, (), connections()), Samples(), 240, False, "").run(is_edited=True)
 
 
 def in_objects(x: Tensor, wrap: Callable[[Tensor], object]) -> Job:

@@ -141,8 +141,8 @@ def test_a_change_that_cannot_take_effect_is_refused_by_name(
 def test_a_resume_notices_a_setting_that_acts_only_later(forks: Forks, tmp_path: Path) -> None:
     run = forks.parent(tmp_path / "run", late=0.5)
     assert "`optimizer.late` for layer 0 is 0.5 in the run" in forks.reference(run, status=2, late=0.8).errors
-    assert "and the loss has other settings" in forks.reference(run, status=2, late=0.5, cap=99.0).errors
-    assert forks.reference(run, late=0.5, until=6).bits()  # Nothing uses that argument.
+    assert "--set cap is" in forks.reference(run, status=2, late=0.5, cap=99.0).errors
+    assert forks.reference(run, late=0.5, until=4).bits()  # That is the default.
 
 
 def test_a_refused_resume_names_the_fork_only_if_that_would_be_accepted(forks: Forks, tmp_path: Path) -> None:

@@ -127,9 +127,9 @@ def preflight_job(
     return msgspec.msgpack.decode(data, type=Answer[PreflightResult]).result()
 
 
-def _changed_inputs(host: Host, role: DataCheckRole) -> str:
+def _changed_inputs(host: Host, role: DataCheckRole, is_edited: bool) -> str:
     """How this host's data or learning rates differ from the run's, or "". In that case it sets `host.data_plan`."""
-    role = replace(role, live=role.live and _is_recent(read_status(host.store)))
+    role = replace(role, live=role.live and _is_recent(read_status(host.store)), is_edited=is_edited)
     findings = msgspec.json.Decoder(DataFinding).decode_lines(host.fork_client.run(role))
     host.held_warnings.extend(dict.fromkeys(finding.text for finding in findings if finding.kind == "warning"))
     match findings[-1] if findings else DataFinding("warning"):
@@ -137,7 +137,7 @@ def _changed_inputs(host: Host, role: DataCheckRole) -> str:
             raise Refused("The data cannot be pinned, since loading the job or its first batch hung or crashed.")
         case DataFinding("warning"):
             host.held_warnings.append("Few batches could be compared with the run's, since loading hung or crashed.")
-            return _changed_inputs(host, replace(role, is_brief=True))
+            return _changed_inputs(host, replace(role, is_brief=True), is_edited)
         case DataFinding("store error", text):
             raise StoreError(text)
         case DataFinding("damaged", text):

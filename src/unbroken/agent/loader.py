@@ -16,7 +16,7 @@ from functools import partial
 from typing import NoReturn
 
 from unbroken.agent.linux import die_with_parent
-from unbroken.agent.preflight_runner.runner import has_other_sources, open_profiled
+from unbroken.agent.preflight_runner.runner import open_profiled
 from unbroken.comm.settings import Settings
 from unbroken.data.helper_process import Channel, connection_to_parent
 from unbroken.data.watch import DataWatch
@@ -25,6 +25,7 @@ from unbroken.numerics.batches import load_batch
 from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.names import DATA_FILES
 from unbroken.preflight.fingerprint import PreflightResult
+from unbroken.preflight.texts.collect import has_other_sources
 from unbroken.worker.batch_codec import encode_batch
 from unbroken.worker.prefetch import BUFFER_BYTES, IMPORTED, READY, Key, Loaded, Plan
 

@@ -21,7 +21,16 @@ _CREDENTIALS = ("~/.aws/", "~/.config/", "~/.netrc", "~/.cache/huggingface/token
 """A data set that reads from a server opens these, and they are renewed while it runs."""
 _OF_A_RUN = (
     *("saves", "ledger", "history", "evidence", "pins", "fingerprints", "fork", "library", "stops", "traces", "chaos"),
-    *("tensorboard", "no-coordinator", "run.json", "status.json", "reserve.json", "open-checks.json", ".drafts"),
+    *(
+        "tensorboard",
+        "texts",
+        "no-coordinator",
+        "run.json",
+        "status.json",
+        "reserve.json",
+        "open-checks.json",
+        ".drafts",
+    ),
 )
 _CODE = (
     r".*\.(pyc|so(\.\d+)*)$|.*(/__pycache__|\.dist-info|\.egg-info)/|.*-packages/(certifi|boto3|botocore)/",

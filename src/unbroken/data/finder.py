@@ -173,7 +173,8 @@ class FileFinder:
         listed, self._listed = self._listed, set()
         self._always_listed = listed if self._always_listed is None else self._always_listed & listed
         if listed:
-            unread = {folder for folder in listed if not any(path.startswith(f"{folder}/") for path in self._opened)}
+            read = [*self._opened, *self._used.whole]
+            unread = {folder for folder in listed if not any(path.startswith(f"{folder}/") for path in read)}
             self._polled = (self._polled | unread) & self._always_listed
             self._used.listed = (self._used.listed | listed) - self._polled
 

@@ -1,7 +1,7 @@
 """Hashes the data that `job()` has read into memory or generated: all that the data sets and `collate` can reach.
 
 Only *bulk* is pinned: arrays, long texts, and containers of many items. A single number or name may be a rank, a folder
-or the job's `steps`. If one of those changes, a start loads the recorded steps again: see unpinned.py.
+or the job's `steps`. If one of those changes, a start loads the recorded steps again: see data_check.py.
 """
 
 import ctypes
@@ -75,18 +75,20 @@ class DataInMemory:
         """Both are by `id`, and keep the object alive so that no other gets its `id`."""
         self._folders: dict[str, int] = {}
         """Numbers the folders within one piece of bulk. Which files share a folder may be their label."""
-        self._values, self._settings = 0, xxhash.xxh3_64()
+        self._values, self._settings, self._numbers = 0, xxhash.xxh3_64(), xxhash.xxh3_64()
         for name in ("dataset", "eval_dataset", "collate"):
             self._look_for_bulk(name, getattr(job, name), 0)
         self._seen, self._known = {}, {}
-        self.settings = self._settings.hexdigest()
-        """The hash of all values that are no bulk."""
+        self.numbers, self.settings = self._numbers.hexdigest(), self._settings.hexdigest()
+        """The hashes of the values that are no bulk: of the numbers, and of all others."""
 
     def _look_for_bulk(self, name: str, value: object, depth: int) -> None:
-        if isinstance(value, (*_SCALARS, str, bytes, PurePath, re.Pattern, range)) and not _is_bulk(value):
+        if isinstance(value, int | float | numpy.number | range):
+            self._numbers.update(f"{value!r} ".encode())
+        elif isinstance(value, (*_SCALARS, str, bytes, PurePath, re.Pattern)) and not _is_bulk(value):
             self._settings.update(f"{name}={value!r}".encode(errors="replace"))
         elif isinstance(value, Tensor | numpy.ndarray) and not _is_bulk(value):
-            self._settings.update(self._digest(value, depth).encode())
+            self._numbers.update(self._digest(value, depth).encode())
         if id(value) in self._seen or depth > _DEEPEST:
             return
         self._seen[id(value)] = value

@@ -1,4 +1,4 @@
-"""Tells the job's own modules from installed ones, and hashes the code that a process has imported."""
+"""Tells the job's own modules from installed ones, and hashes the libraries that a process has imported."""
 
 import os
 import sys
@@ -19,10 +19,19 @@ _KNOWN_BY_VERSION = sys.stdlib_module_names | {"__main__", "__mp_main__", "unbro
 @cache
 def is_own_module(name: str | None) -> bool:
     """Whether it is the job file, or another module that is no part of an installed package."""
-    if not (file := getattr(sys.modules.get(name or ""), "__file__", None)) or file.startswith(_STANDARD_LIBRARY):
-        return False
-    root = os.path.join(file, *[".."] * (1 + str(name).count(".") + file.endswith("__init__.py")))
-    return name == "unbroken_job" or not any(Path(os.path.abspath(root)).glob("*.dist-info"))
+    file = getattr(sys.modules.get(name or ""), "__file__", None)
+    return bool(file) and is_own_file(str(name), str(file))
+
+
+def is_own_file(name: str, file: str) -> bool:
+    """The same for a module that need not have been imported."""
+    root = os.path.join(file, *[".."] * (1 + name.count(".") + file.endswith("__init__.py")))
+    return name == "unbroken_job" or not (file.startswith(_STANDARD_LIBRARY) or _has_packages(os.path.abspath(root)))
+
+
+@cache
+def _has_packages(folder: str) -> bool:
+    return any(Path(folder).glob("*.dist-info"))
 
 
 def imported_code() -> str:

@@ -38,7 +38,7 @@ class DataPlan(msgspec.Struct, frozen=True):
     memory: dict[str, str] | None = None
     """`DataInMemory.digests`, which each worker must find again. None if the data has not been checked."""
     job_reads: dict[str, int] = {}
-    """`JobReads.data`, likewise."""
+    """What `hash_reads` has found, likewise."""
     writable: frozenset[str] = frozenset()
     """`DataInMemory.writable`."""
     written: frozenset[str] = frozenset()

@@ -1,7 +1,7 @@
 """Describes how a job defines its layers and its own optimizer, whatever the data, the weights and the processor.
 
-A resume compares the bits that the layers compute. A fork may have other data and another processor, and an export has
-no job at all, so those two compare these descriptions.
+A fork may have other data and another processor, and an export has no job at all, so those two compare these
+descriptions. A resume does so if a path has changed, or a number that sets `steps` and may set more.
 """
 
 import dis
@@ -52,10 +52,9 @@ def define(model: Model, index: int) -> Definition:
 
 
 def describe_functions(job: Job) -> dict[str, str]:
-    """The hash of the code and the settings of all but the layers. The pins cover what else a data set holds."""
-    numbers = [item for item in attributes_of(job.dataset).items() if isinstance(item[1], float | bool)]
+    """The hash of the code and the settings of all but the layers and the data set."""
     parts = {"the loss": job.loss, "`collate`": job.collate, "`optimizer`": optimizer_function(job)}
-    return {name: _FunctionText(part).hash() for name, part in (parts | {"the data set": numbers}).items()}
+    return {name: _FunctionText(part).hash() for name, part in parts.items()}
 
 
 def describe_layer(layer: nn.Module, with_patches: bool = True) -> dict[str, str]:

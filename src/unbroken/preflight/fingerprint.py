@@ -15,6 +15,7 @@ from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.optimizer_plan import OptimizerPlan
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.preflight.profile import CallTimes, JobProfile
+from unbroken.preflight.texts.changes import JobTexts
 
 K = TypeVar("K")
 V = TypeVar("V")
@@ -99,8 +100,9 @@ class PreflightResult(msgspec.Struct, frozen=True):
     profile: JobProfile
     job: JobIdentity
     bits: BitsIdentity
-    sources: dict[str, str]
-    """Hashes of the job file and of the modules that it imported from its folder."""
+    sources: dict[str, str] = {}
+    """By path, the hashes of the job's own modules and its files of settings."""
+    texts: JobTexts = JobTexts()
     code: frozenset[tuple[str, int]] = frozenset()
     """The pages of the libraries that the layers ran. See agent/preflight_runner/code_pages.py."""
     file: JobFile | None = None

@@ -5,7 +5,7 @@ It does only what is quick, so that a wrong copy is turned away at once. The ste
 
 import math
 import os
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import chain, islice
@@ -26,7 +26,7 @@ from unbroken.checkpoint.records.run import read_bits
 from unbroken.checkpoint.store import StoreError, open_store
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.data.data_paths import DataPaths
-from unbroken.data.job_reads import hash_reads
+from unbroken.data.job_reads import hash_reads, stamps_of_reads
 from unbroken.data.memory import DataInMemory
 from unbroken.data.modules import imported_code
 from unbroken.data.names import translation
@@ -46,7 +46,7 @@ K = TypeVar("K")
 _RESUME_SECONDS, _LONG_RESUME_SECONDS = 1.0, 60.0
 """For loading recorded steps again. --from-save gets more, as it sets checkpoints aside. So does a run without pins."""
 _RELOAD_SECONDS = 300.0
-"""So much longer, if that is enough, where pins do not vouch for the examples: their code is new, or reads more."""
+"""So much longer, if that is enough, where pins do not vouch for the examples."""
 _AHEAD_SECONDS = 5.0
 """The batches to come are hashed only at a pace that gets through all of them within this time."""
 _TRIAL_SECONDS = 0.5
@@ -70,7 +70,7 @@ def check_inputs(role: DataCheckRole, timeout: float, answer: int, early: Loaded
         job = with_fork_start(loaded.job, ForkStart(recorded.offset))
         loaded = loaded._replace(job=job, own_connections={*loaded.own_connections, *to_the_store})
         check = DataCheck(recorded, loaded, role.samples, timeout, role.is_brief, settings.directory)
-        plan = check.run(settings.job.arguments)
+        plan = check.run(role.is_edited)
         recorded.record_rates(role.rates, role.live)
     except StoreError as error:
         report(DataFinding("store error", str(error)))
@@ -94,7 +94,7 @@ class DataCheck:
         self._recorded, self._store, self._samples, self._is_brief = recorded, recorded.store, samples, is_brief
         memory, reads = DataInMemory(job := loaded.job), hash_reads(job, loaded.read, directory)
         writable = frozenset(memory.writable)
-        self._plan = DataPlan(memory=memory.digests, job_reads=reads.data, writable=writable, written=samples.written)
+        self._plan = DataPlan(memory=memory.digests, job_reads=reads, writable=writable, written=samples.written)
         self._plan = replace(self._plan, unseen=self._find_unseen_reads(job, memory.paths, timeout, directory))
         self._watch = DataWatch(self._plan, directory)
         self._watch.begin(job)
@@ -112,19 +112,19 @@ class DataCheck:
         whole = pinned & {*known.whole, *self._used.whole}
         self._reads_unpinned = bool(job.unpinned_files) or self._unpinned.any_beside(whole, pinned)
         reader.load_within(self._watch.loading)
-        self._loader = imported_code() + memory.settings + repr(reads.settings)
-        """The hash of what turns the data into examples."""
-        self._has_new_loader = True
+        others = imported_code(), memory.settings, stamps_of_reads(job, loaded.read, reads)
+        self._numbers, self._loader = memory.numbers, memory.numbers + digest(repr(others).encode())
+        """The hash of all that turns the data into examples and is not pinned. It begins with that of the numbers."""
+        self._has_new_loader, self._is_edited = True, False
 
-    def run(self, arguments: Sequence[str] = ()) -> DataPlan:
-        """`arguments` are those of --set. `steps` counts only if the data set holds it, since users often raise it."""
-        others = sorted(argument for argument in arguments if not argument.startswith("steps="))
-        self._loader = digest(repr((self._loader, others)).encode())
+    def run(self, is_edited: bool = False) -> DataPlan:
+        """`is_edited` is `Changes.may_reach_the_data`."""
+        self._is_edited = is_edited
         self._has_new_loader = pins.read_loader(self._store) != self._loader
         plan = self._compare_or_pin()
         if self._has_new_loader:
             is_the_only_one = not (self._recorded.others_are_training or self._is_brief)
-            pins.write_loader(self._store, self._loader if is_the_only_one else "")
+            pins.write_loader(self._store, self._loader if is_the_only_one else self._numbers)
         return plan
 
     @contextmanager
@@ -188,7 +188,7 @@ class DataCheck:
         self._compare_listed_batches(expected)
         if has_pins:
             self._compare_memory(expected)
-        self._warn_of_gaps(expected, has_pins, skipped)
+        self._judge_gaps(expected, has_pins, skipped)
         return self._plan_with(dict(islice(pinned.items(), MOST_REMEMBERED)) | found)
 
     def _plan_with(self, known: Pins) -> DataPlan:
@@ -202,17 +202,16 @@ class DataCheck:
             raise Refused(f"the data set differs: the first batch has another {part}. {_DROP_IT}")
 
     def _compare_memory(self, expected: Baseline) -> None:
-        """The job's code may have been given other names for the same data."""
+        """The same data may have other names, if those contain a path."""
         run, here = expected.memory, self._plan.memory or {}
-        gone, new = (
-            [name for name in one if one[name] not in other.values()] for one, other in ((run, here), (here, run))
-        )
-        if name := _first_difference(run, here) or min(gone + new, default=""):
+        if name := _first_difference(run, here) or min(filter(None, _unmatched(run, here)), default=""):
             raise Refused(
                 f"the data set differs: `{name}`, which job() has read or generated, is not what the run began with. "
                 "Put the run's data back, or fork the run with --init-from"
             )
-        if file := _first_difference(expected.job_reads, self._plan.job_reads):
+        # A job with a cache reads fewer files at its second load, so only a file in place of another counts.
+        replaced, replacing = _unmatched(expected.job_reads, self._plan.job_reads)
+        if file := _first_difference(expected.job_reads, self._plan.job_reads) or (replaced and replacing):
             raise Refused(describe_change(f"{file}, which job() reads,"))
 
     def _compare_recorded_steps(self, expected: Baseline, has_pins: bool) -> int:
@@ -220,7 +219,7 @@ class DataCheck:
         if self._is_brief:
             return self._recorded.trained
         seconds = _LONG_RESUME_SECONDS if not has_pins or self._recorded.from_save is not None else _RESUME_SECONDS
-        extension = _RELOAD_SECONDS if self._has_new_loader or self._reads_unpinned else 0.0
+        extension = _RELOAD_SECONDS if self._has_new_loader or self._is_edited or self._reads_unpinned else 0.0
         return self._recorded.check_batches(self._reader, expected.since, seconds, extension)
 
     def _compare_listed_batches(self, expected: Baseline) -> None:
@@ -233,7 +232,7 @@ class DataCheck:
             if self._differs(reader.held_out, number, hashed):
                 raise Refused(f"the held-out set differs: micro-batch {number - 1} is not what the run began with")
 
-    def _warn_of_gaps(self, expected: Baseline, has_pins: bool, skipped: int) -> None:
+    def _judge_gaps(self, expected: Baseline, has_pins: bool, skipped: int) -> None:
         recorded = self._recorded
         if not (skipped and recorded.has_steps) or recorded.others_are_training or self._is_brief:
             return
@@ -241,6 +240,10 @@ class DataCheck:
             recorded.warn(f"The run's data is pinned from now on. Step {skipped} could not be compared with it.")
         elif self._reader.has_seen_all or skipped <= expected.since or skipped in expected.steps:
             return
+        elif self._is_edited and (change := self._unpinned_change(expected)):
+            raise Refused(
+                f"the data set has {change} now, and step {skipped} could not be loaded in time to compare it"
+            )
         elif self._reads_unpinned:
             recorded.warn(
                 f"The data set reads data that is not pinned, and step {skipped} could not be loaded again in time to "
@@ -248,9 +251,17 @@ class DataCheck:
             )
         elif self._has_new_loader:
             recorded.warn(
-                f"The job's code, arguments or libraries have changed, and step {skipped} could not be loaded again in "
-                "time to compare it. If the change alters any example, fork the run with --init-from instead."
+                f"The job's files, paths or libraries have changed, and step {skipped} could not be loaded "
+                "again in time to compare it. If the change alters any example, fork the run with --init-from."
             )
+
+    def _unpinned_change(self, expected: Baseline) -> str:
+        """What a new `steps` or a new path has changed beyond the place of the run's files, or ""."""
+        if not pins.read_loader(self._store).startswith(self._numbers):
+            return "other settings"
+        is_the_run_s = [self._watch.plan.names(path) in expected.anchors for path in self._plan.loaded_with_job]
+        reads_the_run_s = any(self._watch.plan.names(path) in expected.anchors for path in self._anchors)
+        return "" if all(is_the_run_s) and (reads_the_run_s or not self._anchors) else "other files"
 
     def _differs(self, hash_of: Callable[[int], int], number: int, expected: int) -> bool:
         with suppress(Unreadable):
@@ -313,6 +324,13 @@ class DataCheck:
 
 def _first_difference(expected: Mapping[K, object], found: Mapping[K, object]) -> K | None:
     return next((key for key, value in expected.items() if found.get(key, value) != value), None)
+
+
+def _unmatched(run: Mapping[str, object], here: Mapping[str, object]) -> tuple[str, str]:
+    """For each side, the first name whose contents the other lacks under any name, or ""."""
+    of_run, of_host = set(run.values()), set(here.values())
+    gone = min((name for name in run if run[name] not in of_host), default="")
+    return gone, min((name for name in here if here[name] not in of_run), default="")
 
 
 def _or_zero(load: Callable[[], int]) -> int:

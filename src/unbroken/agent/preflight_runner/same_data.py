@@ -31,7 +31,7 @@ def check_same_data(
             if restarted:
                 raise Refused(f"A worker cannot start, because the data in `{name}` has changed. Put it back.")
             raise DataNotReproducible(f"`{name}` differed. If it is a buffer, make it with zeros, or on first use.")
-    for name, contents in hash_reads(job, read).data.items() if profiled.data.job_reads else ():
+    for name, contents in hash_reads(job, read).items() if profiled.data.job_reads else ():
         if profiled.data.job_reads.get(name, contents) != contents:
             raise Refused(
                 f"A worker cannot start, because {name}, which job() reads, has changed. Put it back. If it is no "

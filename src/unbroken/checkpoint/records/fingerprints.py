@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import msgspec
 
 from unbroken.checkpoint.records import checked_json, pins
+from unbroken.checkpoint.records.texts import TextPin
 from unbroken.checkpoint.store import Store
 from unbroken.numerics.rate_hashes import RateHashes
 
@@ -41,6 +42,7 @@ def check_readable(store: Store) -> None:
     """Raises `Damaged` if a starting host would."""
     has_old_hashes(store)
     read_rates(store)
+    TextPin(store)
     pins.read_pins(store, *pins.read_baseline(store))
 
 

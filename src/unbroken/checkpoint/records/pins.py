@@ -42,7 +42,7 @@ class Baseline(msgspec.Struct, frozen=True):
     mends: float = 0.0
     """The time of the failure after which the user has changed the data, if that is why this baseline was taken."""
     job_reads: dict[str, int] = {}
-    """`JobReads.data`."""
+    """What `hash_reads` has found."""
 
 
 class _Added(msgspec.Struct):

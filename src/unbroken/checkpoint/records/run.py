@@ -12,8 +12,8 @@ from unbroken.checkpoint.ledger import older_hosts
 from unbroken.checkpoint.ledger.changes import End
 from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records import checked_json
-from unbroken.checkpoint.records.arguments import changed_arguments, record_arguments
 from unbroken.checkpoint.records.model_record import record_definitions, record_model
+from unbroken.checkpoint.records.texts import TextPin
 from unbroken.checkpoint.store import Owner, Store, open_store
 from unbroken.comm.messages import timeline_of
 from unbroken.errors import Damaged, Refused
@@ -94,13 +94,13 @@ def register_run(
     store: Store,
     preflight: PreflightResult,
     computes: bool,
-    changed_inputs: Callable[[], str] | None = None,
+    changed_inputs: Callable[[bool], str] | None = None,
     origin: Origin | None = None,
 ) -> RunRecord:
     """Records a new run, or refuses a job that differs from the recorded one.
 
     `computes` is False for a host that only coordinates, whose processor does not matter. `changed_inputs` describes
-    how the data or the rates differ from the run's. It is slow, so it comes last.
+    how the data or the rates differ from the run's. It gets `Changes.may_reach_the_data`, and is slow.
     With an `origin`, a new run is a fork.
     """
     proposed = RunRecord(
@@ -113,10 +113,7 @@ def register_run(
         # If only examples differ, `changed_inputs` knows whether they have been mended.
         if not changed_inputs or any(bits_differences(msgspec.structs.replace(bits, examples={}), here)):
             _refuse(_explained(list(bits_differences(bits, here)), preflight))
-        if changed_inputs and (difference := changed_inputs()):
-            _refuse([difference])
-        _refuse_other_arguments(store, run, preflight)
-        record_arguments(store, preflight)
+        _match_texts(store, run, preflight, changed_inputs, list(bits_differences(bits, here)))
         record_model(store, preflight.model_record)
         record_definitions(store, preflight.definitions)
     return run
@@ -233,12 +230,26 @@ def _write_once(store: Store, path: str, proposed: T, first_step: int = 0) -> T:
     return found
 
 
-def _refuse_other_arguments(store: Store, run: RunRecord, preflight: PreflightResult) -> None:
-    """After a failure, an argument may be what mends the job."""
-    status = _read_status_file(store)
-    changes = changed_arguments(store, run.file, preflight, status.steps if status else 0)
-    if changes and not standing_failure(store):
-        _refuse(changes)
+def _match_texts(
+    store: Store,
+    run: RunRecord,
+    preflight: PreflightResult,
+    changed_inputs: Callable[[bool], str] | None,
+    other_examples: list[str],
+) -> None:
+    """The texts are compared before the data, which may be pinned anew. They are pinned once the data has passed."""
+    has_compared_edits: bool | None = None
+    while True:
+        pin = TextPin(store)
+        status = None if pin.job else _read_status_file(store)
+        changes = pin.compare(preflight, run.file, status.steps if status else 0)
+        _refuse(changes.refused and changes.refused + other_examples)
+        if changed_inputs and has_compared_edits != changes.may_reach_the_data:
+            _refuse([difference] if (difference := changed_inputs(changes.may_reach_the_data)) else [])
+        has_compared_edits = changes.may_reach_the_data
+        is_current = pin.job and not (changes.may_reach_the_data and pin.job.steps != preflight.texts.steps)
+        if is_current or pin.create(preflight.texts):
+            return
 
 
 def _explained(differences: list[str], preflight: PreflightResult) -> list[str]:

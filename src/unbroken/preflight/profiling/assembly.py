@@ -1,15 +1,12 @@
 """Combines the probes of all layers into the job's profile and its fingerprint."""
 
 import statistics
-import sys
 from collections.abc import Sequence
-from pathlib import Path
 
 import msgspec
 
 from unbroken.job import Job
 from unbroken.numerics.batches import data_order, held_out
-from unbroken.numerics.digests import digest
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, tie_names
 from unbroken.numerics.names import layer_name
@@ -47,7 +44,7 @@ def assemble(
     identity = JobIdentity(FORMAT, file.arithmetic, profile.order, _settings(job, probes), rates, held)
     bits = BitsIdentity(*model.device.describe(), kernels, examples, {name: p.digest for name, p in by_name.items()})
     record, defined = probes[0].model_record, tuple(probe.definition for probe in probes)
-    return PreflightResult(profile, identity, bits, _sources(file), file=file, model_record=record, definitions=defined)
+    return PreflightResult(profile, identity, bits, file=file, model_record=record, definitions=defined)
 
 
 def sparse_dims(probes: Sequence[LayerProbe]) -> dict[str, int]:
@@ -73,21 +70,6 @@ def _settings(job: Job, probes: Sequence[LayerProbe]) -> dict[str, str]:
         if job.lr_scheduler:
             settings[f"the lr_scheduler of layer {index}"] = probe.scheduler
     return settings
-
-
-def source_digest(path: str) -> str:
-    try:
-        return digest(Path(path).read_bytes())
-    except OSError:
-        return ""
-
-
-def _sources(file: JobFile) -> dict[str, str]:
-    """Hashes of the job file, and of the modules that were imported from its folder."""
-    folder = f"{Path(file.path).resolve().parent}/"
-    imported = {str(getattr(module, "__dict__", {}).get("__file__")) for module in list(sys.modules.values())}
-    neighbours = [path for path in imported if path.startswith(folder) and "-packages/" not in path]
-    return {path: source_digest(path) for path in (file.path, *neighbours)}
 
 
 def _ties(job: Job, probes: Sequence[LayerProbe]) -> tuple[Tie, ...]:

@@ -1,0 +1,11 @@
+"""Pins what the user has written: the job's own code, its arguments, and its files of settings.
+
+Trying a job cannot show that an edit is harmless, since the edit may act only at a later step. So a run compares texts.
+
+changes     `Text`, and which changes of a job's texts a run accepts
+collect     finds the texts of a job that has just been loaded
+own_code    finds the job's own modules, also those that it imports only later
+slicing     finds the code that cannot change a step
+
+checkpoint/records/texts.py stores them. journal/edited-resumes.md has the reasons for this design.
+"""

@@ -1,0 +1,168 @@
+"""Finds the texts of a job that has just been loaded."""
+
+import ast
+import glob
+import os
+import re
+import sys
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from unbroken.data.job_reads import files_of_settings
+from unbroken.job import Job
+from unbroken.job_arguments import arguments_for, split_settings
+from unbroken.numerics.digests import digest
+from unbroken.numerics.job_file import JobFile
+from unbroken.preflight.fingerprint import PreflightResult
+from unbroken.preflight.texts.changes import JobTexts, Kind, Text
+from unbroken.preflight.texts.own_code import own_modules, parse
+from unbroken.preflight.texts.slicing import FREE_FIELDS, idle_nodes, job_function
+
+Token = str | ast.Constant
+
+_JOB_MODULE = "unbroken_job"
+_BEHIND_CAUSAL_LM = {"transformers", "peft"}
+_WORD = re.compile(r"""((?:[^\s"',:=\[\]{}]|:/)+)""")
+_COMMENT_OR_BLANK_LINE = re.compile(r"^[ \t\r]*(#.*)?\n", re.MULTILINE)
+
+
+class Collected(NamedTuple):
+    texts: dict[str, Text]
+    sources: dict[str, str]
+    """By path, the hash of each file's bytes."""
+
+    def added_to(self, result: PreflightResult) -> PreflightResult:
+        parts: dict[str, str] = {}
+        for index, definition in enumerate(result.definitions):
+            parts |= definition.functions | {f"layer {index}": digest("".join(definition.modules.values()).encode())}
+        return replace(result, sources=self.sources, texts=JobTexts(self.texts, result.profile.steps, parts))
+
+
+def collect(job: Job, file: JobFile, imported: Iterable[str], read: Collection[str]) -> Collected:
+    """The job has `imported` these modules as it was loaded, and has `read` these files."""
+    modules, libraries = own_modules({_JOB_MODULE, *imported})
+    texts = _arguments(modules[_JOB_MODULE].tree, file)
+    sources = {module.path: digest(module.source) for module in modules.values()}
+    for name, module in sorted(modules.items()):
+        is_job_file = name == _JOB_MODULE
+        texts["the job file" if is_job_file else f"the module {name}"] = _code("module", module.tree, is_job_file)
+    for path in files_of_settings(job, read):
+        with suppress(OSError):
+            content, name = Path(path).read_bytes(), ascii(os.path.basename(path))[1:-1]
+            while name in texts:
+                name = f"another {name}"
+            texts[name] = _code("file", parse(content)) if path.endswith(".py") else _settings(content)
+            sources[path] = digest(content)
+    for name in sorted((libraries | _BEHIND_CAUSAL_LM) - sys.stdlib_module_names - {"torch", "unbroken"}):
+        if isinstance(version := getattr(sys.modules.get(name), "__version__", None), str):
+            texts[f"the version of {name}"] = Text("library", str(version), str(version), shown=str(version))
+    return Collected(texts, sources)
+
+
+def has_other_sources(profiled: PreflightResult) -> bool:
+    try:
+        return any(digest(Path(path).read_bytes()) != hashed for path, hashed in profiled.sources.items())
+    except OSError:
+        return True
+
+
+def _argument(value: object, shown: str) -> Text:
+    tokens = list(_tokens(parse(repr(sorted(value, key=repr) if isinstance(value, set) else value))))
+    return _text("argument", tokens, tokens, shown)
+
+
+def _arguments(job_file: ast.Module, file: JobFile) -> dict[str, Text]:
+    """Takes the literal defaults out of the tree, so that it does not matter where a value is given."""
+    given, defaults = split_settings(file.arguments), _take_defaults(job_file)
+    unused, only_for_steps = (
+        {node.arg for node in idle_nodes(job_file, fields, is_job_file=True) if isinstance(node, ast.arg)}
+        for fields in (FREE_FIELDS, FREE_FIELDS | {"steps"})
+    )
+    texts = {}
+    for name, value in (defaults | arguments_for(sys.modules[_JOB_MODULE].job, given)).items():
+        default = repr(value) if isinstance(value, int | float | None) else "the default"  # A text may be a secret.
+        text = _argument(None if name in unused else value, given.get(name, default))
+        texts[f"--set {name}"] = replace(text, essence="") if name in only_for_steps else text
+    return texts
+
+
+def _take_defaults(job_file: ast.Module) -> dict[str, object]:
+    if not (job := job_function(job_file)):
+        return {}
+    values, others = {}, list[ast.expr]()
+    positional = zip(reversed(job.args.args), reversed(job.args.defaults), strict=False)
+    for parameter, default in (*positional, *zip(job.args.kwonlyargs, job.args.kw_defaults, strict=True)):
+        if default:
+            try:
+                values[parameter.arg] = ast.literal_eval(default)
+            except (ValueError, TypeError):
+                others += [ast.Constant(f"{parameter.arg}="), default]
+    job.args.defaults, job.args.kw_defaults = others, []
+    return values
+
+
+def _code(kind: Kind, tree: ast.Module, is_job_file: bool = False) -> Text:
+    idle, idle_with_steps = (idle_nodes(tree, FREE_FIELDS.union(more), is_job_file) for more in ([], ["steps"]))
+    tokens = list(_tokens(tree, idle))
+    return _text(kind, tokens if idle == idle_with_steps else _tokens(tree, idle_with_steps), tokens)
+
+
+def _settings(content: bytes) -> Text:
+    """Any format will do, since it is only split into words."""
+    tokens = list[Token]()
+    for word in _WORD.split(_COMMENT_OR_BLANK_LINE.sub("", content.decode(errors="backslashreplace")).strip()):
+        try:
+            tokens.append(ast.Constant(int(word) if word.isdigit() else float(word)))
+        except ValueError:
+            tokens.append(ast.Constant(word))
+    return _text("file", tokens, tokens)
+
+
+def _text(kind: Kind, essential: Iterable[Token], with_steps: Iterable[Token], shown: str = "") -> Text:
+    shape, numbers = list[Token](), list[str]()
+    for token in with_steps:
+        match token:
+            case ast.Constant(value=int() | float() | None as number):
+                numbers.append(repr(number))
+                shape.append("a number")
+            case ast.Constant(value=str(word)) if _is_path(word):
+                shape.append("a path")
+            case _:
+                shape.append(token)
+    return Text(kind, _hash(essential), _hash(shape), tuple(numbers), shown)
+
+
+def _hash(tokens: Iterable[Token]) -> str:
+    return digest(" ".join(token if isinstance(token, str) else ascii(token.value) for token in tokens).encode())
+
+
+def _tokens(tree: ast.AST, idle: Collection[ast.AST] = ()) -> Iterator[Token]:
+    """Unlike `ast.dump`, this leaves out empty fields, which each version of Python adds to."""
+    waiting: list[object] = [tree]
+    while waiting:
+        node = waiting.pop()
+        if isinstance(node, ast.Constant):
+            yield node
+        elif isinstance(node, ast.AST):
+            yield f"{type(node).__name__}("
+            waiting.append(")")
+            for field, value in ast.iter_fields(node):
+                children = [child for child in (value if isinstance(value, list) else [value]) if child not in idle]
+                if children and value is not None:
+                    waiting += [*children, f"{field}="]
+        else:
+            yield str(node)
+
+
+def _is_path(word: str) -> bool:
+    """A text with a slash may also be a fraction, or a model's name on the hub."""
+    if not (word.isprintable() and any(map(str.isalnum, word))):
+        return False
+    if word.startswith(("/", "./", "../", "~/")) or re.match(r"\w+://", word):
+        return True
+    first, slash, _ = word.partition("/")
+    return os.path.exists(first) or (not slash and "*." in word and any(glob.iglob(word)))

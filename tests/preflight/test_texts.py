@@ -1,0 +1,152 @@
+"""A run pins its job's code, arguments and files of settings. Only `steps` and the place of the data may change."""
+
+import sys
+from collections.abc import Callable
+from itertools import count
+from pathlib import Path
+
+import pytest
+
+from unbroken.data.job_reads import noting_reads
+from unbroken.device.arithmetic import Arithmetic
+from unbroken.job import JOB_FILE_VARIABLE, load_job
+from unbroken.numerics.job_file import JobFile
+from unbroken.preflight.definitions import describe_functions
+from unbroken.preflight.texts.changes import Changes, JobTexts, compare
+from unbroken.preflight.texts.collect import collect
+
+FILES = {
+    "job.py": '''
+"""A job."""
+import json, os, numpy, torch, unbroken
+from texts_model import Block
+
+WARMUP, RARE, EPOCHS = 10, 2.0, 3
+
+def rate(step):
+    return min(1, step / WARMUP)
+
+def job(more=0, weight=1.0, split="train", data="/data/a", config="a.json", horizon=50, **others):
+    here = os.path.dirname(__file__)
+    settings = json.load(open(os.path.join(here, config)))
+    Block.configure(here)
+    total = EPOCHS * len("four") + more + settings["steps"] + horizon
+    rows = [(split, data, others)]
+    return unbroken.Job(
+        layers=[Block], dataset=rows, loss=lambda output, target: (output * weight * RARE / horizon, 1),
+        optimizer=torch.optim.SGD, learning_rate=rate, global_batch=1, micro_batch=1, steps=total,
+    )
+''',
+    "texts_model.py": """
+class Block:
+    def configure(folder):
+        exec(open(folder + "/overrides.py").read(), {})
+
+    def forward(self, x):
+        from texts_late.scales import scale
+        return scale(x) + 1
+""",
+    "texts_late/scales.py": "from . import factors\ndef scale(x): return x * factors.LATE",
+    "texts_late/factors.py": "LATE = 0.5",
+    "overrides.py": "noise = 0.25",
+    "a.json": '{"steps": 7, "smoothing": 0.1, "cache": "/scratch/a", "mode": "plain"}',
+}
+Edit = Callable[..., Changes]
+
+
+@pytest.fixture
+def edit(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Edit:
+    """Compares the job with a copy in another folder, in which `old` is replaced by `new`."""
+
+    def texts(old: str, new: str, arguments: tuple[str, ...]) -> JobTexts:
+        folder = tmp_path / str(next(numbers))
+        (folder / "texts_late").mkdir(parents=True)
+        for name, text in FILES.items():
+            (folder / name).write_text(text.replace(old, new))
+        file, before = JobFile(str(folder / "job.py"), arguments, Arithmetic()), set(sys.modules)
+        with noting_reads() as read:
+            job = load_job(folder / "job.py", arguments)
+        found = collect(job, file, sys.modules.keys() - before, read)
+        parts = describe_functions(job)
+        del sys.modules["texts_model"]
+        assert "texts_late" not in sys.modules
+        return JobTexts(found.texts, job.steps, parts)
+
+    def compared(old: str = "", new: str = "", *arguments: str) -> Changes:
+        assert any(old in text for text in FILES.values())
+        return compare(first, texts(old, new, arguments))
+
+    monkeypatch.setattr(sys, "path", [*sys.path])
+    monkeypatch.setenv(JOB_FILE_VARIABLE, "")
+    numbers = count()
+    first = texts("", "", ())
+    return compared
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        ("", ""),
+        ('"""A job."""', "# Other words.\n\n"),
+        ("scale(x) + 1", "(scale( x )\n + 1)"),
+        ("", "", "more=5"),
+        ("", "", "weight=1.0", "split='train'"),
+        ("weight=1.0", "weight=3.0", "weight=1.0"),
+        ("more=0", "more=20"),
+        ("steps=total", "steps=2 * total"),
+        ("min(1, step / WARMUP)", "min(1, step / WARMUP) if step < 900 else 0.1"),
+        ("steps=total", "steps=total, unpinned_files=['/tmp/x'], on_nonfinite='skip', after_update=print"),
+        ("def rate", "torch._dynamo.config.recompile_limit = torch._dynamo.config.recompile_limit\ndef rate"),
+        ("def rate", "if __name__ == '__main__':\n    print(1)\ndef rate"),
+    ],
+    ids=str,
+)
+def test_a_change_that_cannot_reach_a_step_passes(edit: Edit, change: tuple[str, ...]) -> None:
+    assert edit(*change) == Changes([], may_reach_the_data=False)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [("", "", "data=s3://bucket/b"), ("/scratch/a", "/mnt/b"), ('"steps": 7', '"steps": 70'), ("2.0, 3", "2.0, 4")],
+    ids=str,
+)
+def test_a_path_or_the_number_that_moves_steps_is_left_to_the_check_of_the_data(
+    edit: Edit, change: tuple[str, ...]
+) -> None:
+    assert edit(*change) == Changes([], may_reach_the_data=True)
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        (("10, 2.0", "10, 2.5"), "the code of the job file has changed"),
+        (("10, 2.0", "10, 2.5", "more=5"), "the code of the job file has changed"),
+        (("10, 2.0, 3", "10, 2.5, 4"), "the code of the job file has changed"),
+        (("+ 1", "- 1"), "the code of the module texts_model has changed"),
+        (("0.5", "0.6"), "the code of the module texts_late.factors has changed"),
+        (("0.25", "0.3"), "overrides.py, which job() reads, has changed"),
+        (("0.1", "0.2"), "a.json, which job() reads, has changed"),
+        (("plain", "fancy"), "a.json, which job() reads, has changed"),
+        (("", "", "weight=2"), "--set weight is 1.0 in the run and 2 here"),
+        (("", "", "split=test"), "--set split is the default in the run and test here"),
+        (("", "", "split=test", "more=5"), "--set split is"),
+        (("", "", "data=1/3"), "--set data is"),
+        (("", "", "shift=3"), "--set shift is not set in the run and 3 here"),
+        (("", "", "horizon=60"), "the loss has other settings, and --set horizon is 50 in the run and 60 here"),
+    ],
+    ids=str,
+)
+def test_any_other_change_is_refused_by_name(edit: Edit, change: tuple[str, ...], message: str) -> None:
+    (clause,) = edit(*change).refused
+    assert message in clause
+
+
+def test_a_file_of_settings_is_compared_under_its_new_name(edit: Edit, tmp_path: Path) -> None:
+    (other := tmp_path / "b.json").write_text(FILES["a.json"].replace("0.1", "0.2"))
+    assert any("b.json, which job() reads" in clause for clause in edit("", "", f"config={other}").refused)
+
+
+def test_another_version_of_a_library_is_refused(edit: Edit, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("numpy.__version__", "9.9")
+    (clause,) = edit().refused
+    assert clause.startswith("the version of numpy is") and clause.endswith("9.9 here")
