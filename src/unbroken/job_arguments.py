@@ -41,6 +41,11 @@ def arguments_for(job_function: Callable[..., object], texts: dict[str, str]) ->
     return {name: _value(name, text, signature.parameters.get(name)) for name, text in texts.items()}
 
 
+def value_like(text: str, default: object) -> Any:
+    """What the text means for an argument with this default, whatever its annotation."""
+    return _word(text, {type(default)}) if (value := _literal(text)) == text else value
+
+
 def _signature(job_function: Callable[..., object]) -> inspect.Signature:
     with suppress(Exception):  # An annotation may name something that only a type checker imports.
         return inspect.signature(job_function, eval_str=True)

@@ -14,17 +14,16 @@ from msgspec.structs import replace
 
 from unbroken.data.job_reads import files_of_settings
 from unbroken.job import Job
-from unbroken.job_arguments import arguments_for, split_settings
+from unbroken.job_arguments import split_settings, value_like
 from unbroken.numerics.digests import digest
 from unbroken.numerics.job_file import JobFile
 from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.preflight.texts.changes import JobTexts, Kind, Text
-from unbroken.preflight.texts.own_code import own_modules, parse
+from unbroken.preflight.texts.own_code import JOB_FILE, own_modules, parse
 from unbroken.preflight.texts.slicing import FREE_FIELDS, idle_nodes, job_function
 
 Token = str | ast.Constant
 
-_JOB_MODULE = "unbroken_job"
 _BEHIND_CAUSAL_LM = {"transformers", "peft"}
 _WORD = re.compile(r"""((?:[^\s"',:=\[\]{}]|:/)+)""")
 _COMMENT_OR_BLANK_LINE = re.compile(r"^[ \t\r]*(#.*)?\n", re.MULTILINE)
@@ -44,12 +43,12 @@ class Collected(NamedTuple):
 
 def collect(job: Job, file: JobFile, imported: Iterable[str], read: Collection[str]) -> Collected:
     """The job has `imported` these modules as it was loaded, and has `read` these files."""
-    modules, libraries = own_modules({_JOB_MODULE, *imported})
-    texts = _arguments(modules[_JOB_MODULE].tree, file)
+    modules, libraries = own_modules(file.path, imported)
+    texts = _arguments(modules[JOB_FILE].tree, file)
     sources = {module.path: digest(module.source) for module in modules.values()}
     for name, module in sorted(modules.items()):
-        is_job_file = name == _JOB_MODULE
-        texts["the job file" if is_job_file else f"the module {name}"] = _code("module", module.tree, is_job_file)
+        is_job_file = name == JOB_FILE
+        texts[name if is_job_file else f"the module {name}"] = _code("module", module.tree, is_job_file)
     for path in files_of_settings(job, read):
         with suppress(OSError):
             content, name = Path(path).read_bytes(), ascii(os.path.basename(path))[1:-1]
@@ -83,7 +82,8 @@ def _arguments(job_file: ast.Module, file: JobFile) -> dict[str, Text]:
         for fields in (FREE_FIELDS, FREE_FIELDS | {"steps"})
     )
     texts = {}
-    for name, value in (defaults | arguments_for(sys.modules[_JOB_MODULE].job, given)).items():
+    values = {name: value_like(typed, defaults.get(name)) for name, typed in given.items()}
+    for name, value in (defaults | values).items():
         default = repr(value) if isinstance(value, int | float | None) else "the default"  # A text may be a secret.
         text = _argument(None if name in unused else value, given.get(name, default))
         texts[f"--set {name}"] = replace(text, essence="") if name in only_for_steps else text

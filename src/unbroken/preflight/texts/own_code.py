@@ -2,6 +2,7 @@
 
 import ast
 import importlib.util
+import os
 import sys
 import warnings
 from collections.abc import Iterable, Iterator
@@ -11,6 +12,9 @@ from pathlib import Path
 from typing import NamedTuple
 
 from unbroken.data.modules import is_own_file
+
+JOB_FILE = "the job file"
+"""Stands for its name as a module, which another job that it loads may have taken."""
 
 
 class OwnModule(NamedTuple):
@@ -26,10 +30,11 @@ def parse(source: bytes | str) -> ast.Module:
     return ast.Module([ast.Expr(ast.Name(repr(source), ast.Load()))], [])
 
 
-def own_modules(loaded: Iterable[str]) -> tuple[dict[str, OwnModule], set[str]]:
-    """Those among the `loaded` modules, and all that they import. Also returns the other packages that they import."""
+def own_modules(job_file: str, loaded: Iterable[str]) -> tuple[dict[str, OwnModule], set[str]]:
+    """The job file, the own ones of the `loaded` modules, and all that they import. Also the libraries they import."""
     found, libraries = dict[str, OwnModule](), set[str]()
     waiting = [(name, path) for name in loaded if name in sys.modules and (path := _own_path(name))]
+    waiting = [one for one in waiting if os.path.abspath(one[1]) != os.path.abspath(job_file)] + [(JOB_FILE, job_file)]
     while waiting:
         name, path = waiting.pop()
         if name in found:

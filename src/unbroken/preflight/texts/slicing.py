@@ -11,7 +11,9 @@ from collections.abc import Collection, Iterator
 _COMPARED_FIELDS = {"learning_rate", "global_batch", "per_layer"}
 FREE_FIELDS = frozenset({*_COMPARED_FIELDS, "after_update", "on_nonfinite", "data_files", "unpinned_files"})
 """Of `Job`. A start compares the values of the first three for every step so far. The others change no such step."""
-_LOOKUPS = {"globals", "locals", "vars", "eval", "exec", "__import__", "importlib", "inspect", "modules"}
+_ONLY_OF_A_JOB = {"per_layer", "after_update", "on_nonfinite", "unpinned_files"}
+"""The free fields by which a `dataclasses.replace` of a job can be told from one of a configuration."""
+_LOOKUPS = {"globals", "locals", "eval", "exec", "__import__", "importlib", "inspect", "modules"}
 """Code that uses one of these may reach a definition without naming it."""
 _ARITHMETIC = {"len", "int", "float", "round", "min", "max", "abs", "math.ceil", "math.floor"}
 _COMPILER_LIMITS = ("recompile_limit", "accumulated_recompile_limit")
@@ -31,6 +33,8 @@ def idle_nodes(module: ast.Module, fields: Collection[str], is_job_file: bool) -
         match node:
             case ast.Call(func=ast.Name(id="Job") | ast.Attribute(attr="Job")):
                 idle.update(keyword for keyword in node.keywords if keyword.arg in fields)
+            case ast.Call(func=ast.Name(id="replace") | ast.Attribute(attr="replace")):
+                idle.update(keyword for keyword in node.keywords if keyword.arg in _ONLY_OF_A_JOB)
             case ast.Expr(value=ast.Constant()) | ast.Pass():
                 idle.add(node)
             case ast.Assign(targets=[ast.Attribute(attr=name)]) if name in _COMPILER_LIMITS:
@@ -54,6 +58,8 @@ def _unused_definitions(module: ast.Module, idle: set[ast.AST]) -> set[ast.AST]:
         node = reached.pop()
         reached += [child for child in ast.iter_child_nodes(node) if child not in skipped]
         match node:
+            case ast.Call(func=ast.Name(id="vars"), args=[]):
+                return set()
             case ast.Name(id=name) | ast.Attribute(value=ast.Name(id="sys"), attr=name):
                 if name in _LOOKUPS:
                     return set()
