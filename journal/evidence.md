@@ -53,6 +53,19 @@ We had written that replicas compare every sum. An independent audit showed that
 Now each vote carries the wrapping sum of the worker's own elements, less that of the slices it has summed, and these must cancel. That takes one more read of the bucket, at 0.33 ns an element on one core: by arithmetic, about 0.1% of a benchmark's step. It joins the checksums of the links between stages,
 so a failure is handled as a garbled tensor. That left the rounding of a total unchecked, and a worker's own additions. The checksum [now covers them too](checked-sums.md).
 
+## The coordinator's result
+
+The coordinator alone computes a step's count, norm and clipping factor, whether the step is skipped, and which parameters had no gradient. All replicas apply the same mistake, so no hash shows it.
+
+| option | why not |
+|---|---|
+| Send all votes to a second machine. | That grows with the workers, and misses a vote that changed in the coordinator's memory. |
+| Send the norms, and let each worker compare its own. | Only one stage would notice a wrong norm. The others would apply it, which costs a restore. No worker knows the whole count. |
+| Send a *tally* of the norms and the exact sums, with the sum of a linear checksum from each vote. | Chosen. Every worker reaches the same verdict before it changes a bit. |
+
+A worker that refuses a decision gets no blame, or a faulty coordinator would drive out the sound machines. So three refusals at one step stop the run, with the step before saved.
+A needless second attempt with new scales changes no bit, since only a scale that did not fit moves.
+
 ## A stage on one machine
 
 Each of its workers sends each layer's update to another machine once in 32 steps. At first the layers took turns, one in 32 steps.

@@ -228,6 +228,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [Spot checks compared neither the loss's count nor any evaluation](spot-checks-ignore-count-and-evaluations.md) | fixed |
 | [Spot checks skipped the evaluations of compiled layers](compiled-evaluations-not-checked.md) | fixed |
 | [TensorBoard and the dashboard showed the losses of retracted steps for good](reports-keep-retracted-steps.md) | fixed |
+| [The coordinator's clipping factor has no witness](clipping-factor-has-no-witness.md) | fixed |
 | [The first and the last stage loaded different batches, and the run trained on the mixture](last-stage-on-other-targets.md) | fixed |
 | [The last evaluation used a cached copy of the weights of the step before](last-evaluation-used-stale-weights.md) | fixed |
 | [The layers' schedulers took milestones out of one list](schedulers-share-their-milestones.md) | fixed |

@@ -37,6 +37,19 @@ def test_an_optimizer_that_looks_for_sparse_gradients_needs_per_layer() -> None:
         train(dataclasses.replace(load("subtle", case="sparse rows"), per_layer=False))
 
 
+def test_one_that_only_asks_about_dense_gradients_does_not() -> None:
+    class DenseOnly(torch.optim.SGD):
+        def step(self) -> None:
+            for gradient in (parameter.grad for parameter in self.param_groups[0]["params"]):
+                if gradient.is_sparse or gradient.layout != torch.strided:
+                    raise RuntimeError("This optimizer does not support sparse gradients.")
+            super().step()
+
+    job = load("subtle", case="sparse rows")
+    dense = {"layers": [job.layers[-1]] * 2, "optimizer": lambda named: DenseOnly([p for _, p in named], lr=0.1)}
+    assert_plain(dataclasses.replace(job, per_layer=False, **dense))
+
+
 def test_workers_spot_checks_and_replay_keep_a_gradient_sparse_too(tmp_path: Path) -> None:
     job = path("subtle"), *sets(case="sparse rows", steps=20), "--json"
     run = unbroken("run", *job, "--dir", tmp_path, "--workers", 2, "--max-stages", 1)

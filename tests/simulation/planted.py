@@ -74,7 +74,9 @@ def _decide_early(real: Any, protocol: CommitProtocol, evictions: dict[str, Any]
             protocol.membership.live[worker].answer for worker in sorted(protocol.round.members - evictions.keys())
         ]
         if result := combine_step_stats(protocol.state.step + 1, [vote.stats for vote in votes], 1.0):
-            protocol.log.decide(m.Decision(command.seq, result, 0))
+            protocol.log.decide(
+                m.Decision(command.seq, result, 0, tally=protocol.counter.tally(dict(enumerate(votes))))
+            )
     real(protocol, evictions, **named)
 
 

@@ -19,6 +19,7 @@ from unbroken.events import Evaluated, Event, Evicted, Failed, LoneSteps, Pins, 
 from unbroken.numerics.digests import Digests, model_hash, whole_hash
 from unbroken.numerics.metrics import MetricSums
 from unbroken.numerics.step_result import Losses, StepResult, StepStats
+from unbroken.numerics.tally import Tally
 from unbroken.plan.layout import Layout, Quotas, Routes
 from unbroken.plan.schedule import Pass, PassKind
 
@@ -113,6 +114,8 @@ class Decision(msgspec.Struct, frozen=True):
     """For `Stepped.pins`."""
     alone: tuple[LoneSteps, ...] = ()
     """For `Stepped.alone`."""
+    tally: Tally = Tally()
+    """A worker applies `result` only if it follows from this."""
 
     def event(self, digests: dict[str, Digests], time: float) -> Stepped:
         """The step's event, without its examples. `digests` are of the whole state after the update."""
@@ -169,7 +172,9 @@ class OpenChecks(msgspec.Struct, frozen=True, array_like=True):
 Scope = tuple[int, str]
 """Workers that may share a fault: those of a machine, those of one `run` or `join` on it, or one and its restarts."""
 MACHINE, HOST, SLOT = range(3)
-FaultKind = Literal["raised", "hung", "crashed", "corrupt", "wrong", "unread", "unwritten", "cut", "lost", "nan"]
+FaultKind = Literal[
+    "raised", "hung", "crashed", "corrupt", "wrong", "unread", "unwritten", "cut", "lost", "nan", "refused"
+]
 ResultKind = Literal["update", "sum"]
 OPEN, CLOSED, CLEARED = range(3)
 """A fault is closed once the run has got past it, and cleared if its worker turns out to have been right."""
@@ -194,6 +199,7 @@ class Fault(msgspec.Struct, frozen=True, array_like=True):
     cut                     it and the worker named in `call` could not reach each other
     lost                    a message to or from it was lost, malformed or changed on its way
     nan                     it was the first to get a number that is not finite
+    refused                 with no `worker`: a decision did not follow from the votes
     """
 
     worker: str
@@ -582,6 +588,8 @@ class Vote(_Message, frozen=True):
     """The number and the hash of each micro-batch that it loaded of the held-out set."""
     data: DataUsed = DataUsed()
     held_out_metrics: tuple[MetricSums, ...] = ()
+    stats_checksum: int = 0
+    """For the decision's tally."""
 
 
 class Done(_Message, frozen=True):
@@ -592,6 +600,7 @@ class Problem(msgspec.Struct, frozen=True):
     """Something that went wrong on a worker. The kinds:
 
     corrupt     its state no longer had its hash, and was dropped
+    refused     a decision did not follow from the votes, and was not applied
     broken      a message was lost or malformed
     store       a read from the store failed
     damaged     a checkpoint, as this host reads it, is missing or corrupt
@@ -600,7 +609,7 @@ class Problem(msgspec.Struct, frozen=True):
     failed      the job cannot go on
     """
 
-    kind: Literal["corrupt", "broken", "store", "damaged", "group", "raised", "failed"]
+    kind: Literal["corrupt", "refused", "broken", "store", "damaged", "group", "raised", "failed"]
     message: str
     generation: int
     status: int = 1

@@ -37,6 +37,7 @@ _RULES: dict[FaultKind, _Rule] = {
     "unread": _Rule(2),
     "unwritten": _Rule(1),
     "cut": _Rule(math.inf),
+    "refused": _Rule(math.inf),
 }
 _RECENT_STEPS, _RECENT_DEADLINES = 100, 60
 """A closed fault, or a bar that has ended, is forgotten when both have passed. For an exception, only steps count."""

@@ -233,7 +233,8 @@ class CommitProtocol:
         seconds, self.step_started_at = self._step_timer.end(self.membership.now), self.membership.now
         evaluated = self.evaluations.combine(step - 1, votes.values(), self.out.wall) if command.evaluate else None
         held_out, pins = self.counter.held_out_hash(votes), inputs.added_pins(votes, self.log.pins)
-        decision = self.log.decide(m.Decision(command.seq, result, seconds, keep, evaluated, held_out, pins, alone))
+        rest = keep, evaluated, held_out, pins, alone, self.counter.tally(votes)
+        decision = self.log.decide(m.Decision(command.seq, result, seconds, *rest))
         self.catch_up.decided(decision)
         continues = step < self.config.profile.steps and not self.stop.ends_training()
         if continues and not self.admission.hold_for_learners(self.state.step) and self._layout_should_change():

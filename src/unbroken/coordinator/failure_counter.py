@@ -89,6 +89,10 @@ class FailureCounter:
         alike = [f for f in self._blame.faults if f.kind in ("corrupt", "wrong") and f.step >= latest.step]
         return describe_corruption(alike, step + 1) if self.blames_job(alike, _LIMIT + 1) else None
 
+    def keeps_being_refused(self, latest: m.Fault) -> bool:
+        """Whether workers have refused too many decisions on one step."""
+        return attempts(f for f in self._blame.faults if (f.kind, f.step) == (latest.kind, latest.step)) >= _LIMIT
+
     def stalemate(self, sides: Sequence[m.Fault], step: int) -> str | None:
         """Too many workers are in dispute for another attempt. Returns the error message if that blames the job."""
         disputed = min((side.claim.step for side in sides if side.claim), default=step + 1)

@@ -159,7 +159,7 @@ class Recovery:
         """Ends the run, but only once a quiesce has shown that no corrupt state was its cause."""
         self._may_repair = True
         self._profile, self._membership, self._balancer = config.profile, membership, balancer
-        self._log, self._out, self._deadline = log, out, config.deadline
+        self._log, self._out, self._deadline, self._coordinator = log, out, config.deadline, config.process.host
         self._dead_slots: set[str] = set()
         """Those whose workers will not be back. Their host may say so before their connections close."""
 
@@ -205,6 +205,8 @@ class Recovery:
         says = f"Worker {peer.id} says: {problem.message}"
         if problem.kind == "failed" or (problem.kind == "damaged" and self._is_damaged(peer.id, problem)):
             self.failure = self.failure or problem
+        elif problem.kind == "refused":
+            self._refused(says, agreed_step + 1, problem.generation)
         elif problem.kind == "raised":
             step = max(problem.step, agreed_step + 1)  # A worker that is still loading knows no step.
             self._raised(m.Fault(peer.id, "raised", step, problem.generation, problem.call, problem.summary), problem)
@@ -221,6 +223,18 @@ class Recovery:
                 for worker in filter(None, (peer.id, problem.sender)):
                     step = max(agreed_step, self._log.saved) + 1
                     self.blame.note(m.Fault(worker, "lost", step, problem.generation, summary=problem.message))
+
+    def _refused(self, says: str, step: int, generation: int) -> None:
+        """A worker has refused a decision. It gets no blame, or a faulty coordinator could drive out its witnesses."""
+        self.forbid_repair()
+        if not self.blame.note(fault := m.Fault("", "refused", step + 1, generation)):
+            return
+        faulty = f"The machine of the coordinator, {self._coordinator}, or of a worker has computed wrongly."
+        if self.failures.keeps_being_refused(fault):
+            message = f"The run stops, since that happened again and again. {faulty} Resume without that machine."
+            self.failure = self.failure or m.Problem("failed", f"{says}. {message}", generation)
+        else:
+            self._out.emit(events.Warned(self._out.wall, f"{says}. It has not applied that result. {faulty}"))
 
     def _is_damaged(self, reader: str, problem: m.Problem) -> bool:
         """Whether to believe the reader. Its own mount or memory may be at fault, so a second host must confirm it."""

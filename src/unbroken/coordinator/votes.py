@@ -22,6 +22,7 @@ from unbroken.coordinator.step_log import StepLog
 from unbroken.errors import JobFailed, Refused, UnbrokenError
 from unbroken.numerics.rate_hashes import CarriedRates, RateHashes, earlier_hashes
 from unbroken.numerics.step_result import StepResult, combine_step_stats
+from unbroken.numerics.tally import Tally, tally
 from unbroken.preflight.profile import JobProfile
 
 Votes = Mapping[str, m.Vote]
@@ -101,6 +102,11 @@ class VoteCounter:
             raise
         self._rates.applied(RateHashes(), step, result.carried_rates)
         return result
+
+    def tally(self, votes: Votes) -> Tally:
+        """For `Decision.tally`."""
+        checksums = [vote.stats_checksum for vote in votes.values()]
+        return tally([vote.stats for vote in votes.values()], checksums, self.profile.clip_norm)
 
     def held_out_hash(self, votes: Votes) -> int:
         """For `Decision.held_out`."""

@@ -29,10 +29,11 @@ def mean(total: float, count: float) -> float | None:
 
 def totals(pairs: Collection[tuple[float, float]]) -> tuple[float, float]:
     """The total of the sums, and that of the counts. Each is NaN if it is not finite."""
-    return _sum([total for total, _ in pairs]), _sum([count for _, count in pairs])
+    return exact_sum([total for total, _ in pairs]), exact_sum([count for _, count in pairs])
 
 
-def _sum(values: Sequence[float]) -> float:
+def exact_sum(values: Sequence[float]) -> float:
+    """Rounded only once, so the order does not matter. NaN if it is not finite."""
     if all(map(math.isfinite, values)):
         with suppress(OverflowError):
             return math.fsum(values)

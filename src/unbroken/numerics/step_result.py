@@ -108,18 +108,20 @@ def combine_step_stats(
     if math.isnan(loss) or math.isnan(count):
         what = "losses" if math.isnan(loss) else "counts"
         raise JobFailed(f"The job failed at step {step}: the sum of the micro-batches' {what} is not finite.")
-    divisor = count or 1.0
     norms = {name: norm for stats in all_stats for name, norm in stats.norms.items()}
-    norm = math.hypot(*(norms[name] for name in sorted(norms))) / divisor
+    without_gradient = tuple(sorted({name for stats in all_stats for name in stats.without_gradient}))
+    result = replace(result, without_gradient=without_gradient)
+    return with_figures(result, loss, count, [norms[name] for name in sorted(norms)], clip_norm)
+
+
+def with_figures(
+    result: StepResult, loss: float, count: float, norms: Sequence[float], clip_norm: float | None
+) -> StepResult:
+    """Fills in what follows from the summed loss and count, and the norms of the layer states' summed gradients."""
+    divisor = count or 1.0
+    norm = math.hypot(*norms) / divisor
     clip = 1.0 if clip_norm is None else min(1.0, clip_norm / (norm + 1e-6))
-    return replace(
-        result,
-        loss=loss / divisor,
-        count=_as_int(count),
-        grad_norm=norm,
-        factor=clip / divisor,
-        without_gradient=tuple(sorted({name for stats in all_stats for name in stats.without_gradient})),
-    )
+    return replace(result, loss=loss / divisor, count=_as_int(count), grad_norm=norm, factor=clip / divisor)
 
 
 def _without_update(step: int, all_stats: Sequence[StepStats], rates_before: int) -> StepResult:

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 from unbroken.comm import messages as m
 from unbroken.events import Stepped
+from unbroken.numerics import tally
 from unbroken.plan.layout import Layout, Quotas
 
 
@@ -160,7 +161,8 @@ class WorkerProtocol:
         if not (self._quiescing and self._problem and self._problem.kind == "corrupt"):
             self._problem = None
         tasks = self._tasks(command, previous)
-        self._last_task, self._answer = (tasks[-1], None) if tasks else (None, m.Done())
+        self._last_task = tasks[-1] if tasks else None
+        self._answer = None if tasks or self._problem else m.Done()
         return tasks
 
     def finished(self, task: Task, outcome: Outcome) -> None:
@@ -285,6 +287,8 @@ class WorkerProtocol:
                 return [Load(seq, command)]
             case m.Work():
                 tasks = self._apply((command.decision,) if command.decision else ())
+                if self._problem:
+                    return []
                 self._prepared, self._layout_known_to = None, m.coordinator_of(seq.generation)
                 if command.checkpoint and self._peer.id not in command.cannot_write:
                     tasks.append(Snapshot(seq, command.cannot_write, copy_first=command.copy_first))
@@ -303,6 +307,10 @@ class WorkerProtocol:
         """Gradients are applied only on a decision for exactly the attempt that this worker voted on."""
         for decision in decisions:
             if decision.voted_seq == self._prepared:
+                if not tally.proves(decision.tally, decision.result):
+                    message = f"the result of step {decision.result.step} does not follow from the workers' votes"
+                    self.report_problem(m.Problem("refused", message, decision.voted_seq.generation))
+                    return []
                 self._prepared, self._decision = None, decision
                 self._await_agreement()
                 return [Apply(self.seq, decision)]

@@ -8,6 +8,7 @@ from unbroken.checkpoint.records.logs import Evidence
 from unbroken.checkpoint.writer import Writer
 from unbroken.comm.messages import Decision, Vote
 from unbroken.data.watch import DataWatch
+from unbroken.numerics import tally
 from unbroken.numerics.samples import FullSampler
 from unbroken.worker.attempt import for_vote
 from unbroken.worker.evaluation import EvaluationShare
@@ -60,6 +61,7 @@ def train_step(
     # Vote. When every worker has voted, the coordinator computes the global loss and norm, and commits the step.
     checksums = for_vote(held_out.checksums, attempt.checksums, stage.sum_checksums())
     vote = Vote(stats, checksums=checksums, held_out_metrics=held_out.metrics, **times._asdict())
+    vote = replace(vote, stats_checksum=tally.checksum(stats, replica.profile.clip_norm))
     with trace("commit", "wait"):
         decision = yield replace(vote, held_out=held_out.losses, held_out_batches=held_out.batches, data=files)
 
