@@ -27,7 +27,10 @@ Now a mismatch outlasts the checkpoint of its step, and a worker that is proved 
 
 A new coordinator could wait for the ledger before any layout with a stage on one machine. But every stage of a run on one machine is such a stage, so no failover would get past an outage of the store.
 Instead a worker is *vetted* while it has trained without a break since a coordinator read the ledger. It loses that with its state, or on hearing of a mismatch on its machine. Only a stage with no vetted worker waits.
-A vetted worker that was cut off before a mismatch can so train on while the store is away, exactly as if it had been left alone at that moment.
+A vetted worker that was cut off before a mismatch of its machine can so train on while the store is away. Each step's event says since when a lone machine has done that.
+The coordinator that reads the ledger puts those steps in doubt, before any of them is saved. We thought of keeping that step in the record of blame, but an idle worker's old copy would then raise the doubt long after.
+
+A machine's bar at first ended with its hosts, so that a user could mend and restart it. But a scheduler restarts a host that nobody has mended, and that one trained alone with wrong bits. The bar now covers every host on the machine.
 
 ## A simpler rule for ties, which lost
 

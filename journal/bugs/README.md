@@ -144,6 +144,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A layer was never trained if `optimizer` told its parameters by a dictionary attribute or by their class](marked-layer-never-trained.md) | fixed |
 | [A loss that returns a mean beside a count trains in silence](mean-beside-a-count.md) | fixed |
 | [A loss's count that had a gradient was detached in silence](count-with-a-gradient.md) | fixed |
+| [A machine that was caught trains alone, after a restart or while the store is away](caught-machine-trains-alone.md) | fixed |
 | [A mean beside a count is accepted if the loss takes only one size of batch](mean-for-one-size-of-batch.md) | fixed |
 | [A model with `is_causal: false` was trained with causal attention](huggingface-is-causal-ignored.md) | fixed |
 | [A norm within each of PyTorch's groups by device spanned only one layer](clipping-in-pytorch-s-device-groups.md) | fixed |

@@ -96,6 +96,8 @@ class LoneSteps(msgspec.Struct, frozen=True, array_like=True):
     machine: str
     first: int
     last: int
+    unread_from: int = 0
+    """The first of them that it computed before the coordinator had read the ledger. 0 once that has been read."""
 
 
 class Stepped(_Event, frozen=True, tag="step"):

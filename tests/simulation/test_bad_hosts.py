@@ -657,6 +657,27 @@ def test_a_barred_host_that_no_coordinator_has_reached_since_does_not_train_alon
     assert script.leader.home.name == "h1" and script.leader.machine.commit.paused
 
 
+@pytest.mark.parametrize("joins", [1, 2])
+@pytest.mark.parametrize("failover", [False, True])
+def test_a_barred_host_does_not_train_alone_once_it_is_restarted(
+    joins: int, failover: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = training(0, (0, 1, 1, 1), steps=20)
+    script.declare("miscompute", "kill_host", "kill_coordinator")
+    make_the_same_mistake("h1", monkeypatch)
+    script.until(lambda: any("keep recurring on h1," in warning.message for warning in script.events(events.Warned)))
+    script.until_event(events.Saved)
+    for host in script.run.hosts[not failover :]:
+        host.kill()
+    for _ in range(joins):
+        script.run.add_host(1, machine="h1")
+    script.wait(8 * DEADLINE)
+    assert script.leader.machine.commit.paused
+    script.run.add_host(1)
+    script.run.add_host(1)
+    script.finish()
+
+
 def test_a_barred_host_s_restarted_worker_hears_of_the_bar(monkeypatch: pytest.MonkeyPatch) -> None:
     script = training(0, (0, 1, 1, 1), steps=1000)
     script.declare("miscompute", "kill_host", "kill_worker", "kill_coordinator")

@@ -10,11 +10,13 @@ from tests.checkpoint.test_in_doubt import Storage
 from tests.simulation.arithmetic import Shape
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.store import Files
+from tests.simulation.test_bad_hosts import make_the_same_mistake
 from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.records.logs import read_backwards, read_recorded_results
 from unbroken.comm import messages as m
+from unbroken.comm.settings import Cadence
 from unbroken.coordinator.effects import RecordEvidence
 from unbroken.plan.layout import LayoutConfig
 from unbroken.worker.process import _NetworkThread
@@ -247,3 +249,34 @@ def test_a_tie_that_the_successor_itself_found_puts_nothing_in_doubt(seed: int) 
     store_returns()
     script.until(lambda: script.leader.machine.ended)
     assert isinstance(script.leader.machine.ended, events.Finished) and script.events(events.Restored)
+
+
+@pytest.mark.parametrize("failovers", [1, 2])
+def test_steps_that_a_caught_machine_computed_alone_while_the_store_was_away_are_never_saved(
+    failovers: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """One of its two workers is frozen while the other is caught, so that one knows of nothing."""
+    shape, cadence = Shape(3, False, 8), Cadence(10)
+    script = Script(scenario((0, 2, 1, 1), shape, LayoutConfig(1, 1), cadence=cadence, steps=1000), 0)
+    script.run.spot_checks.enabled = True
+    script.until_event(events.Saved)
+    script.declare("miscompute", "freeze_worker", "kill_worker", "kill_host", "kill_coordinator", "store_away")
+    (unaware := script.run.workers["h1-1-0"]).freeze()
+    script.until_event(events.LaidOut)
+    make_the_same_mistake("h1", monkeypatch)
+    script.until(lambda: ledger.read(script.run.storage.files).mismatches)
+    store_returns = cut_store(script)
+    script.run.workers["h1-0-0"].kill()
+    for host in (host for host in script.run.hosts if host.name != "h1"):
+        host.kill()
+    unaware.thaw()
+    checks = script.run.checks  # Nothing can tell that these steps are wrong until the store is back.
+    checks.loaded = checks._event = lambda *_: None
+    script.run.faults.explains = lambda doubt: "h1 computed steps 11 to" in doubt.message
+    script.until_event(events.Stepped, step=22)
+    if failovers == 2:
+        script.leader.kill()
+    store_returns()
+    script.until(lambda: script.events(events.Failed))
+    state = ledger.read(script.run.storage.files)
+    assert state.newest_step == 10 and state.doubt.first <= min(claim.step for claim in state.mismatches)

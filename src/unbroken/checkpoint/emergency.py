@@ -17,6 +17,7 @@ import msgspec
 from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
 from unbroken.checkpoint.manifest import LARGEST_MANIFEST, Manifest, attempt_of, folder, is_complete, shard_prefix
+from unbroken.checkpoint.records.caught import caught_while_alone
 from unbroken.checkpoint.records.logs import history_log, read_recorded_results
 from unbroken.checkpoint.records.pins import PinLog
 from unbroken.checkpoint.store import Store
@@ -92,8 +93,10 @@ class EmergencyCheckpoints:
             if decision is None or not has_evidence(testimonies, self.ledger.read()):
                 return
             events[step] = decision.event(manifest.layer_states, time)
-        reports = (known[step] for known in (events, recorded) if step in known)
+        reports = [known[step] for known in (events, recorded) if step in known]
         if any(report.state != whole_hash(manifest.layer_states) for report in reports):
+            return
+        if caught_while_alone(self.ledger.read(), reports[0]):
             return
         if catalog.missing_shard(store, manifest):  # A host may have a private copy of --dir.
             return

@@ -165,7 +165,7 @@ class Blame:
         """The `workers` whose results have been wrong repeatedly. They may train only where a replica checks them."""
         wrong = by_scope(fault for fault in self.faults if fault.kind == "wrong")
         scopes = [scope for scope, faults in wrong.items() if scope[0] == m.SLOT and attempts(faults) > 1]
-        scopes += [scope for scope, bar in self._bars.items() if bar.kind == "wrong" and scope[0] != m.MACHINE]
+        scopes += [scope for scope, bar in self._bars.items() if bar.kind == "wrong"]
         return {worker for scope in scopes for worker in within(scope, workers)}
 
     def in_dispute(self, workers: Iterable[str]) -> set[str]:
@@ -174,14 +174,14 @@ class Blame:
         return {worker for worker in workers if m.slot_of(worker) in slots}
 
     def on_doubted_hosts(self, workers: Collection[str]) -> set[str]:
-        """The `workers` whose host was barred for wrong results. Only a replica on another host can check them."""
-        scopes = [scope for scope, bar in self._bars.items() if bar.kind == "wrong" and scope[0] == m.HOST]
+        """The `workers` whose host or machine was barred for wrong results. Only another party can check them."""
+        scopes = [scope for scope, bar in self._bars.items() if bar.kind == "wrong" and scope[0] != m.SLOT]
         return {worker for scope in scopes for worker in within(scope, workers)}
 
     def party_of(self, worker: str) -> str:
-        """Its host. But hosts that were barred for wrong results along with their machine cannot check each other."""
-        bars = [self._bars.get(scope) for scope in scopes_of(worker)[: m.SLOT]]
-        return m.machine_of(worker) if all(bar and bar.kind == "wrong" for bar in bars) else m.host_of(worker)
+        """Its host. But the hosts of a machine that was barred for wrong results cannot check each other."""
+        bar = self._bars.get((m.MACHINE, m.machine_of(worker)))
+        return m.machine_of(worker) if bar and bar.kind == "wrong" else m.host_of(worker)
 
     def unwitnessed(self, dp_groups: Iterable[Collection[str]]) -> set[str]:
         """The doubted workers that no replica would check. A host has one vote, however many of a group it has."""
@@ -332,6 +332,12 @@ class Blame:
             seconds = min(max(seconds_left, rule.first_backoff * self._deadline), rule.max_backoff * self._deadline)
             since = self._clock() + min(seconds_left - seconds, 0.0)
             self._bars[scope] = m.Bar(scope, "wrong", step, since, seconds)
+
+    def may_have_missed(self, machine: str) -> bool:
+        """Whether the ledger may have wrong results of this machine, while the record has none."""
+        if self.is_complete:
+            return False
+        return not any(fault.kind == "wrong" and m.machine_of(fault.worker) == machine for fault in self.faults)
 
     def mark_complete(self) -> None:
         self.is_complete = self._changed = True

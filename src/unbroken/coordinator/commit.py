@@ -100,6 +100,9 @@ class CommitProtocol:
             return
         if (decision := self.round.decision) and decision.result.step > self.state.step:
             self._after_update()
+        if finding := self.recovery.evidence.late_finding():
+            self.halt_for(finding)
+            return
         self.checkpointing.commit_if_complete()
         if self.round.unanswered or self.out.ended:
             return
@@ -224,7 +227,7 @@ class CommitProtocol:
         step, members, command, votes = result.step, self.round.members, self.round.work, self.round.votes()
         assert self.balancer.layout and members == set(self.balancer.layout.workers), "the whole layout has voted"
         self.recovery.completed(step, members)
-        alone = lone_steps.extend(self.log.lone_steps(step - 1), step, members)
+        alone = lone_steps.extend(self.log.lone_steps(step - 1), step, members, self.recovery.blame)
         if finding := lone_steps.finding(alone, self.recovery.blame.offenders(), self.membership.live):
             self.halt_for(finding)
             return

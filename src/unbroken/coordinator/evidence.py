@@ -14,6 +14,7 @@ from msgspec.structs import astuple, replace
 
 from unbroken.checkpoint.ledger import changes as c
 from unbroken.checkpoint.ledger.state import LedgerState
+from unbroken.checkpoint.records.caught import caught_while_alone
 from unbroken.comm import messages as m
 from unbroken.coordinator.blame import Blame
 from unbroken.coordinator.effects import EffectQueue, RecordEvidence
@@ -46,6 +47,8 @@ class Evidence:
         """What the ledger has or is being sent: the claims, and for each scope the step of its last bar."""
         self._pending: list[RecordEvidence] = []
         self._must_read = False
+        self._read = LedgerState()
+        """What the ledger had before this coordinator wrote to it."""
         self._failing_since = math.inf
 
     @property
@@ -105,7 +108,12 @@ class Evidence:
         )
         return not self._must_read
 
+    def late_finding(self) -> m.Finding | None:
+        """Against a machine that `allows` has let train alone, if the ledger turns out to have caught it."""
+        return caught_while_alone(self._read, self._log.last) if self._log.last else None
+
     def read(self, state: LedgerState) -> None:
+        self._read = state
         self._claims.update(state.mismatches)
         self._bars |= {bar.scope: max(bar.step, self._bars.get(bar.scope, 0)) for bar in state.bars}
         self.recall(state.mismatches, state.newest_step)

@@ -7,19 +7,24 @@ Each step's event carries the record, so it outlives failovers and restarts.
 
 from collections.abc import Collection, Iterable, Sequence
 
+from msgspec.structs import replace
+
 from unbroken.comm import messages as m
 from unbroken.comm.settings import DOUBT_STEPS
-from unbroken.coordinator.blame import within
+from unbroken.coordinator.blame import Blame, within
 from unbroken.events import LoneSteps
 
 
-def extend(record: Sequence[LoneSteps], step: int, workers: Iterable[str]) -> tuple[LoneSteps, ...]:
+def extend(record: Sequence[LoneSteps], step: int, workers: Iterable[str], blame: Blame) -> tuple[LoneSteps, ...]:
     """The record after `step`, which the `workers` computed. A machine is trusted once it has long had company."""
     recent = {lone.machine: lone for lone in record if step - lone.last <= DOUBT_STEPS}
+    if blame.is_complete:
+        recent = {machine: replace(lone, unread_from=0) for machine, lone in recent.items()}
     machine, *others = set(map(m.machine_of, workers))
     if not others:
-        first = recent[machine].first if machine in recent else step
-        recent[machine] = LoneSteps(machine, first, step)
+        lone = recent.get(machine, LoneSteps(machine, step, step))
+        unread_from = lone.unread_from or (step if blame.may_have_missed(machine) else 0)
+        recent[machine] = replace(lone, last=step, unread_from=unread_from)
     return tuple(recent.values())
 
 

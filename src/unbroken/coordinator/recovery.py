@@ -48,6 +48,7 @@ _HASTY_ATTEMPTS = 3
 """After so many of them, each waits up to a deadline for absent workers, which the only sound pipeline may need."""
 _SWAPS = 8
 """At most so many workers change places to get a witness. If there are more, the job is more likely at fault."""
+_TRUST_ONE_HOST = " To trust one host alone, resume with --from-save."
 _SYMPTOMS = {"hung": "a timeout in ", "crashed": "a crash in "}
 
 T = TypeVar("T")
@@ -304,7 +305,7 @@ class Recovery:
         return bool(membership.suspected or membership.expected_back())
 
     def _way_past_a_tie(self) -> str:
-        return " To trust one host alone, resume with --from-save." if self.ties.are_between_hosts() else ""
+        return _TRUST_ONE_HOST if self.ties.are_between_hosts() else ""
 
     @property
     def ties(self) -> Ties:
@@ -478,7 +479,7 @@ class Recovery:
         if message := self._stalemate():
             raise JobFailed(message + self._way_past_a_tie())
         why = "has had results in dispute, and no replica is left to check it"
-        how = self._way_past_a_tie()
+        how = _TRUST_ONE_HOST if self.blame.party_of(worker) == m.machine_of(worker) else self._way_past_a_tie()
         self._out.warn("left out", f"Worker {worker} {why}. Add hosts, or mend its host and restart that.{how}")
 
     def _least_risky(
