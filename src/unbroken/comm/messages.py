@@ -98,7 +98,7 @@ class _Message(msgspec.Struct, frozen=True, tag=True):
     pass
 
 
-class Decision(msgspec.Struct, frozen=True):
+class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     """The commit of a step. Every worker that voted on the command `voted_seq` applies its gradients."""
 
     voted_seq: SequenceNumber
