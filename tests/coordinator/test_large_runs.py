@@ -158,6 +158,7 @@ def test_few_hosts_of_a_large_run_stand_for_election_and_the_rest_ask_etcd_in_tu
     assert sum(1 / one.poll_interval for one in backoffs) < 500
     assert max(Counter(int(one.first_poll * 10) for one in backoffs).values()) <= 41
     assert backoff(1000, 0.5, False, 5) == backoff(64, 0.5, True, 5) == ElectionBackoff()
+    assert backoff(1000, 0.5, True, 5, is_watcher=True).candidacy_delay < min(one.candidacy_delay for one in backoffs)
 
 
 @pytest.mark.parametrize(("here", "seconds"), [(300, 5), (990, 1.25)])
@@ -184,21 +185,22 @@ def test_a_successor_evicts_on_time_while_a_large_run_still_gathers(vacancy: flo
     generation, workers = m.first_generation(2, 0), tuple(map(str, range(1000)))
     coordinator = Coordinator(
         CoordinatorConfig(
-            _PROFILE, LayoutConfig(), Cadence(50), 5, 1 << 30, generation, Process("", 1), vacancy=vacancy
+            _PROFILE, LayoutConfig(), Cadence(50), 5, 1 << 30, generation, Process("", 1), vacancy=vacancy, agent="a"
         )
     )
     inventory = m.Inventory(
         None, None, m.RecentHistory(), Layout((Chunk(0, 1, 0, 1),), (workers,), ((1,) * 1000,), "1f1b")
     )
     evicted = {}
-    for tick in range(95):
-        coordinator.tick(now := tick / 10, now)
+    for tick in range(100):
+        coordinator.tick(now := tick / 20, now)
         seen = dict.fromkeys(workers, now) | {"1": -vacancy, "2": 0}
         sightings = m.Sightings(now, {worker: m.Sighting(0, False, time) for worker, time in seen.items()})
-        heartbeat = m.HostHeartbeat("host", 0, m.SequenceNumber(0, 0), stamp=m.Stamp(generation, now))
-        coordinator.hear_host(msgspec.structs.replace(heartbeat, sightings=sightings))
+        heartbeat = m.HostHeartbeat("a", 0, m.SequenceNumber(0, 0), watcher_address="a:1", watchers={"a": "a:1"})
+        stamp = m.Stamp(generation, now) if tick else None
+        coordinator.hear_host(msgspec.structs.replace(heartbeat, sightings=sightings, stamp=stamp))
         coordinator.hear(_report("0", tick + 1, seq=coordinator.command.seq, answer=inventory))
-        for worker in workers[4 : 4 + 24 * tick]:
+        for worker in workers[4 : 4 + 12 * tick]:
             coordinator.hear(_report(worker, tick + 1, seq=coordinator.command.seq))
         emitted = [effect.event for effect in coordinator.effects() if isinstance(effect, Emit)]
         evicted |= {event.worker: now for event in emitted if isinstance(event, Evicted)}

@@ -1,9 +1,9 @@
-"""A stand-in for etcd: one key with leases, which is all that an election uses. The real `Lease` runs on it."""
+"""A stand-in for etcd: one key with leases for the election, and the notices. The real `Lease` runs on it."""
 
 from tests.simulation.network import Network
 from tests.simulation.world import Process, World
 from unbroken.comm.etcd import EtcdAway
-from unbroken.coordinator.election import Claim, Election, Leadership
+from unbroken.coordinator.election import Claim, Election, Leadership, Notice
 
 
 class Etcd(Process):
@@ -14,9 +14,12 @@ class Etcd(Process):
         self.revision = 0
         self.leases: dict[int, tuple[int, float]] = {}
         """For each lease: its length in seconds, and the time at which it expires."""
+        self.notices: dict[str, tuple[Notice, float]] = {}
+        """By host, each with the time at which it expires."""
 
     def empty(self) -> None:
         self.leadership, self.revision, self.leases = Leadership(None, 0), 0, {}
+        self.notices.clear()
 
     def holds(self, lease: int) -> bool:
         return lease in self.leases and self.leases[lease][1] > self.world.now
@@ -44,6 +47,12 @@ class ElectionClient:
                 server.lease if lease is None else lease,
             )
         return won
+
+    def post(self, notice: Notice, seconds: int) -> list[Notice]:
+        server = self._reach()
+        server.world.paths["notice posted"] += 1
+        server.notices[notice.host] = notice, server.world.now + seconds
+        return [other for other, until in server.notices.values() if other is not notice and until > server.world.now]
 
     def grant(self, seconds: int) -> int:
         server = self._reach()

@@ -16,7 +16,7 @@ from unbroken.checkpoint.store import StoreError
 from unbroken.comm import messages as m
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.timings import doubt_seconds
-from unbroken.coordinator.election import Leadership
+from unbroken.coordinator.election import Leadership, lease_seconds
 
 if TYPE_CHECKING:
     from tests.simulation.run import Run
@@ -190,8 +190,11 @@ class Host(Process):
             for host in self.run.hosts:
                 if host is not self and self.name in host.watcher.answers_to and self.run.network.reaches(self, host):
                     self.world.after(_LATENCY, host, host._answer_roll_call, self, call)
+        if notice := watcher.notice(has_relays=False):
+            with suppress(EtcdAway):
+                watcher.board.read(notice, self._ballot.post(notice, lease_seconds(DEADLINE)))
         hangs = any(worker.hung_since is not None for worker in self.workers)
-        is_needed = watcher.is_calling or (self.name in watcher.watchers and not self._reaches_the_coordinator())
+        is_needed = watcher.is_calling or (watcher.is_appointed and not self._reaches_the_coordinator())
         if not self._is_alert and (is_needed or hangs or watcher.is_urgent):
             self._is_alert = True
             self.world.after(_WATCH, self, self._stay_alert)
@@ -276,8 +279,8 @@ class Host(Process):
             if not dead and self.run.leaders[claim.address] is not self._line:
                 return self._connect(self.run.leaders[claim.address])
         frozen = self._line is not None and self._line.home is self and silence > 0.6 * DEADLINE
+        self.watcher.board.read_claim(leadership, is_vacant=claim is None or dead or frozen)
         if claim is None or dead or frozen:
-            self.watcher.hear_of_vacancy()
             self._stand_soon(leadership.revision)
         elif claim.weak and silence > DEADLINE and self.awake >= self._challenge_at:
             calm = self.awake - self._challenge_at > 12 * DEADLINE

@@ -41,6 +41,20 @@ def test_so_must_one_that_stops_again_just_after_it_was_heard(monkeypatch: pytes
         script.wait(1.05 * DEADLINE)
 
 
+def test_a_copy_of_an_earlier_eviction_does_not_settle_a_later_fault(monkeypatch: pytest.MonkeyPatch) -> None:
+    (script := training(0, (0, 1, 1))).declare("freeze_worker")
+    (worker := script.run.workers["h1-0-0"]).freeze()
+    script.until(script.evicted)
+    worker.thaw()
+    script.wait(DEADLINE)
+    evict_nobody(monkeypatch)
+    worker.freeze()
+    script.wait(0.5 * DEADLINE)
+    script.run.checks.promise.passed_on(*script.events(events.Evicted))
+    with pytest.raises(Violation, match="h1-0-0 has been gone"):
+        script.wait(0.55 * DEADLINE)
+
+
 def test_a_short_cut_from_one_coordinator_explains_no_eviction_by_its_rival() -> None:
     (script := training(0, (0, 1, 1, 1))).declare("partition", "cut_coordinator")
     heal = script.cut(["h2-0-0"], [(first := script.leader).name])

@@ -222,16 +222,21 @@ def test_most_workers_are_evicted_in_time_if_etcd_or_their_hosts_still_answer(
 
 
 @_jittered
-@pytest.mark.parametrize("earlier", [0, 1], ids=["with etcd", "after etcd"])
-def test_a_dead_half_of_the_hosts_is_reported_without_etcd_if_the_store_shows_no_rival(
-    earlier: float, seed: int
+@pytest.mark.parametrize(
+    ("hosts", "earlier"),
+    [(2, 0), (2, 1), (3, 1), (3, -0.5)],
+    ids=["half, with etcd", "half, after etcd", "most, after etcd", "most, before etcd"],
+)
+def test_dead_hosts_are_reported_without_etcd_if_the_store_shows_no_rival(
+    hosts: int, earlier: float, seed: int
 ) -> None:
-    script = _training(seed, (1, 1))
+    script = _training(seed, (1,) * hosts)
     script.declare("kill_host", "etcd_away")
-    script.cut(["etcd"], ["h0"])
-    script.wait(earlier * DEADLINE)
-    script.run.hosts[1].kill(quietly=True)
-    script.until(script.evicted, within=DEADLINE)
+    script.world.after(max(-earlier, 0) * DEADLINE, None, script.cut, ["etcd"], ["h0"])
+    script.wait(max(earlier, 0) * DEADLINE)
+    for host in script.run.hosts[1:]:
+        host.kill(quietly=True)
+    script.until(lambda: len(script.evicted()) == hosts - 1, within=DEADLINE)
 
 
 @_jittered

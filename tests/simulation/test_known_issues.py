@@ -45,28 +45,17 @@ def cut_off_etcd(script: Script) -> Callable[[], None]:
     return script.cut(["etcd"], [host.name for host in script.run.hosts])
 
 
-# Evictions, when half of the hosts or more are lost at once.
+# Evictions, when etcd and half of the hosts or more are lost.
 
 
-def test_an_eviction_is_in_time_although_the_coordinator_is_lost_with_most_other_hosts(seed: int) -> None:
-    script = training(seed, (1, 1, 1, 1))
-    script.declare("kill_host")
-    script.run.hosts[3].kill(quietly=True)
-    script.wait(0.6 * DEADLINE)
-    for host in script.run.hosts[:2]:
-        host.kill(quietly=True)
-    expect(happens(script, script.evicted, within=0.4 * DEADLINE), "nobody was evicted within the deadline")
-
-
-@pytest.mark.parametrize("earlier", [1, 0, -0.5], ids=["after etcd", "with etcd", "before etcd"])
-def test_most_hosts_are_evicted_in_time_although_etcd_is_lost_too(earlier: float, seed: int) -> None:
+def test_most_hosts_are_reported_although_etcd_is_lost_in_the_same_moment(seed: int) -> None:
+    """The coordinator sees the same as in `..._although_its_rival_lacks_the_store`, which forbids a report."""
     script = training(seed, (1, 1, 1))
     script.declare("kill_host", "etcd_away")
-    script.world.after(max(-earlier, 0) * DEADLINE, None, cut_off_etcd, script)
-    script.wait(max(earlier, 0) * DEADLINE)
+    script.cut(["etcd"], ["h0"])
     for host in script.run.hosts[1:]:
         host.kill(quietly=True)
-    expect(happens(script, script.evicted, within=DEADLINE), "nobody was evicted within the deadline")
+    expect(happens(script, lambda: len(script.evicted()) == 2, within=1.7 * DEADLINE), "they were not reported")
 
 
 def expect_that_unreported_needs_no_excuse(script: Script) -> None:

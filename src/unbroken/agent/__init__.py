@@ -10,6 +10,7 @@ fork_client, fork_server   start every process by forking one that has already i
 coordinator_client         finds the coordinator, and starts a candidate if there is none; see also `election_backoff`
 connections, routes        the sockets towards the coordinator, and the choice between a direct and a relayed route
 watcher, roll_calls        the failure detector that goes on evicting without a coordinator, and its sockets
+notices                    what that detector learns from etcd when most hosts do not answer
 relay                      in a large run, a process that batches other hosts' messages to the coordinator
 event_feed                 passes the run's events to the display, and fills gaps from the store
 preflight_runner/          runs the checks of the preflight package in short-lived processes

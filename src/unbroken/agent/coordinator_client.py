@@ -7,6 +7,7 @@ standing.py says when a host replaces a live coordinator whose claim is not weak
 A coordinator that lacks etcd cannot see that another has been elected, so its hosts watch etcd in its place.
 """
 
+import queue
 import random
 import threading
 import time
@@ -26,7 +27,7 @@ from unbroken.comm import timings
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.knocking import Knock, knock
 from unbroken.comm.system import REAL_SYSTEM, Inbox
-from unbroken.coordinator.election import Candidacy, Claim, Election, Leadership
+from unbroken.coordinator.election import Candidacy, Claim, Election, Leadership, Notice, lease_seconds
 from unbroken.errors import Refused, WentBack
 from unbroken.events import Event, LaidOut, Paused, workers_of
 
@@ -86,6 +87,7 @@ class CoordinatorClient:
         self._lost, self._needs_etcd = threading.Event(), threading.Event()
         self._lost.set()
         self._needs_etcd.set()
+        self._notices = queue.SimpleQueue[Notice]()
         self._inbox = self._start_etcd_poller()
 
     @property
@@ -119,7 +121,8 @@ class CoordinatorClient:
     @property
     def _backoff(self) -> ElectionBackoff:
         jitter = 0 if self.connections.relaying or self.connections.coordinating else self.connections.jitter
-        return backoff(self._candidacy.hosts, jitter, self._candidacy.settings.workers > 0, self._deadline)
+        has_workers = self._candidacy.settings.workers > 0
+        return backoff(self._candidacy.hosts, jitter, has_workers, self._deadline, self._watcher.is_appointed)
 
     @property
     def _backoff_elapsed(self) -> bool:
@@ -152,6 +155,8 @@ class CoordinatorClient:
         else:
             self._needs_etcd.clear()
         connections.tend_roll_calls(now, self.is_lost)
+        if notice := self._watcher.notice(has_relays=bool(connections.relays)):
+            self._notices.put(notice)
         if evictions := self._watcher.take_evictions():
             connections.heartbeat_due = True
         return [*events, *evictions]
@@ -235,7 +240,20 @@ class CoordinatorClient:
         inbox = Inbox()
         self.connections.poller.register(inbox.bell, zmq.POLLIN)
         REAL_SYSTEM.start("etcd-poller", partial(self._poll_etcd, inbox), is_vital=True)
+        REAL_SYSTEM.start("notices", partial(self._post_notices, inbox), is_vital=True)
         return inbox
+
+    def _post_notices(self, inbox: Inbox) -> None:
+        """Has a thread of its own, so that it delays no election."""
+        while True:
+            self._post_notice(inbox.post)
+
+    def _post_notice(self, post: Callable[[Callable[[], None]], object]) -> None:
+        notice = self._notices.get()
+        if self._notices.empty():  # Otherwise it is outdated.
+            with suppress(EtcdAway):
+                others = self._election.post(notice, lease_seconds(self._deadline))
+                post(partial(self._watcher.board.read, notice, others))
 
     def _poll_etcd(self, inbox: Inbox) -> None:
         away_since, warned = None, False
@@ -359,8 +377,8 @@ class CoordinatorClient:
             if not dead and claim.address != self.connections.coordinator:
                 return self._connect(claim.address)
         frozen = self.connections.coordinating and self.silence > _LOCAL_SILENCE_LIMIT * self._deadline
+        self._watcher.board.read_claim(leadership, is_vacant=claim is None or dead or frozen)
         if claim is None or dead or frozen:
-            self._watcher.hear_of_vacancy()
             self._stand(leadership.revision)
         elif not self._may_challenge(claim):
             self._warn_if_unreached(claim)

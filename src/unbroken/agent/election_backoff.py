@@ -23,10 +23,15 @@ class ElectionBackoff:
     candidacy_delay: float = 0.0  # From the loss until the host may doubt the coordinator, or stand for election.
 
 
-def backoff(hosts: int, jitter: float, has_workers: bool, deadline: float) -> ElectionBackoff:
-    """`jitter` is in [0, 1). A host without workers goes first, since a large run's coordinator slows workers down."""
+def backoff(hosts: int, jitter: float, has_workers: bool, deadline: float, is_watcher: bool = False) -> ElectionBackoff:
+    """`jitter` is in [0, 1). A host without workers goes first, since a large run's coordinator slows workers down.
+
+    A watcher goes next. Every relay keeps its path to the watchers open, so no first packet to that winner is slow.
+    """
     if hosts <= _SMALL_RUN or not has_workers:
         return ElectionBackoff()
+    if is_watcher:
+        return ElectionBackoff(_ELECTION_SECONDS / 2, 0.0, _ELECTION_SECONDS / 2)
     if jitter * hosts < _EARLY_CANDIDATES:
         return ElectionBackoff(_ELECTION_SECONDS, 0.1, _ELECTION_SECONDS)
     interval = hosts / _POLLS_PER_SECOND

@@ -4,6 +4,8 @@ The coordinator makes three hosts *watchers*, and keeps their tables (coordinato
 packet, since it answers their heartbeats anyway. If it falls silent, or an eviction is overdue, each watcher calls the
 roll: every host answers which of its workers are running. A watcher that a majority answers evicts the workers that
 nobody has seen, and tells the hosts. The next coordinator obeys that, and writes it to the history.
+
+If most hosts or all watchers are lost, those that are left ask etcd in place of a majority (notices.py).
 """
 
 import math
@@ -11,7 +13,9 @@ from collections.abc import Mapping, Set
 
 from msgspec.structs import replace
 
+from unbroken.agent.notices import NoticeBoard
 from unbroken.comm import messages as m
+from unbroken.coordinator.election import Notice
 from unbroken.coordinator.liveness import Reason
 from unbroken.coordinator.sightings import TURNS, UNSEEN, Attention, SightingTable, has_ended
 from unbroken.events import Evicted
@@ -26,14 +30,19 @@ _UNCONFIRMED = 0.05
 _CALL_INTERVAL = 0.1
 _OVERDUE = UNSEEN - 0.02
 """A healthy coordinator has usually evicted a worker by then, so that no roll is called for it."""
+_NEAR = _OVERDUE - _CALL_INTERVAL
 _MISSING = 0.3
 """A roll call asks the other hosts for their sightings of the workers that have not been seen for so long."""
 _RUNNING = 0.15
 """A host vouches for a worker that has run so recently."""
 _ANSWER_LASTS = 0.25
+_PROBATION = 0.6
 _UNANSWERED = 0.012
 """How long a host leaves the eviction of its hung worker to the coordinator. Little of the timeout is left by then."""
-_VACANCY_LASTS = 0.3
+_ASTRAY = 0.3
+"""A host posts notices once no sound coordinator, and no watcher but itself, has spoken for it for so long."""
+_OUTDATED = 1.2
+"""Notices evict no worker that was last seen longer ago. That is late anyway, and this host may have missed much."""
 _NOTICE = 2
 """For so long a host still answers a watcher that was replaced. That may not know it, and would miss this host."""
 
@@ -42,7 +51,7 @@ class Watcher:
     """Every host has one, but only those of the appointed hosts call the roll. Call `tick` before any other method."""
 
     def __init__(self, host: str, deadline: float) -> None:
-        self.table = SightingTable(deadline)
+        self.table, self.board = SightingTable(deadline), NoticeBoard(deadline)
         self.watchers: dict[str, str] = {}
         """The address of each appointed host."""
         self.lacks_etcd = False
@@ -55,8 +64,8 @@ class Watcher:
         self._evictions: list[Evicted] = []
         self._coordinator = m.Stamp(0, 0.0)
         """The coordinator that was last heard, and what its clock showed."""
-        self._heard_at = self._vacant_at = -math.inf
-        self._needs_roll_calls = self._is_whole = False
+        self._heard_at = self._spoken_for_at = self._appointed_at = -math.inf
+        self._needs_roll_calls = self._is_whole = self._has_relays = False
         self._news_at = self._told_at = -math.inf
         """When the table last got something that the coordinator may lack, and the last heartbeat that it answered."""
         self._called_at = -math.inf
@@ -78,17 +87,25 @@ class Watcher:
         for worker, since in () if is_relayed else self._hung_since.items():
             if worker in self.table.present and self._told_at < since < now - _UNANSWERED * self._deadline:
                 self._evict(worker, Reason.STUCK.value.format(hung_calls[worker]))
+        self.board.tick(now, is_astray := self._is_astray)
         if not self.is_calling:
             self._attention.note_presence(now)
         elif self._has_quorum():
             self._attention.note_presence(now)
             self._take_pulse(self.pulse, now)
             self._evict_the_unseen()
+        if is_astray:
+            self._take_pulse(self.pulse, now)
+            self._evict_by_notices()
 
     def take_evictions(self) -> list[Evicted]:
         """Those that this host should now show."""
         evictions, self._evictions = self._evictions, []
         return evictions
+
+    @property
+    def is_appointed(self) -> bool:
+        return self._host in self.watchers
 
     @property
     def pulse(self) -> m.Pulse:
@@ -116,8 +133,12 @@ class Watcher:
             self._led_elsewhere.clear()
         if batch.watch and generation == self._coordinator.generation:
             self._take_watch(batch.watch)
+        if batch.catching_up and not self._needs_roll_calls:
+            self._spoken_for_at = self.now
 
     def _take_watch(self, watch: m.Watch) -> None:
+        if self._host in watch.watchers and not self.is_appointed:
+            self._appointed_at = self.now
         kept = {address: self._listed_at[address] for address in self._listed_at.keys() & self.answers_to}
         self._listed_at = kept | dict.fromkeys(self.watchers.values(), self.now)
         self.watchers, self.lacks_etcd, self._needs_roll_calls = watch.watchers, watch.lacks_etcd, watch.misses_workers
@@ -133,9 +154,34 @@ class Watcher:
         table.unwritten = [*copy.unwritten, *unknown]
         table.forget_old(self.now)
 
-    def hear_of_vacancy(self) -> None:
-        """etcd shows that no coordinator leads."""
-        self._vacant_at = self.now
+    # Notices.
+
+    def notice(self, has_relays: bool) -> Notice | None:
+        """The notice to post now, if one is due. `board` must get those that etcd returns."""
+        self._has_relays = has_relays
+        if not (self._is_astray and self.board.take_turn()):
+            return None
+        return Notice(self._host, self.now, self._known_silences())
+
+    @property
+    def _is_astray(self) -> bool:
+        return self.now - self._spoken_for_at > _ASTRAY * self._deadline and self._is_whole and bool(self.watchers)
+
+    def _known_silences(self) -> dict[str, float]:
+        """Only a watcher's table has current times, and only its roll calls reach the hosts behind relays."""
+        if self._has_relays and not self.is_appointed:
+            return {}
+        longest = math.inf if self.is_appointed else self.now - self._spoken_for_at
+        silences = {worker: min(self.now - entry.time, longest) for worker, entry in self.table.present.items()}
+        return {worker: silence for worker, silence in silences.items() if silence > _MISSING * self._deadline}
+
+    def _evict_by_notices(self) -> None:
+        if not (self.board.shows_vacancy() or (self._following and not self.lacks_etcd)):
+            return  # A coordinator that this host does not hear may be seeing them all.
+        for worker, silence in sorted(self._known_silences().items()):
+            is_due = self._turn < silence / self._deadline < _OUTDATED
+            if is_due and self._may_judge(worker) and self.board.shows_loss(worker):
+                self._evict(worker, Reason.SILENT.value.format(silence))
 
     # Roll calls.
 
@@ -147,7 +193,7 @@ class Watcher:
 
     @property
     def is_calling(self) -> bool:
-        if self._host not in self.watchers:
+        if not self.is_appointed:
             return False
         is_lost = self.now - self._heard_at > _LOST * self._deadline
         return is_lost or self._needs_roll_calls or bool(self._unannounced or self._unseen_for(_OVERDUE))
@@ -155,7 +201,11 @@ class Watcher:
     @property
     def is_urgent(self) -> bool:
         """Whether an eviction may be near, so that `tick` is needed a hundred times per deadline."""
-        return bool(self._hung_since or (self._host in self.watchers and self._unseen_for(_OVERDUE - _CALL_INTERVAL)))
+        if self._hung_since:
+            return True
+        if self.is_appointed:
+            return bool(self._unseen_for(_NEAR))
+        return self._is_astray and _NEAR < (self.now - self._spoken_for_at) / self._deadline < _OUTDATED
 
     @property
     def side(self) -> int:
@@ -180,6 +230,8 @@ class Watcher:
         self._merge(call.missing, made_at=-math.inf)
         self._callers = {at: told for at, told in self._callers.items() if at in self.watchers.values()}
         self._callers[call.watcher] = call.side, self.now
+        if not self.is_appointed:
+            self._spoken_for_at = self.now
         return m.Attendance(call.watcher, call.missing.time, (self.pulse,), self._excerpt_for(call))
 
     def hear(self, attendance: m.Attendance) -> None:
@@ -196,7 +248,7 @@ class Watcher:
     def _excerpt_for(self, call: m.RollCall) -> m.Sightings:
         """Only another watcher can have later sightings, but any host may know of an eviction."""
         asked = call.missing.workers
-        if self._host in self.watchers:
+        if self.is_appointed:
             return self.table.excerpt(self.now, asked)
         return self.table.excerpt(self.now, sorted(asked.keys() & self.table.gone.keys()))
 
@@ -230,12 +282,10 @@ class Watcher:
         return len(self._own_silences) + sum(m.host_of(worker) in others for worker in self.table.present)
 
     def _has_quorum(self) -> bool:
-        """Whether most hosts answer, or the hosts of most workers. In an even split, etcd has the casting vote."""
+        """Whether most hosts answer, or the hosts of most workers."""
         in_touch, by_worker = self._in_touch(), [m.host_of(worker) for worker in self.table.present]
-        is_vacant = self.now - self._vacant_at < _VACANCY_LASTS * self._deadline
-        casting_vote = is_vacant or bool(self._following and not self.lacks_etcd)
         electorates = by_worker, {*by_worker, *self.watchers}
-        return any(2 * sum(host in in_touch for host in voters) + casting_vote > len(voters) for voters in electorates)
+        return any(2 * sum(host in in_touch for host in voters) > len(voters) for voters in electorates)
 
     def _unseen_for(self, deadlines: float) -> list[str]:
         table, limit = self.table, self.now - deadlines * self._deadline
@@ -245,16 +295,24 @@ class Watcher:
         if not self._attention.may_judge(self.now):
             return
         missing = {*self._unseen_for(_MISSING), *self.table.gone}
-        limit = TURNS[sorted(self.watchers).index(self._host)]
-        for worker in self._unseen_for(limit):
-            # A table that came late makes a new worker look long unseen, so a few roll calls must come first.
-            is_new = self.now - self.table.merged_at[worker] < _ANSWER_LASTS * self._deadline
-            if is_new or m.host_of(worker) in self._led_elsewhere:
-                continue
+        for worker in filter(self._may_judge, self._unseen_for(self._turn)):
             if (silence := self.now - self.table.present[worker].time) > UNSEEN * self._deadline:
                 self._evict(worker, Reason.SILENT.value.format(silence))
             elif (charge := self.table.charges[worker]).peer not in missing:
                 self._evict(worker, charge.reason)
+
+    @property
+    def _turn(self) -> float:
+        return TURNS[sorted(self.watchers).index(self._host) if self.is_appointed else -1]
+
+    def _may_judge(self, worker: str) -> bool:
+        """A table that came late makes a new worker look long unseen, so a few roll calls must come first.
+
+        To a new watcher all workers may look so, and their hosts have yet to learn that they should answer it.
+        """
+        is_new = self.now - self.table.merged_at[worker] < _ANSWER_LASTS * self._deadline
+        is_new |= self.now - self._appointed_at < _PROBATION * self._deadline
+        return not is_new and m.host_of(worker) not in self._led_elsewhere
 
     def _evict(self, worker: str, reason: str) -> None:
         self._evictions.append(self.table.evict(worker, reason, self.now, self._wall))

@@ -319,7 +319,7 @@ class Coordinator:
             stamp = heartbeat.stamp
             is_new_here = not stamp or stamp.generation != self.config.generation
             self._merge(heartbeat.sightings, stamp.time if stamp and not is_new_here else 0)
-            self.rendezvous.heard_sightings(is_inherited=is_new_here and bool(heartbeat.watcher_address))
+            self.rendezvous.heard_sightings(is_new_here and bool(heartbeat.watcher_address), heartbeat.watchers)
         if self.membership.recalled:
             self.commit.advance()
 

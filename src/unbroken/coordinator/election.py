@@ -79,13 +79,25 @@ class Leadership:
     revision: int
 
 
+class Notice(msgspec.Struct, frozen=True):
+    """What a host without a sound coordinator posts in etcd: see agent/notices.py."""
+
+    host: str
+    time: float
+    """By the host's own clock."""
+    silences: dict[str, float]
+    """Seconds for which it has missed these workers. It speaks for all others."""
+
+
 class Election:
-    """Reads and writes the etcd entry of the launch whose `keys` it is given."""
+    """Reads and writes the etcd entries of the launch whose `keys` it is given."""
 
     def __init__(self, etcd: Etcd, run: str, keys: Keys) -> None:
         self.etcd, self._keys = etcd, keys
         self._kind = b"claim of " + keys.launch.encode()
         self._key = f"{_ROOT}{run}/{keys.sign(self._kind).hex()[:16]}"
+        self._notice_kind = b"notice of " + keys.launch.encode()
+        self._notices = f"{_ROOT}notices/{keys.sign(self._notice_kind).hex()[:16]}/"
 
     def look(self) -> Leadership:
         entry = self.etcd.get(self._key)
@@ -108,6 +120,15 @@ class Election:
         The claim keeps its lease. With a long deadline that expires first, and a new lease would delay the election.
         """
         self.take(msgspec.structs.replace(claim, doubted=True, doubters=doubters), revision, None)
+
+    def post(self, notice: Notice, seconds: int) -> list[Notice]:
+        """Replaces the host's notice with one that expires after `seconds`. Returns the other hosts' notices."""
+        key, entries = self._notices + notice.host, self.etcd.under(self._notices)
+        revision = next((entry.revision for entry in entries if entry.key == key), 0)
+        sealed = self._keys.seal(self._notice_kind, msgspec.json.encode(notice))
+        self.etcd.swap(key, revision, sealed, self.etcd.grant(seconds))
+        bodies = (self._keys.unseal(self._notice_kind, entry.value) for entry in entries if entry.key != key)
+        return [msgspec.json.decode(body, type=Notice) for body in bodies if body]
 
 
 def has_claim(etcd: Etcd, run: str) -> bool:

@@ -1,8 +1,9 @@
 """A coordinator that misses half of its workers cannot tell their fault from its own cut. etcd decides that.
 
 Such a coordinator still trains with the workers that it has. But it reports no eviction for silence until etcd shows
-that it still leads, and it makes way for a larger side. Without etcd, a minority reports nobody. In an even split, the
-store then has the casting vote: it would show a coordinator that the other half had elected.
+that it still leads, and it makes way for a larger side. Without etcd it asks the store, which would show a coordinator
+that the others had elected. But if it has lost etcd and most workers at once, one cut would explain that, and the same
+cut may keep the others from the store. Only then does it report nobody.
 """
 
 import math
@@ -141,8 +142,13 @@ class Mandate:
         """When the store would show a rival, if the missing half of the workers, or this one, had elected one."""
         deadline, cut_at = self._deadline, self._halved_since - _IN_TOUCH * self._deadline
         seconds = max(_RIVAL * deadline, _MIN_RIVAL_SECONDS) * timeout_scale(self._membership.world_size)
-        is_minority = self._outnumbered_since < math.inf
-        return math.inf if is_minority else max(cut_at, self._membership.last_heard(worker)) + seconds
+        return math.inf if self._looks_cut_off else max(cut_at, self._membership.last_heard(worker)) + seconds
+
+    @property
+    def _looks_cut_off(self) -> bool:
+        """Whether etcd and most workers fell silent together."""
+        most_lost_at = self._outnumbered_since - _IN_TOUCH * self._deadline
+        return abs(self._etcd_seen_at - most_lost_at) < _IN_TOUCH * self._deadline
 
     def yields_to(self) -> float:
         """For `Lease.yields_to`. Each coordinator makes way only for a larger side, so elections come to an end."""

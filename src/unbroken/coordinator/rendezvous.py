@@ -3,7 +3,7 @@
 The wait before a layout starts again after a pause.
 """
 
-from collections.abc import Set
+from collections.abc import Container, Set
 
 from unbroken.comm.messages import Report, host_of
 from unbroken.comm.timings import DISCOVERY_SECONDS, doubt_seconds
@@ -20,6 +20,8 @@ _LONG_SILENCE = 0.4
 """Deadlines. A worker that was missed for so long while others were seen is not just slow to find this coordinator."""
 _UNWATCHED_WAIT, _UNWATCHED_WAIT_IF_LARGE = 0.3, 0.5
 """Deadlines that any other worker gets to report, since no watcher may have been left to see it."""
+_ARRIVAL, _ARRIVAL_ON_COLD_PATHS = 0.9, 1.8
+"""Deadlines in which a large run gathers. Only the paths to a watcher are open, and a first packet can take seconds."""
 _MANY_WORKERS = 6
 _FEW = 0.25
 """To start without more than this fraction of a large run costs more than to wait."""
@@ -41,7 +43,7 @@ class Rendezvous:
         self._in_a_hurry = doubt_seconds(config.deadline) < config.vacancy < config.deadline
         """The previous coordinator fell silent, so its workers' deadline is running. They may also just be slow."""
         self._frozen_seconds = 0.0
-        self._has_sightings = self._finished = False
+        self._has_sightings = self._finished = self._was_watcher = False
 
     def expect(self, workers: int) -> None:
         if workers > self._expected:
@@ -61,8 +63,9 @@ class Rendezvous:
 
     # The previous coordinator's workers.
 
-    def heard_sightings(self, is_inherited: bool) -> None:
-        """`is_inherited` says that they are the whole table of an earlier coordinator."""
+    def heard_sightings(self, is_inherited: bool, watchers: Container[str]) -> None:
+        """`is_inherited` says that they are the whole table of an earlier coordinator, which had these `watchers`."""
+        self._was_watcher |= is_inherited and self._config.agent in watchers
         self._has_sightings |= is_inherited
         if self._finished:
             self.found_finished()
@@ -93,9 +96,19 @@ class Rendezvous:
         least_wait = DISCOVERY_SECONDS
         if membership.watched_at - began < _LONG_SILENCE * deadline:
             least_wait = max(least_wait, (_UNWATCHED_WAIT_IF_LARGE if is_large else _UNWATCHED_WAIT) * deadline)
-        # A worker that the watchers see must still reach this coordinator. In a large run first packets can be slow.
-        began = min(began, awaited_at + (deadline if is_large else 0.0))
-        return max(began + SILENCE * deadline, awaited_at + least_wait)
+        return max(min(began + SILENCE * deadline, self._due_if_seen(awaited_at)), awaited_at + least_wait)
+
+    def _due_if_seen(self, awaited_at: float) -> float:
+        """A worker that the watchers see must still reach this coordinator."""
+        membership, deadline = self._membership, self._config.deadline
+        if not membership.is_large_run:
+            return awaited_at + SILENCE * deadline
+        latest = awaited_at + _ARRIVAL_ON_COLD_PATHS * deadline
+        if not self._was_watcher:
+            return latest
+        # While reports still pour in, the worker's may be waiting behind them.
+        read_all_at = max(self.last_return, membership.resumed_at) + membership.skipped + DISCOVERY_SECONDS
+        return min(max(awaited_at + _ARRIVAL * deadline, read_all_at), latest)
 
     # The wait before a layout.
 

@@ -22,6 +22,8 @@ _REFRESH = 10
 class _Host:
     address: str = ""
     heard_at: float = 0.0
+    is_spare: bool = False
+    """Whether it is in a large run and has no workers. Such a host wins the next election."""
     told_at: float = -math.inf
     edition: object = None
 
@@ -39,6 +41,7 @@ class Watchers:
         if host.address != heartbeat.watcher_address:
             host.told_at = -math.inf
         host.address, host.heard_at = heartbeat.watcher_address, now
+        host.is_spare = not heartbeat.workers and self._membership.is_large_run
         if heartbeat.watchers and not self._has_inherited and now < self._deadline:
             # The earlier watchers stay, since the hosts that have yet to find this coordinator answer only to them.
             self._appointed, self._has_inherited = heartbeat.watchers, True
@@ -49,9 +52,11 @@ class Watchers:
         now = self._membership.now
         self._hosts = {name: h for name, h in self._hosts.items() if now - h.heard_at < _SILENT * self._deadline}
 
-        def rank(name: str) -> tuple[bool, bool, int]:
+        def rank(name: str) -> tuple[bool, bool, bool, int]:
             """By hash and not by name, so that one rack seldom has all three."""
-            return name == self._own_host, name not in self._appointed, zlib.crc32(name.encode())
+            is_busy = not self._hosts[name].is_spare
+            is_own = name == self._own_host and not self._misses_workers  # A successor would be on probation.
+            return is_own, is_busy, name not in self._appointed, zlib.crc32(name.encode())
 
         able = sorted((name for name, host in self._hosts.items() if host.address), key=rank)
         self._appointed = {name: self._hosts[name].address for name in able[: len(TURNS)]}
@@ -80,9 +85,11 @@ class Watchers:
         return replace(self._watch(own), watchers=others, is_whole=False)
 
     def _watch(self, sightings: m.Sightings) -> m.Watch:
-        membership = self._membership
-        misses_workers = bool(membership.awaited or membership.evictions.withheld) or self._mandate.lacks_majority
-        return m.Watch(sightings, self._appointed, misses_workers, self._mandate.lacks_etcd)
+        return m.Watch(sightings, self._appointed, self._misses_workers, self._mandate.lacks_etcd)
+
+    @property
+    def _misses_workers(self) -> bool:
+        return bool(self._membership.awaited or self._membership.evictions.withheld) or self._mandate.lacks_majority
 
     def _edition(self) -> object:
         table = self._membership.sightings

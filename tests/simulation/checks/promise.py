@@ -38,6 +38,8 @@ class _Owed:
     leader: "Leader"
     witnesses: list["Host"]
     """The hosts that knew of the worker, and have run ever since."""
+    incarnation: int
+    """The worker's in that coordinator's table, when its fault began."""
 
 
 class PromiseCheck:
@@ -86,9 +88,13 @@ class PromiseCheck:
             raise Violation("healthy", f"no fault touched {worker.name}, which was evicted: {event.reason}")
 
     def passed_on(self, event: Evicted) -> None:
-        """A coordinator has published another's eviction, which its own hosts may only now see."""
-        self._owed.pop(event.worker, None)
-        self._settled.add(event.worker)
+        """A coordinator has published another's eviction, which its own hosts may only now see.
+
+        That settles nothing if the worker has been admitted again since.
+        """
+        if (owed := self._owed.get(event.worker)) and int(event.key) >= owed.incarnation:
+            del self._owed[event.worker]
+            self._settled.add(event.worker)
 
     def heard(self, name: str) -> None:
         """A worker that wakes, is heard and stops again has a new fault, even if all that falls between two looks."""
@@ -156,7 +162,8 @@ class PromiseCheck:
             worker = run.workers[name]
             if name in membership.live and name not in membership.evictions.announced and not worker.protocol.leaving:
                 witnesses = [h for h in run.hosts if h.running and name in h.watcher.table.present]
-                self._owed[name] = _Owed(now - _LOOK if worker.running else worker.stopped_at, leader, witnesses)
+                since = now - _LOOK if worker.running else worker.stopped_at
+                self._owed[name] = _Owed(since, leader, witnesses, membership.sightings.entry(name).incarnation)
             else:
                 self._settled.add(name)
         for name, owed in list(self._owed.items()):

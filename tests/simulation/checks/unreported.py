@@ -16,6 +16,9 @@ if TYPE_CHECKING:
 
 _SETTLING = 0.6 * DEADLINE
 """How soon a withheld eviction is due once the coordinator can tell that it is not cut off."""
+_MISSED = DEADLINE / 4
+_AT_ONCE = 0.35 * DEADLINE
+"""Two losses this close may be one cut, for a coordinator that asks etcd and hears its workers only now and then."""
 
 
 class UnreportedCheck:
@@ -33,6 +36,10 @@ class UnreportedCheck:
         """The workers that were dead when they were evicted, each with the coordinator that evicted it."""
         self._owed: dict[str, tuple[float, float]] = {}
         """For each eviction that is due: when the worker stopped, and when a layout first lacked it."""
+        self._withheld_at: dict[str, float] = {}
+        self._had_etcd_at: dict[Leader, float] = defaultdict(float)
+        self._had_half_at: dict[Leader, float] = defaultdict(float)
+        """By each coordinator's clock: when it last reached etcd, and last heard half of the workers or more."""
 
     def evicted(self, leader: "Leader", worker: str) -> None:
         self._run.world.paths["eviction reported again"] += worker in self._reported and self._is_dead(worker)
@@ -60,11 +67,18 @@ class UnreportedCheck:
         self._reported -= {name for name in placed if self.reported_dead.get(name, leader) is leader}
 
     def tick(self, leader: "Leader") -> None:
+        membership = leader.machine.membership
+        present, missing = membership.head_count(_MISSED)
+        if self._run.network.connects(leader, self._run.etcd):
+            self._had_etcd_at[leader] = membership.now
+        if present >= missing:
+            self._had_half_at[leader] = membership.now - _MISSED
         if leader is not self._leader:
             return
         now, withheld = leader.awake - leader.eviction_check.lost_time, leader.machine.membership.evictions.withheld
+        self._withheld_at = {name: self._withheld_at.get(name, now) for name in withheld}
         for name in self._owed.keys() & withheld.keys():
-            if self._may_be_cut_off(leader, withheld[name].reason):
+            if self._may_be_cut_off(leader, withheld[name].reason, now - self._withheld_at[name]):
                 stopped, since = self._owed[name]
                 self._owed[name] = stopped, max(since, now + _SETTLING - DEADLINE)
         for name, (stopped, since) in self._owed.items():
@@ -72,7 +86,7 @@ class UnreportedCheck:
             if late and not worker.running and worker.stopped_at == stopped:
                 raise Violation("unreported", f"{name} has long been stopped and left out, and nobody has evicted it")
 
-    def _may_be_cut_off(self, leader: "Leader", reason: Reason) -> bool:
+    def _may_be_cut_off(self, leader: "Leader", reason: Reason, withheld_for: float) -> bool:
         """Whether the coordinator cannot yet tell a worker's fault from its own: the known issue of etcd's absence.
 
         Each case has an expected failure in test_known_issues.py.
@@ -80,10 +94,12 @@ class UnreportedCheck:
         run, machine = self._run, leader.machine
         if run.network.connects(leader, run.etcd):
             return False
-        present, missing = machine.membership.head_count(DEADLINE / 4)
+        present, missing = machine.membership.head_count(_MISSED)
         is_unfound = reason is Reason.NEVER_REPORTED and leader is not run.checks.promise.findable
-        is_even = missing == present and (is_unfound or not leader.storage_thread.reaches_the_store)
-        return missing > present or is_even
+        if is_unfound or not leader.storage_thread.reaches_the_store:
+            return missing >= present
+        is_one_cut = abs(self._had_etcd_at[leader] - self._had_half_at[leader]) < _AT_ONCE
+        return missing > present and (is_one_cut or withheld_for < DEADLINE / 2)
 
     def _is_dead(self, worker: str) -> bool:
         return not self._run.workers[worker].alive

@@ -120,7 +120,9 @@ class _CoordinatorClient(CoordinatorClient):
         super().__init__(host.connections, host._ballot, forker, candidacy, host.warn)
 
     def seek(self) -> None:
-        """One round of the thread that polls etcd."""
+        """One round of the threads that use etcd."""
+        while not self._notices.empty():
+            self._post_notice(lambda call: call())
         backoff = self._backoff
         if self._lost.is_set() and self._now >= max(self._look_at, self._lost_at + backoff.first_poll):
             self._look_at = self._now + 0.04 * (1 + min(self.silence / 2, 5)) + backoff.poll_interval
