@@ -47,15 +47,44 @@ A cut between two workers, or a worker that takes no command, is visible only to
 - A host needs one more port.
 - Fed the heartbeats of 1,000 hosts in one process, without sockets, a calm coordinator takes 86 to 93 ms a second. It took 70 to 77.
 - A closed connection is a death only once the worker's host says so. If a whole host is killed and held the last copy of a layer, the restore begins 0.4 deadlines later than before.
-- A coordinator that lacks etcd and hears only a minority no longer asks the store for a rival. That gave [false evictions](bugs/store-hides-a-rival.md), and the same evidence is all that it has when the majority has really died.
-  It trains on and warns, and the `evicted` events wait for etcd. In an even split it still asks the store, since two hosts with etcd on one of them are common.
 - The code grew by about 550 lines. We had hoped that it would shrink.
+
+## Notices in etcd
+
+At first, a roll call without a majority evicted nobody. The survivors then needed an election (two doubt timeouts) and the winner's trial (three more). Real runs showed 3.5 s at a deadline of 2 s with five of six hosts cut off,
+and 8.56 s at 5 s when the second of two coordinators froze among three hosts. Yet the trial only asks whether anybody else is alive and has etcd, and that can be asked from the first moment.
+
+| design | why not |
+|---|---|
+| Two of three watchers are a quorum, if etcd shows a vacancy | Two watchers on the small side of a cut evict the large side, whenever the coordinator dies too. |
+| A host whose connection has closed loses its vote | A firewall closes connections too, and a frozen host does not. |
+| The doubt on the claim shows the largest side | The first doubter wins, and an election erases the doubt. The evidence is complete only after three doubt timeouts, or 2.1 s of 2. |
+| Deputies take over from lost watchers, and publish their addresses | All hosts would begin at once, and dial each other. |
+| **Each side posts the workers that it misses** | Chosen, and the only one that we built (`agent/notices.py`). |
+
+A host posts after 0.3 deadlines without a sound coordinator, unless a watcher calls it and so speaks for it. A calm run posts nothing, and a plain failover a few notices of three hosts.
+A worker is evicted if all notices miss it, and no coordinator out of reach has cleared a doubt of late. That replaced etcd's casting vote in an even split.
+It reports nobody whom the next coordinator would have spared for long: a majority that is cut off from etcd and from the rest was evicted before, too.
+
+## The store in place of etcd
+
+The watchers first came with the rule that a minority without etcd reports nobody. That closed [a false eviction](bugs/store-hides-a-rival.md), and made three tests fail that had passed.
+Only one of the three contradicts it: if etcd and most hosts fall silent together, one cut explains everything, and that cut may also keep a rival from the store. The coordinator gets exactly the same inputs in both tests.
+If they fall silent at different times, a false report needs two separate cuts and a store on the small side. So the store is asked again in those cases.
+
+## A large run's gathering
+
+A worker that the watchers saw had 1.8 deadlines to reach a new coordinator, since a first packet on an unused path can take seconds. But a worker that is cut off from that coordinator was then reported as late.
+Every relay already keeps a path to the watchers open. So a watcher now stands a quarter of a second before the other relays, and as the winner it allows 0.9 deadlines, or until reports have stopped pouring in. Any other winner still allows 1.8.
 
 ## What is left
 
-If half of the hosts or more are lost at once, or all three watchers with the coordinator, no roll call has a quorum. Then only an elected coordinator can evict, once etcd has
-named it for three doubt timeouts with no doubt from a larger side. The survivors cannot tell the others' death from their own cut, so that event must be late or false.
-With relays, losing two watchers with the coordinator [can be late too](bugs/election-outlasts-the-rest-of-a-deadline.md).
+| lost with the coordinator, or while etcd is away | why the event is late |
+|---|---|
+| All three watchers, while a worker's deadline is running | Only they and the coordinator knew when that silence began. The others count from the loss. |
+| All three watchers, in a run with relays | Only a roll call reaches the hosts behind relays, so the other hosts judge nobody. |
+| Most hosts, while a deadline of under 5 s is running | The vacancy shows only after two doubt timeouts, which are then over 0.3 deadlines. Until then, the coordinator may be alive and seeing the worker. |
+| Most hosts and etcd together, or half of them, etcd and the store | The survivors cannot tell that from their own cut, so the event must be late or false. |
 
 ## What was run
 

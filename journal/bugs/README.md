@@ -398,6 +398,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A model of about 700 layers never started, and one of 600 made a failover's eviction late](deep-model-stalls-the-coordinator.md) | fixed |
 | [A new coordinator evicts an awaited worker at once in a large run, or before a restore](awaited-worker-evicted-at-once.md) | fixed |
 | [A new host that wins while the others lack etcd can evict their healthy workers](winner-evicts-hosts-that-lacked-etcd.md) | fixed |
+| [A new watcher evicted a healthy worker at once](new-watcher-evicts-at-once.md) | fixed |
 | [A new worker that freezes is evicted late if its last report is delayed](delayed-report-of-a-new-worker.md) | fixed |
 | [A one-way cut just before a failover is ended late, if no peer watches the worker](one-way-cut-before-a-failover.md) | fixed |
 | [A one-way cut just before a pause of the coordinator is ended late](one-way-cut-just-before-a-pause.md) | fixed |
@@ -443,6 +444,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [After a refused --from-save, `status` said that a finished run was at step 0](status-after-a-refused-going-back.md) | fixed |
 | [After a return to a checkpoint that was set aside, the steps in between were not read](detour-hides-recorded-steps.md) | fixed |
 | [After a short pause the coordinator waited for etcd, and an eviction was late](pause-waits-for-etcd.md) | fixed |
+| [After the loss of every whole table, evictions were hidden or missing](incarnations-start-again.md) | fixed |
 | [After two quick failovers, a long silent worker was evicted late](second-successor-waits-for-a-long-silent-worker.md) | fixed |
 | [An `optimizer` that gives each matrix a random sparse mask was refused by chance](random-mask-refused.md) | fixed |
 | [An `optimizer` that zeroes whole parameters at random was refused by chance](random-zeroing-refused-by-chance.md) | fixed |

@@ -10,10 +10,9 @@ An audit also saw one after 15.10 s at a deadline of 15 s, on an overloaded mach
 
 **Cause.** Only a coordinator can evict, a fifth of the deadline is left, and an election takes 0.8 s at best.
 
-**Fix.** An eviction needs no election any more: [the watchers](../watchers.md) make it, and a host reports its own hung worker. It [remains late](../watchers.md#what-is-left) if most hosts are lost with the coordinator, or most watchers.
-With relays, the watchers are relays too, and a host that has lost its relays dials the last watcher only after 0.4 deadlines. Seed 6000000824 at 9c0f6ab lost the coordinator, two watchers and other relays within 0.2 s, and missed the deadline.
-An audit's run with six hosts lost a relay and the coordinator's host together, and had an eviction after 2.25 s, at a deadline of 2 s. That looks like the same case. Left to try: dialling sooner, and not counting that wait as the watcher's own absence.
+**Fix.** An eviction needs no election any more: [the watchers](../watchers.md) make it, and a host reports its own hung worker. If most hosts or all watchers are lost, the rest [ask etcd](../watchers.md#notices-in-etcd).
+It [remains late](../watchers.md#what-is-left) if all watchers are lost with the coordinator, in a run with relays or while a deadline is running.
 
-**Test.** `tests/simulation/test_watchers.py::test_a_hung_call_is_reported_within_its_timeout_although_the_coordinator_freezes_just_before` and the test after it pass. `tests/simulation/test_known_issues.py::test_an_eviction_is_in_time_although_the_coordinator_is_lost_with_most_other_hosts` is expected to fail.
+**Test.** `tests/simulation/test_notices.py` passes, as does `tests/simulation/test_watchers.py::test_a_hung_call_is_reported_within_its_timeout_although_the_coordinator_freezes_just_before`. `tests/simulation/test_known_issues.py::test_an_eviction_is_in_time_although_the_coordinator_and_all_watchers_are_lost_next` is expected to fail.
 
 **Cost.** Only the event is late, unless the worker has no replica.

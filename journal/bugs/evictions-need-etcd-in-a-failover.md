@@ -8,8 +8,8 @@ Severity: broken promise. Status: open.
 
 **Cause.** Hosts elect and find a coordinator only through etcd.
 
-**Fix.** While most hosts answer, [the watchers](../watchers.md) evict without etcd. It [remains late](../watchers.md#what-is-left) if most hosts are lost while etcd is away, or half of them while the store is away too, or shows a rival that has died since.
+**Fix.** While most hosts answer, [the watchers](../watchers.md) evict without etcd. Otherwise a coordinator asks the store. It [remains late](../watchers.md#what-is-left) if most hosts are lost in the same moment as etcd, or half of them while the store is away too, or shows a rival that has died since.
 
-**Test.** `tests/simulation/test_watchers.py::test_a_frozen_worker_is_evicted_although_the_coordinator_died_while_etcd_is_away` passes. `tests/simulation/test_known_issues.py::test_most_hosts_are_evicted_in_time_although_etcd_is_lost_too` and the three tests after it are expected to fail.
+**Test.** `tests/simulation/test_watchers.py::test_a_frozen_worker_is_evicted_although_the_coordinator_died_while_etcd_is_away` and `tests/simulation/test_failovers.py::test_dead_hosts_are_reported_without_etcd_if_the_store_shows_no_rival` pass. `tests/simulation/test_known_issues.py::test_most_hosts_are_reported_although_etcd_is_lost_in_the_same_moment` and the three tests after it are expected to fail.
 
 **Cost.** The events wait until etcd is back. A live coordinator trains on meanwhile.

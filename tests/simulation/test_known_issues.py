@@ -45,7 +45,18 @@ def cut_off_etcd(script: Script) -> Callable[[], None]:
     return script.cut(["etcd"], [host.name for host in script.run.hosts])
 
 
-# Evictions, when etcd and half of the hosts or more are lost.
+# Evictions, when all watchers are lost, or etcd and half of the hosts.
+
+
+def test_an_eviction_is_in_time_although_the_coordinator_and_all_watchers_are_lost_next(seed: int) -> None:
+    script = training(seed, (1,) * 6)
+    script.declare("kill_host")
+    first, *hosts = script.run.hosts
+    next(host for host in hosts if not host.watcher.is_appointed).kill(quietly=True)
+    script.wait(0.6 * DEADLINE)
+    for host in (first, *(host for host in hosts if host.watcher.is_appointed)):
+        host.kill(quietly=True)
+    expect(happens(script, script.evicted, within=0.4 * DEADLINE), "nobody was evicted within the deadline")
 
 
 def test_most_hosts_are_reported_although_etcd_is_lost_in_the_same_moment(seed: int) -> None:

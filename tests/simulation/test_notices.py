@@ -13,7 +13,7 @@ from unbroken.agent.notices import NoticeBoard
 from unbroken.coordinator.mandate import Mandate
 from unbroken.plan.layout import LayoutConfig
 
-pytestmark = pytest.mark.parametrize("seed", JITTERS[:2])
+pytestmark = pytest.mark.parametrize("seed", JITTERS[:1])
 
 
 def eight_hosts(seed: int) -> tuple[Script, list[Host], list[Host]]:

@@ -16,6 +16,7 @@ from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.checkpoint.records.logs import read_terms
 from unbroken.comm import messages as m
+from unbroken.coordinator.watchers import Watchers
 from unbroken.plan.layout import LayoutConfig
 
 pytestmark = pytest.mark.parametrize("seed", JITTERS)
@@ -302,3 +303,16 @@ def test_a_second_eviction_is_shown_although_every_whole_table_is_lost(seed: int
         host.kill()
     script.wait(2 * DEADLINE)
     assert evictions_in_the_history(script).count(worker.name) == 2
+
+
+def test_a_new_watcher_gives_the_hosts_time_to_learn_of_it(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Seed 31000000067. The first coordinator dies before it has appointed any."""
+    with monkeypatch.context() as patch:
+        patch.setattr(Watchers, "review", lambda _: None)
+        script = training(seed, (3, 1))
+    script.declare("kill_coordinator", "etcd_away")
+    for host, deadlines in (("h0", 2), ("h1", 2.1)):
+        script.world.after(deadlines * DEADLINE, None, script.cut(["etcd"], [host]))
+    script.leader.kill()
+    script.wait(4 * DEADLINE)
+    assert not script.evicted()

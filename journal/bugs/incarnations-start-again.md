@@ -1,0 +1,14 @@
+# After the loss of every whole table, evictions were hidden or missing
+
+Severity: broken promise. Status: fixed.
+
+**How it showed.** The coordinator's host and all relays died together. A worker that had been evicted once before then got no second `evicted` event, and the dead hosts' workers could get none at all.
+
+**Found by.** `tests/agent/test_relays.py`, in a run of the whole suite.
+
+**Cause.** Only hosts that use no relay keep the whole [table of sightings](../watchers.md). With all of those gone, the successor counted each worker's incarnations from 0 again. An eviction's key is its incarnation, so readers dropped the new event as a repeat.
+The successor also took its own table, when a host brought it back, for an inherited one. So it did not await the workers of the last layout.
+
+**Fix.** A worker that the table lacks begins at the coordinator's term times a million. A table counts as inherited only if it is whole, and comes from a host that has not heard this coordinator yet (547cbf3b).
+
+**Test.** `tests/simulation/test_watchers.py::test_a_second_eviction_is_shown_although_every_whole_table_is_lost`
