@@ -18,6 +18,7 @@ from unbroken.agent.launch_search import Glimpse
 from unbroken.agent.launching import Entrance, Membership
 from unbroken.agent.resuming import Announcer
 from unbroken.checkpoint import ledger
+from unbroken.checkpoint.one_reading import OneReadingStore
 from unbroken.checkpoint.records import checked_json
 from unbroken.checkpoint.records.run import RunRecord, RunState, Status, write_status
 from unbroken.checkpoint.store import Store, StoreError, open_store
@@ -27,6 +28,7 @@ from unbroken.comm import messages as m
 from unbroken.comm.etcd import Etcd
 from unbroken.comm.sockets import Codec, Keys, Network, drain, encode
 from unbroken.comm.system import Inbox
+from unbroken.coordinator.crowd import Crowd
 from unbroken.coordinator.election import Claim, Election
 from unbroken.coordinator.proofs import ProofReader
 
@@ -38,7 +40,8 @@ def host_of(directory: Path, etcd: str, *words: object, token: str = TOKEN) -> H
     line = ["join", "job.py", "--dir", directory, "--etcd", etcd, "--advertise", "127.0.0.1", "--bind", "127.0.0.1"]
     settings = flags.host_settings(command_line().parse_args([str(word) for word in (*line, *words)]), 1)
     feed: Any = SimpleNamespace(warnings=(warnings := []), warn=warnings.append, put=lambda _: None)
-    return Host(settings, token, open_store(str(directory)), Etcd(etcd, PATIENCE), None, None, feed, ExitStack())
+    store, client = OneReadingStore(open_store(str(directory))), Etcd(etcd, PATIENCE)
+    return Host(settings, token, store, client, Crowd(client, token, str(directory)), None, None, feed, ExitStack())
 
 
 def memory_of(host: Host) -> Memory:

@@ -1,5 +1,6 @@
 """What every stage of an agent's start needs: the flags, the store, etcd, the fork server and the output."""
 
+import random
 import tempfile
 import time
 from collections.abc import Callable
@@ -16,11 +17,13 @@ from unbroken.agent.etcd_server import EtcdServer
 from unbroken.agent.event_feed import EventFeed
 from unbroken.agent.fork_client import ForkClient
 from unbroken.agent.linux import adopt_orphans, allow_many_descriptors
+from unbroken.checkpoint.one_reading import OneReadingStore
 from unbroken.checkpoint.records.run import open_registered
-from unbroken.checkpoint.store import Store, StoreError, open_store
+from unbroken.checkpoint.store import StoreError, open_store
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.comm.etcd import Etcd, EtcdAway, EtcdDenies
 from unbroken.comm.settings import Settings
+from unbroken.coordinator.crowd import Crowd
 from unbroken.data.pins import DataPlan
 from unbroken.errors import Refused
 
@@ -35,8 +38,9 @@ class Host:
 
     settings: Settings
     token: str = field(repr=False)
-    store: Store
+    store: OneReadingStore
     etcd: Etcd
+    crowd: Crowd
     etcd_server: EtcdServer | None
     """The private etcd of `unbroken run`."""
     fork_client: ForkClient
@@ -47,6 +51,8 @@ class Host:
     """These are shown after `started`, since a host that is refused prints no event."""
     data_plan: DataPlan = field(default_factory=DataPlan)
     """What the check of the data has found, for the workers."""
+    look_seconds: float = 0.0
+    """In a crowd of starting hosts, the usual time between two of this host's looks at etcd and the store."""
 
     @property
     def is_local(self) -> bool:
@@ -55,11 +61,16 @@ class Host:
 
     def retry(self, attempt: Callable[[], T]) -> T:
         """Repeats all of `attempt` while etcd or the store is away."""
-        return retry_until_available(attempt, self.settings.deadline, self.feed.warn)
+        return retry_until_available(attempt, self.settings.deadline, self.feed.warn, self.look_seconds)
+
+    def retry_with_one_reading(self, attempt: Callable[[], T]) -> T:
+        """Likewise, for checks that can share what they read from the store."""
+        return self.retry(self.store.one_reading()(attempt))
 
     def use_only_run(self, run: str) -> None:
         """From now on the store counts as away unless it holds this run."""
-        self.store = self.feed.store = for_host(open_registered(self.settings.directory, run), self.settings.deadline)
+        self.feed.store = for_host(open_registered(self.settings.directory, run), self.settings.deadline)
+        self.store = OneReadingStore(self.feed.store)
 
 
 def open_host(
@@ -84,11 +95,20 @@ def open_host(
     store = for_host(open_store(settings.directory), settings.deadline)
     feed = EventFeed(store, show)
     stack.callback(partial(feed.close, is_out_of_time))
-    return Host(settings, token, store, etcd, server, fork_client, feed, stack)
+    crowd = Crowd(Etcd(settings.etcd, timeout=settings.deadline), token, settings.directory)
+    if settings.workers and not server:
+        crowd.enter()
+        stack.callback(crowd.leave)
+    return Host(settings, token, OneReadingStore(store), etcd, crowd, server, fork_client, feed, stack)
 
 
-def retry_until_available(attempt: Callable[[], T], deadline: float, warn: Callable[[str], None]) -> T:
-    """Retries `attempt` while etcd or the store is unreachable. Hosts and services may start in any order."""
+def retry_until_available(
+    attempt: Callable[[], T], deadline: float, warn: Callable[[str], None], spread: float = 0.0
+) -> T:
+    """Retries `attempt` while etcd or the store is unreachable. Hosts and services may start in any order.
+
+    Each retry waits up to `spread` seconds longer, at random.
+    """
     end, warned = time.monotonic() + _STARTUP_DEADLINES * deadline, False
     while True:
         try:
@@ -99,7 +119,7 @@ def retry_until_available(attempt: Callable[[], T], deadline: float, warn: Calla
             if not warned:
                 warn(f"Waiting to start. {error}")
             warned = True
-            time.sleep(0.2)
+            time.sleep(0.2 + random.uniform(0, spread))
 
 
 def _socket_folder(stack: ExitStack) -> str:

@@ -30,6 +30,7 @@ from unbroken.checkpoint.records.footprints import agree_on_footprint, like_foot
 from unbroken.checkpoint.records.run import (
     RunRecord,
     Status,
+    has_run,
     read_status,
     register_run,
 )
@@ -56,7 +57,8 @@ def check_job(host: Host) -> CheckedJob:
     """Runs the preflight. That takes long, so it does not wait for a store that is late."""
     saved, footprints = 0, list[int]()
     with suppress(StoreError):
-        saved, footprints = _saved_step(host.store), read_footprints(host.store)
+        if has_run(host.store):
+            saved, footprints = _saved_step(host.store), read_footprints(host.store)
     with suppress(StoreError):
         flag, directory = host.settings.init_from, host.settings.directory
         saved = saved or init_from.expected_step(flag, host.store, directory, host.stack, refuses=host.is_local)
@@ -100,6 +102,7 @@ def for_the_run(job: CheckedJob, run: RunRecord, directory: str) -> CheckedJob:
 
 
 def _copy_parent_s_checkpoint(host: Host, preflight: PreflightResult, flag: InitFrom) -> Origin | None:
+    host.store.read_anew()  # The copy takes long, and changes the store.
     if not (data := host.fork_client.run(InitFromRole(host.settings, preflight, flag))):
         raise JobFailed(f"The process that copied the checkpoint of {flag} has died. The same command goes on with it.")
     return msgspec.msgpack.decode(data, type=Answer[Origin]).result()
@@ -130,6 +133,7 @@ def preflight_job(
 def _changed_inputs(host: Host, role: DataCheckRole, is_edited: bool) -> str:
     """How this host's data or learning rates differ from the run's, or "". In that case it sets `host.data_plan`."""
     role = replace(role, live=role.live and _is_recent(read_status(host.store)), is_edited=is_edited)
+    host.store.read_anew()  # The check may take long, and change the store.
     findings = msgspec.json.Decoder(DataFinding).decode_lines(host.fork_client.run(role))
     host.held_warnings.extend(dict.fromkeys(finding.text for finding in findings if finding.kind == "warning"))
     match findings[-1] if findings else DataFinding("warning"):

@@ -26,7 +26,7 @@ from unbroken.agent.host import Host
 from unbroken.agent.last_entry import Memory
 from unbroken.agent.proof import Prover, Verdict
 from unbroken.checkpoint.ledger.changes import Launch
-from unbroken.checkpoint.records.run import Status, read_status
+from unbroken.checkpoint.records.run import Status, has_run, read_status
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm.knocking import Knock, any_shakes_hands, knock, knock_on_all
 from unbroken.comm.shared_flags import SharedFlags
@@ -38,7 +38,7 @@ _STILL_SECONDS = 3.0  # A live launch changes its status or its beacon within th
 _GONE_SECONDS, _FROZEN_SECONDS = 5.0, 10.0
 _EXPIRY_SECONDS = 1.5  # How long etcd may take to remove an entry whose lease has expired.
 _SHORTEST_LOOK, _LONGEST_LOOK = 0.05, 1.0
-"""Seconds. Between these a look takes a quarter of the time waited so far, so that 1,000 hosts do not flood etcd."""
+"""Seconds. Between these a look takes a quarter of the time waited so far. In a crowd it may take longer."""
 _PROVING_WRITES = 3
 """A store that changes so often under a launch is that launch's own. One change could be a mount that has come."""
 _WARN_AFTER_SECONDS = 3.0
@@ -72,7 +72,7 @@ class Glimpse(NamedTuple):
     @classmethod
     def take(cls, store: Store) -> "Glimpse":
         with suppress(UnbrokenError):
-            if status := read_status(store):
+            if has_run(store) and (status := read_status(store)):
                 return cls(Writes.read(store, status, status.launch), time.monotonic())
         return cls()
 
@@ -148,7 +148,7 @@ class LaunchSearch:
         self._warnings: set[str] = set()
 
     def look(self) -> Outcome:
-        """Takes up to a second. Raises `StoreError` for what a late mount or the end of another cluster may mend."""
+        """Waits a little. Raises `StoreError` for what a late mount or the end of another cluster may mend."""
         if self._was_interrupted:
             self._clocks = _Clocks.start()
         self._was_interrupted = True
@@ -204,7 +204,8 @@ class LaunchSearch:
 
     def _ask(self, signs: _Signs) -> Verdict:
         """Also spaces the looks. The first is quick, so that a restart does not wait."""
-        seconds = min(max(_since(self._clocks.began) / 4, _SHORTEST_LOOK), _LONGEST_LOOK) * random.uniform(0.75, 1)
+        seconds = min(max(_since(self._clocks.began) / 4, _SHORTEST_LOOK), _LONGEST_LOOK)
+        seconds = max(seconds, self._host.look_seconds) * random.uniform(0.75, 1)
         if self.launch and signs.coordinator:
             return self._prover.ask(signs.coordinator, seconds)
         time.sleep(seconds if self._last else 0)

@@ -29,6 +29,7 @@ from unbroken.errors import MustStartAgain, Refused, UnbrokenError
 
 _LOOKS, _LONGEST_PAUSE = 5, 1.0  # Per deadline, and in seconds.
 _LEAVE_SECONDS = 1.0
+_HOSTS_AT_ONCE = 32  # All hosts hear of a checkpoint together. About so many of them look after each pause.
 
 
 class LaunchWatch:
@@ -51,7 +52,10 @@ class LaunchWatch:
         """Needs a thread of its own, since the store may hang."""
         deadline, looked_at = self._host.settings.deadline, -math.inf
         while True:
-            is_due = (self.has_news or self._client.is_lost) and time.monotonic() - looked_at > deadline
+            if self._client.connections.route:
+                self._host.crowd.leave()  # The coordinator now knows of this host's workers.
+            takes_news = self.has_news and random.random() * self._client.hosts < _HOSTS_AT_ONCE
+            is_due = (takes_news or self._client.is_lost) and time.monotonic() - looked_at > deadline
             if (is_due or self._client.connections.coordinating) and not self.error:
                 self.has_news, looked_at = False, time.monotonic()
                 self.look()

@@ -77,7 +77,7 @@ class Entrance:
         self._announcer, self._glimpse, self._began = announcer, glimpse, began
         self._flags = flags = shared_flags(host.settings, preflight.profile.steps)
         self._own = Launch(secrets.token_hex(16), 0, host.settings.etcd, socket.gethostname(), flags.job, flags.steps)
-        self._started = host.retry(announcer.event)
+        self._started: events.Started | None = None
         self._address_problem = host.retry(partial(describe_unreachable, host.settings))
         """Found before a proof takes a port, since --ports may have only one."""
         self._reserved = LastEntry(run)
@@ -87,7 +87,7 @@ class Entrance:
     def enter(self) -> Membership | Ending:
         """Waits for as long as a live launch cannot be reached. Returns the run's last event if it ends meanwhile."""
         with closing(self):
-            while (entered := self._host.retry(self._try)) is None:
+            while (entered := self._host.retry_with_one_reading(self._try)) is None:
                 pass
         return entered
 
@@ -97,6 +97,7 @@ class Entrance:
         self._search = None
 
     def _try(self) -> Membership | Ending | None:
+        self._started = self._started or self._announcer.event()
         host, state = self._host, ledger.read(self._host.store)
         if state.launch and state.launch.id == self._own.id:
             return self._as_founder(state)
@@ -105,16 +106,21 @@ class Entrance:
         try:
             outcome = self._search_for(state.launch).look()
         except EtcdAway:
+            host.store.read_anew()
             if finished := self._finished():  # The etcd of a `run` ends with it.
                 return finished
             raise
         if outcome is Outcome.CUT_OFF and host.settings.from_save is None:
+            host.store.read_anew()
             self._announcer.announce()  # The wait may be long, and ends with no help from this host.
         if outcome in (Outcome.WAIT, Outcome.CUT_OFF):
             return None
+        finding_notes.deliver(host.store, host.etcd, host.token, host.settings.directory)
+        host.store.read_anew()
+        if outcome is Outcome.LAUNCH or host.settings.from_save is not None:
+            host.store.end_reading()  # This host is about to race with others for the ledger.
         if ending := self._ending_since_the_command_began():
             return ending
-        finding_notes.deliver(host.store, host.etcd, host.token, host.settings.directory)
         if outcome is Outcome.LAUNCH:
             self._prepare_to_launch()
         return self._change_the_run(outcome, state)
@@ -150,6 +156,7 @@ class Entrance:
         host = self._host
         resuming.check_from_save(host)  # Again, since a finding or a bar may have come while this host waited.
         if host.settings.from_save is not None:
+            assert self._started
             self._went_back = resuming.go_back_if_due(host, self._started)  # This may still refuse.
             return None
         update_run_record(host.store, self._preflight)

@@ -26,10 +26,11 @@ from unbroken.agent.relay import RelayProcess
 from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
 from unbroken.agent.spot_checks.marking import Marker
 from unbroken.agent.supervisor import StopSignals, Supervisor
+from unbroken.agent.turns import await_turn
 from unbroken.agent.worker_processes import WorkerProcesses
 from unbroken.checkpoint.notes import HostNotes
 from unbroken.checkpoint.records import unmarked
-from unbroken.checkpoint.records.run import stored_run
+from unbroken.checkpoint.records.run import RunRecord, stored_run
 from unbroken.checkpoint.store.probe import require_exclusive_create
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.comm.etcd import EtcdAway
@@ -66,11 +67,11 @@ def run_agent(
 
         # Check the job by itself, and then against the run in --dir.
         job = job_checks.check_job(host)
+        await_turn(host)
         _wait_for_the_store(host, memory)
         job = job_checks.recheck_job(host, job)
         host.retry(partial(_deliver_findings_unless_etcd_is_away, host))
-        host.retry(partial(resuming.check_from_save, host))
-        run = host.retry(partial(job_checks.match_run, host, job.preflight))
+        run = host.retry_with_one_reading(partial(_match_run, host, job.preflight))
         job = job_checks.for_the_run(job, run, settings.directory)
         preflight = host.retry(partial(job_checks.agree_with_other_hosts, host, job.preflight))
         announcer = resuming.Announcer(host, preflight.profile.steps, dashboard, settings.from_save)
@@ -84,9 +85,7 @@ def run_agent(
 
         # Take part in it.
         with membership.beacon.signalling():
-            started = membership.went_back or host.retry(announcer.event)
-            host.retry(partial(announcer.announce, started))
-            start = host.retry(partial(resuming.take_up_the_run, host, started, membership.state.timeline))
+            start = host.retry_with_one_reading(partial(_take_up_the_run, host, membership, announcer))
             _warn_of_risks(host)
         return _supervise(host, _assemble(host, memory, membership, preflight, job.checker, start, signals))
 
@@ -112,6 +111,16 @@ def _check_what_is_remembered(host: Host, memory: Memory) -> None:
 def _deliver_findings_unless_etcd_is_away(host: Host) -> None:
     with suppress(EtcdAway):  # Likewise.
         finding_notes.deliver(host.store, None if host.is_local else host.etcd, host.token, host.settings.directory)
+
+
+def _match_run(host: Host, preflight: PreflightResult) -> RunRecord:
+    resuming.check_from_save(host)
+    return job_checks.match_run(host, preflight)
+
+
+def _take_up_the_run(host: Host, membership: Membership, announcer: resuming.Announcer) -> resuming.Start:
+    announcer.announce(started := membership.went_back or announcer.event())
+    return resuming.take_up_the_run(host, started, membership.state.timeline)
 
 
 def _check_the_network(host: Host) -> None:

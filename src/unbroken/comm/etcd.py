@@ -51,6 +51,7 @@ class _Pair(msgspec.Struct):
 class _Range(msgspec.Struct):
     header: _ResponseHeader
     kvs: list[_Pair] = []
+    count: _Count = 0
 
 
 class _Transaction(msgspec.Struct):
@@ -111,6 +112,11 @@ class Etcd:
         """Every entry whose key starts with `prefix`, in key order."""
         # No UTF-8 text holds the byte 0xff. etcd refuses an empty key.
         return self._range({"key": prefix.encode() or b"\0", "range_end": prefix.encode() + b"\xff"})
+
+    def count(self, prefix: str) -> int:
+        """How many entries are `under` the prefix."""
+        request = {"key": prefix.encode(), "range_end": prefix.encode() + b"\xff", "count_only": True}
+        return self._ask("kv/range", request, _Range).count
 
     def swap(self, key: str, revision: int, value: bytes, lease: int | None = 0) -> bool:
         """Put the value if the key is at `revision` (0: absent). False means that this call changed nothing.

@@ -8,6 +8,7 @@ from collections.abc import Container, Set
 from unbroken.comm.messages import Report, host_of
 from unbroken.comm.timings import DISCOVERY_SECONDS, doubt_seconds
 from unbroken.coordinator.config import CoordinatorConfig
+from unbroken.coordinator.crowd import FEW_HOSTS
 from unbroken.coordinator.liveness import Reason
 from unbroken.coordinator.membership import SILENCE, Membership
 from unbroken.plan.layout import Layout
@@ -27,6 +28,8 @@ _FEW = 0.25
 """To start without more than this fraction of a large run costs more than to wait."""
 _MISSED_STEPS = 6
 """The assumed cost of starting without a latecomer, in ideal steps. journal/starting.md has the reasoning."""
+_CROWD_PATIENCE, _LAST_FEW = 4, 0.02
+"""Deadlines to wait for the next worker of a crowd that is starting, unless no more than this fraction is missing."""
 _MOST = 0.9
 """After a total outage, wait for this fraction of the former workers. The slowest add less than their wait costs."""
 
@@ -44,11 +47,16 @@ class Rendezvous:
         """The previous coordinator fell silent, so its workers' deadline is running. They may also just be slow."""
         self._frozen_seconds = 0.0
         self._has_sightings = self._finished = self._was_watcher = False
+        self._starting = self._most_starting = 0
 
     def expect(self, workers: int) -> None:
         if workers > self._expected:
             self._last_arrival = self._membership.now
         self._expected = workers
+
+    def hosts_are_starting(self, hosts: int) -> None:
+        """So many hosts have begun their start, and have yet to reach a coordinator."""
+        self._starting, self._most_starting = hosts, max(self._most_starting, hosts)
 
     def arrived(self, report: Report) -> None:
         self._last_arrival = self._membership.now
@@ -144,6 +152,8 @@ class Rendezvous:
         """Seconds to wait after the last arrival."""
         deadline, all_here = self._config.deadline, len(members) >= self._expected
         if layout is None:
+            if members and self._most_starting > FEW_HOSTS and not self._membership.leaving:
+                return self._crowd_patience(len(members))
             if not all_here and not self._membership.leaving:
                 return deadline * (1 if members else 6)
             return min(self._cold_start_patience(len(members)), deadline) if members else deadline / 2
@@ -154,6 +164,12 @@ class Rendezvous:
         if all_here and (state_is_held or all(self._membership.evicted_for(w, Reason.CLOSED) for w in missing)):
             return min(_STRAGGLERS * deadline, DISCOVERY_SECONDS)
         return deadline * (_STRAGGLERS if state_is_held else 0.5)
+
+    def _crowd_patience(self, workers: int) -> float:
+        missing = self._starting / self._most_starting + 1 - workers / max(self._expected, workers)
+        if not missing:
+            return self._config.settle
+        return self._config.deadline * (_CROWD_PATIENCE if missing > _LAST_FEW else 1)
 
     def _cold_start_patience(self, workers: int) -> float:
         """More hosts start further apart. But the more workers wait, the less one further worker adds."""

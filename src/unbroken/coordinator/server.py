@@ -25,9 +25,10 @@ from unbroken.comm import timings
 from unbroken.comm.etcd import Etcd
 from unbroken.comm.listener import Listener
 from unbroken.comm.sockets import Keys, Network, Socket, encode
-from unbroken.comm.system import Inbox
+from unbroken.comm.system import REAL_SYSTEM, Inbox
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.coordinator import Coordinator
+from unbroken.coordinator.crowd import Crowd
 from unbroken.coordinator.dispatcher import CHECK_SECONDS, Dispatcher
 from unbroken.coordinator.effects import (
     BorrowStore,
@@ -63,6 +64,7 @@ _NAP_SECONDS = 0.002
 _BATCH = 256
 _LINGER_SECONDS = 0.3
 """How long the coordinator stays after its host begins to stop, in case all hosts do and a checkpoint is needed."""
+_CROWD_SECONDS = 0.25  # Between two counts of the starting hosts.
 _LAST_LENDERS = 3  # So many hosts may be asked in turn to record the end of a run that borrows its store.
 
 
@@ -178,6 +180,8 @@ class _Server:
         for source in (listener.router, listener.monitor, self._inbox.bell, self._agent.fileno()):
             poller.register(source, zmq.POLLIN)
         self._lease.keep(lambda term: self._inbox.post(partial(self._resign, term)))
+        if self._candidacy.started and not self._candidacy.owns_etcd:
+            REAL_SYSTEM.start("crowd", self._count_the_crowd)
         tick_ms = min(math.ceil(1000 * deadline / _TICKS_PER_DEADLINE), _MAX_TICK_MS)
         last, busy, lease_due = time.monotonic(), _BusyTimer(), 0.0
         status_due = last + (0 if self._candidacy.started else CHECK_SECONDS / 2)  # A successor knows nothing yet.
@@ -217,6 +221,15 @@ class _Server:
             self._storage.status = self._status(stopped=self._is_last)
             self._storage.close(deadline if self._is_last or coordinator.ended else _LINGER_SECONDS)
         return None
+
+    def _count_the_crowd(self) -> None:
+        """Runs on a thread of its own, until the first layout."""
+        settings, token = self._candidacy.settings, self._candidacy.credentials.token
+        crowd = Crowd(Etcd(settings.etcd, timeout=settings.deadline), token, settings.directory)
+        while self._coordinator.balancer.layout is None:
+            if (hosts := crowd.size()) is not None:
+                self._inbox.post(partial(self._coordinator.rendezvous.hosts_are_starting, hosts))
+            time.sleep(_CROWD_SECONDS)
 
     @property
     def _is_last(self) -> bool:

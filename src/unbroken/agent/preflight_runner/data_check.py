@@ -19,6 +19,7 @@ from unbroken.agent.preflight_runner.batch_reader import BatchReader, Unreadable
 from unbroken.agent.preflight_runner.loaded_job import LoadedJob, load_noting_inputs
 from unbroken.agent.preflight_runner.recorded_inputs import InputCheck
 from unbroken.agent.preflight_runner.subprocesses import NoAnswer, in_child
+from unbroken.checkpoint.one_reading import OneReadingStore
 from unbroken.checkpoint.records import pins
 from unbroken.checkpoint.records.fingerprints import HashList
 from unbroken.checkpoint.records.pins import Baseline
@@ -62,9 +63,10 @@ def check_inputs(role: DataCheckRole, timeout: float, answer: int, early: Loaded
 
     settings, connected = role.settings, connections()
     try:
-        store = for_host(open_store(settings.directory), settings.deadline)
-        recorded = InputCheck(store, settings.from_save, lambda text: report(DataFinding("warning", text)))
-        recorded.check_rates(role.rates, role.live)
+        store = OneReadingStore(for_host(open_store(settings.directory), settings.deadline))
+        with store.one_reading():
+            recorded = InputCheck(store, settings.from_save, lambda text: report(DataFinding("warning", text)))
+            recorded.check_rates(role.rates, role.live)
         to_the_store = connections() - connected
         loaded = early or load_noting_inputs(settings.job)
         job = with_fork_start(loaded.job, ForkStart(recorded.offset))

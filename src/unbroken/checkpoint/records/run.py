@@ -2,6 +2,7 @@
 
 import secrets
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Literal, TypeVar
 
 import msgspec
@@ -147,6 +148,13 @@ def read_run(store: Store) -> RunRecord | None:
 def stored_run(store: Store) -> str | None:
     """The id of the run that the store holds."""
     return run.id if (run := read_run(store)) else None
+
+
+def has_run(store: Store) -> bool:
+    """It takes one request, where finding that a new store has no ledger in any format takes sixteen."""
+    with suppress(Damaged):
+        return store.get(_RUN, _LARGEST) is not None
+    return True
 
 
 def read_bits(store: Store) -> BitsIdentity | None:

@@ -1,0 +1,49 @@
+"""Counts the hosts that are starting at the same time, with one key in etcd for each. No guarantee depends on it.
+
+In a crowd a few hosts go first (agent/turns.py), and the first layout waits for the others (rendezvous.py).
+"""
+
+import threading
+from contextlib import suppress
+from functools import cached_property
+
+from unbroken.comm.etcd import Etcd, EtcdAway
+from unbroken.comm.sockets import Keys
+from unbroken.comm.system import REAL_SYSTEM
+
+FEW_HOSTS = 32
+"""More starting hosts than these are a crowd."""
+_ROOT = "/unbroken/directories/starting/"
+_LEASE_SECONDS = 120  # For so long, a host that is killed as it starts still counts.
+
+
+class Crowd:
+    """The starting hosts that have the same token and --dir."""
+
+    def __init__(self, etcd: Etcd, token: str, directory: str) -> None:
+        self._etcd, self._token, self._directory = etcd, token, directory
+        self._has_left = threading.Event()
+
+    def enter(self) -> None:
+        """Counts this host until `leave`. Neither call waits for etcd."""
+        REAL_SYSTEM.start("crowd", self._hold_a_key)
+
+    def leave(self) -> None:
+        self._has_left.set()
+
+    def size(self) -> int | None:
+        """None if etcd is away."""
+        with suppress(EtcdAway):
+            return self._etcd.count(self._prefix)
+        return None
+
+    @cached_property
+    def _prefix(self) -> str:
+        return f"{_ROOT}{Keys(self._token, ascii(self._directory)).sign(b'crowd').hex()[:32]}/"
+
+    def _hold_a_key(self) -> None:
+        with suppress(EtcdAway):
+            lease = self._etcd.grant(_LEASE_SECONDS)
+            self._etcd.swap(f"{self._prefix}{lease}", 0, b"", lease)
+            self._has_left.wait()
+            self._etcd.revoke(lease)
