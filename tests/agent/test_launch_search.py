@@ -26,6 +26,7 @@ from unbroken.agent.worker_processes import machine_name
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger.changes import End, GoBack, Keep
+from unbroken.checkpoint.one_reading import OneReadingStore
 from unbroken.checkpoint.records.run import Status, write_status
 from unbroken.checkpoint.store import StoreError, borrowed, open_store
 from unbroken.comm.etcd import Etcd, EtcdAway
@@ -148,7 +149,7 @@ def test_it_joins_through_a_cache_that_shows_nothing_new(
     Ledger(real).append(Keep(4))
     live.keep_memory()
     host = host_of(run_dir.with_name("copy"), founder.settings.etcd)
-    host.store = Mock(wraps=cache, create=real.create, delete=real.delete)
+    host.store = OneReadingStore(Mock(wraps=cache, create=real.create, delete=real.delete))
     memory_of(host).check(host.store, may_join=True)
     assert enter(host).coordinator == live.address
 

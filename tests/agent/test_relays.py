@@ -25,6 +25,7 @@ from unbroken.comm.batching import Bundler, DownstreamBatch, Envelope, Packer, U
 from unbroken.comm.listener import Listener
 from unbroken.comm.sockets import Codec, Socket, drain, encode
 from unbroken.coordinator.relays import Relays
+from unbroken.plan.layout import Layout
 from unbroken.worker.protocol import WorkerProtocol
 
 _HOSTS = 7
@@ -36,24 +37,34 @@ def _awaiting(*routes: bytes) -> Bundler:
     bundler = Bundler()
     bundler.note(DownstreamBatch((Envelope(b"", _SEQ, routes),), hold=0.25, sent=1), now=1)
     for route in routes:
-        bundler.take(route, _REPORT, b"first", 1)
+        bundler.take(route, _REPORT, 1)
     assert bundler.bundle(1)
     return bundler
 
 
 def test_votes_are_batched_and_heartbeats_wait_no_longer_than_the_hold_time() -> None:
     bundler, vote = _awaiting(b"a", b"b"), msgspec.structs.replace(_REPORT, answer=m.Done())
-    bundler.take(b"a", vote, b"a votes", 2.0)
+    bundler.take(b"a", vote, 2.0)
     assert bundler.bundle(2.1) is None
-    bundler.take(b"b", vote, b"b votes", 2.1)
-    assert bundler.bundle(2.1) == UpstreamBatch(((b"a", b"a votes"), (b"b", b"b votes")), (), 2.1)
-    bundler.take(b"a", m.Heartbeat(1, 2, 0), b"beat", 3.0)
+    bundler.take(b"b", vote, 2.1)
+    assert bundler.bundle(2.1) == UpstreamBatch(((b"a", vote), (b"b", vote)), (), 2.1)
+    bundler.take(b"a", m.Heartbeat(1, 2, 0), 3.0)
     assert bundler.bundle(3.2) is None and bundler.bundle(3.25)
+
+
+def test_a_new_coordinator_gets_each_layout_once_from_a_relay() -> None:
+    bundler, old, new = _awaiting(b"a"), *(Layout((), ((name * 1000,),), ((1,),), "1f1b") for name in "on")
+    inventories = [m.Inventory(None, None, m.RecentHistory(), layout) for layout in (new, old, None, new, new)]
+    reports = [(bytes([n]), msgspec.structs.replace(_REPORT, answer=one)) for n, one in enumerate(inventories)]
+    for route, report in reports:
+        bundler.take(route, report, 2)
+    assert 2000 < len(data := encode(bundler.bundle(3))) < len(encode(reports)) - 1900
+    assert Codec[UpstreamBatch](UpstreamBatch).decode(data).whole_messages() == reports
 
 
 def test_failures_are_forwarded_at_once() -> None:
     bundler = _awaiting(b"a", b"b")
-    bundler.take(b"a", msgspec.structs.replace(_REPORT, hung_call="a layer"), b"stuck", 2)
+    bundler.take(b"a", msgspec.structs.replace(_REPORT, hung_call="a layer"), 2)
     assert bundler.bundle(2)
     bundler.close(b"b", 3)
     assert bundler.bundle(3) == UpstreamBatch((), (b"b",), 3)
@@ -61,11 +72,11 @@ def test_failures_are_forwarded_at_once() -> None:
 
 def test_a_relay_that_wakes_forwards_disconnects_but_no_stale_heartbeat() -> None:
     bundler = _awaiting(b"a")
-    bundler.take(b"a", m.Heartbeat(1, 2, 0), b"beat", 2)
-    bundler.take(b"a", m.Disconnect("w", 1), b"farewell", 2)
+    bundler.take(b"a", m.Heartbeat(1, 2, 0), 2)
+    bundler.take(b"a", m.Disconnect("w", 1), 2)
     bundler.close(b"a", 2)
     bundler.forget_reports()
-    assert bundler.bundle(2) == UpstreamBatch(((b"a", b"farewell"),), (b"a",), 2)
+    assert bundler.bundle(2) == UpstreamBatch(((b"a", m.Disconnect("w", 1)),), (b"a",), 2)
 
 
 def test_a_broadcast_is_sent_once_and_each_recipient_s_messages_stay_in_order() -> None:

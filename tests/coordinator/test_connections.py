@@ -61,7 +61,8 @@ def test_a_closed_connection_is_found_without_pinging_the_others(network: Networ
 
 def test_a_list_of_all_workers_is_compressed() -> None:
     probe = m.Probe({f"host{n}-0-0": f"10.0.{n // 250}.{n % 250}:9000" for n in range(1000)})
-    assert len(pack(probe)) < len(encode(probe)) / 3 and Codec[m.Probe](m.Probe).decode(pack(probe)) == probe
+    assert len(data := pack(probe, is_for_all=True)) < len(encode(probe)) / 3
+    assert Codec[m.Probe](m.Probe).decode(data) == probe
 
 
 def test_a_large_run_hears_of_many_evictions_in_few_batches() -> None:

@@ -169,7 +169,7 @@ class Relay:
     def _collect_upward(self, now: float) -> None:
         for client, data in self._listener.receive(_BATCH):
             if message := self._codec.decode(data):
-                self._bundler.take(client, message, data, self._now)  # It may date from the last pass.
+                self._bundler.take(client, message, self._now)  # It may date from the last pass.
             if isinstance(message, m.HostHeartbeat):
                 self._pulses[client] = message.pulse, self._now
         for client in self._listener.closed(now, _RESEND):

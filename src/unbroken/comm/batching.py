@@ -4,11 +4,14 @@ A relay neither changes nor answers a message, so the protocol is the same with 
 """
 
 import math
+from collections import defaultdict
 
 import msgspec
+from msgspec.structs import replace
 
 from unbroken.comm import messages as m
 from unbroken.comm.listener import RoutingId
+from unbroken.plan.layout import Layout
 
 _GAP_SECONDS = 0.005
 """The least time between two upstream batches, however urgent."""
@@ -18,10 +21,35 @@ _BATCH_BYTES = 4 << 20
 class UpstreamBatch(msgspec.Struct, frozen=True, tag=True):
     """From a relay: pairs of a connection and a message received on it, and the connections that have since closed."""
 
-    messages: tuple[tuple[bytes, bytes], ...]
+    messages: tuple[tuple[bytes, m.ToCoordinator], ...]
     closed: tuple[bytes, ...]
     sent: float | None = None
     """The time of sending by the coordinator's clock, once the relay has learnt that from a `DownstreamBatch`."""
+    layouts: tuple[tuple[Layout, tuple[int, ...]], ...] = ()
+    """Each was taken out of the inventories at those places in `messages`. After a failover, they all have one."""
+
+    def with_shared_layouts(self) -> "UpstreamBatch":
+        messages, places = list(self.messages), defaultdict(list)
+        for place, (route, report) in enumerate(messages):
+            if isinstance(report, m.Report) and isinstance(report.answer, m.Inventory) and report.answer.layout:
+                places[report.answer.layout].append(place)
+                messages[place] = route, _with_layout(report, None)
+        layouts = tuple((layout, tuple(own)) for layout, own in places.items())
+        return replace(self, messages=tuple(messages), layouts=layouts)
+
+    def whole_messages(self) -> list[tuple[bytes, m.ToCoordinator]]:
+        """As they were before `with_shared_layouts`."""
+        messages = list(self.messages)
+        for layout, places in self.layouts:
+            for place in places:
+                route, report = messages[place]
+                messages[place] = route, _with_layout(report, layout)
+        return messages
+
+
+def _with_layout(report: m.ToCoordinator, layout: Layout | None) -> m.Report:
+    assert isinstance(report, m.Report) and isinstance(report.answer, m.Inventory)
+    return replace(report, answer=replace(report.answer, layout=layout))
 
 
 class Envelope(msgspec.Struct, frozen=True, array_like=True):
@@ -48,8 +76,8 @@ class Bundler:
     def __init__(self) -> None:
         self.hold = 0.0
         """The longest that a message waits, in seconds."""
-        self._messages: list[tuple[RoutingId, bytes]] = []
-        self._disconnects: list[tuple[RoutingId, bytes]] = []
+        self._messages: list[tuple[RoutingId, m.ToCoordinator]] = []
+        self._disconnects: list[tuple[RoutingId, m.ToCoordinator]] = []
         self._closed: list[RoutingId] = []
         self._seq: m.SequenceNumber | None = None
         self._awaited: set[RoutingId] = set()
@@ -68,8 +96,8 @@ class Bundler:
                     self._seq, self._awaited = message.seq, set()
                 self._awaited.update(message.routes)
 
-    def take(self, route: RoutingId, message: m.ToCoordinator, data: bytes, now: float) -> None:
-        (self._disconnects if isinstance(message, m.Disconnect) else self._messages).append((route, data))
+    def take(self, route: RoutingId, message: m.ToCoordinator, now: float) -> None:
+        (self._disconnects if isinstance(message, m.Disconnect) else self._messages).append((route, message))
         urgent = (isinstance(message, m.Report) and self._is_urgent(route, message)) or route not in self._known
         self._known.add(route)
         self._send_by(now if urgent else now + self.hold)
@@ -96,7 +124,7 @@ class Bundler:
         bundle = UpstreamBatch((*self._messages, *self._disconnects), tuple(self._closed), sent)
         self._messages, self._disconnects, self._closed = [], [], []
         self._sent, self.due = now, math.inf
-        return bundle
+        return bundle.with_shared_layouts()
 
     def _is_urgent(self, route: RoutingId, report: m.Report) -> bool:
         awaited = report.seq == self._seq

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import zmq
 from zmq.utils.monitor import parse_monitor_message
 
-from unbroken.comm.sockets import Network, Socket, drain
+from unbroken.comm.sockets import Network, Socket, drain, has_message
 
 RoutingId = bytes
 """ZeroMQ's routing id for one connection. A client that reconnects gets a new one."""
@@ -45,11 +45,10 @@ class Listener:
 
     def receive(self, most: int) -> Iterator[tuple[RoutingId, bytes]]:
         for _ in range(most):
-            try:
-                route = self.router.recv(_NOW)
-            except zmq.Again:
+            if not has_message(self.router):
                 self._settle()
                 return
+            route = self.router.recv(_NOW)
             frame = last = self.router.recv(copy=False)
             while last.more:
                 last = self.router.recv(copy=False)

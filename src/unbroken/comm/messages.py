@@ -331,7 +331,7 @@ class Disputed(msgspec.Struct, frozen=True):
     """The keys of the pins that differed. All workers hash their copies."""
 
 
-class Work(_Message, frozen=True):
+class Work(_Message, frozen=True, omit_defaults=True):
     """The command of normal training: apply `decision`, start a checkpoint, send to `learners`, and compute a step."""
 
     seq: SequenceNumber
@@ -491,7 +491,7 @@ class StoreReply(_Message, frozen=True):
     message: str = ""
 
 
-class Ping(_Message, frozen=True):
+class Ping(_Message, frozen=True, omit_defaults=True):
     """The coordinator's heartbeat to a worker. It needs no answer."""
 
     world_size: int = 0
@@ -510,7 +510,7 @@ class Shutdown(_Message, frozen=True):
 Command = Quiesce | Assign | Work | Learn
 
 
-class Peer(msgspec.Struct, frozen=True):
+class Peer(msgspec.Struct, frozen=True, array_like=True):
     """Who and where a worker is. `memory` is in bytes."""
 
     id: str
@@ -535,7 +535,7 @@ class Progress(msgspec.Struct, frozen=True):
     """Those of its layout. The worker has gradient sums only for the stages that it held in that."""
 
 
-class Inventory(_Message, frozen=True):
+class Inventory(_Message, frozen=True, omit_defaults=True):
     """The answer to `Quiesce`: all that the coordinator, or a new one, needs from this worker to recover."""
 
     prepared: SequenceNumber | None
@@ -567,14 +567,29 @@ ALL_REDUCE = -1
 """In place of a chunk, this makes a link stand for an all-reduce. The place of its first layer state follows."""
 
 
-class Vote(_Message, frozen=True):
+class LinkChecksums(msgspec.Struct, frozen=True, array_like=True):
+    """Checksums of the tensors that a worker sent and received: see `Attempt.checksums` and `AllReduce.checksum`."""
+
+    total: int = 0
+    """Modulo 2**64. The totals of all workers add up to 0, unless a tensor has changed on its way."""
+    packed: bytes = msgspec.msgpack.encode({})
+    """They are needed one by one only to find that tensor, so neither relays nor the coordinator decode them before."""
+
+    @classmethod
+    def of(cls, by_link: dict[Link, int]) -> "LinkChecksums":
+        return cls(sum(by_link.values()) % 2**64, msgspec.msgpack.encode(by_link))
+
+    def by_link(self) -> dict[Link, int]:
+        return msgspec.msgpack.decode(self.packed, type=dict[Link, int])
+
+
+class Vote(_Message, frozen=True, omit_defaults=True):
     """A worker is prepared to apply a step: its gradients are all-reduced, and its state still has its hashes."""
 
     stats: StepStats
     busy: float
     """Seconds that its quota of passes took, or would have taken without offloading."""
-    checksums: dict[Link, int] = {}
-    """Of the tensors that it sent and received: see `Attempt.checksums` and `AllReduce.checksum`."""
+    checksums: LinkChecksums = LinkChecksums()
     held_out: Losses = {}
     layer_seconds: dict[int, float] = {}
     """By layer, the median time of one micro-batch's forward and backward pass."""
@@ -672,7 +687,7 @@ class Writing(msgspec.Struct, frozen=True, omit_defaults=True):
     """From its last permit."""
 
 
-class Report(_Message, frozen=True):
+class Report(_Message, frozen=True, omit_defaults=True):
     """A worker's whole state. It is sent whenever that changes, and regularly as a heartbeat."""
 
     peer: Peer
@@ -702,7 +717,7 @@ class Report(_Message, frozen=True):
     emergency: EmergencyProgress | None = None
 
 
-class Heartbeat(_Message, frozen=True):
+class Heartbeat(_Message, frozen=True, omit_defaults=True):
     """The short form of a `Report` that has nothing new."""
 
     like: int
@@ -890,7 +905,7 @@ class RouteTable(msgspec.Struct, frozen=True):
     relays: tuple[str, ...] = ()
 
 
-class EventBatch(_Message, frozen=True):
+class EventBatch(_Message, frozen=True, omit_defaults=True):
     """Events for an agent to display. With none, it is the coordinator's heartbeat."""
 
     after: SequenceNumber

@@ -24,8 +24,10 @@ Socket = zmq.Socket[bytes]
 SIGNATURE_BYTES = 64
 LARGEST_FRAME = 64 << 20
 """ZeroMQ disconnects a peer that announces a larger frame, before it allocates anything."""
-_COMPRESSED, _COMPRESS_ABOVE = b"\xc1", 4096
-"""Long messages are compressed, and marked with a byte that MessagePack never uses. They go to every worker."""
+_COMPRESSED = b"\xc1"
+"""Marks a compressed message. MessagePack never uses this byte."""
+_COMPRESS_ABOVE, _COMPRESS_FOR_ALL_ABOVE = 128 << 10, 4096
+"""Bytes. To compress a byte costs more processor time than to send it once."""
 _MAX_DRAINED = 4096
 """Messages read at a time, so that a flood does not starve the reader's other work."""
 _BACKLOG = 16
@@ -172,10 +174,10 @@ class Codec(Generic[T]):
 encode = msgspec.msgpack.encode
 
 
-def pack(message: msgspec.Struct) -> bytes:
+def pack(message: msgspec.Struct, is_for_all: bool = False) -> bytes:
     """Encodes a message to or from the coordinator, and compresses it if it is long."""
-    data = encode(message)
-    return data if len(data) <= _COMPRESS_ABOVE else _COMPRESSED + zlib.compress(data, 4)
+    data, limit = encode(message), _COMPRESS_FOR_ALL_ABOVE if is_for_all else _COMPRESS_ABOVE
+    return data if len(data) <= limit else _COMPRESSED + zlib.compress(data, 4)
 
 
 class Connection(Generic[T]):

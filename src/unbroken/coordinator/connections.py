@@ -13,7 +13,7 @@ from unbroken.comm.sockets import Codec, encode, pack
 
 Incoming = m.Report | m.Disconnect | m.HostHeartbeat | m.StoreReply | m.ProofRequest
 
-_LONG_BYTES = 1000
+_AWAITED = m.Quiesce, m.Assign, m.Work
 _DELAYED = 0.1
 """A multiple of --deadline. A relay's batch that is this old was held up by a network fault."""
 
@@ -27,7 +27,8 @@ class Connections:
         self._packers: dict[RoutingId, Packer] = defaultdict(Packer)
         self._closed: list[RoutingId] = []
         self._reports: dict[RoutingId, m.Report] = {}
-        self._packed: dict[type, tuple[msgspec.Struct, bytes]] = {}
+        self._packed: dict[type, tuple[msgspec.Struct, bytes, m.SequenceNumber | None]] = {}
+        """The last message of each type, its encoding, and its `Envelope.seq`."""
         self._deadline, self._newest = deadline, -math.inf
 
     def receive(self, most: int) -> Iterator[tuple[RoutingId, Incoming]]:
@@ -42,12 +43,14 @@ class Connections:
         self._newest = max(self._newest, now)
 
     def send(self, route: RoutingId, message: msgspec.Struct) -> None:
-        """A long message is encoded once for all its receivers. Messages that go through a relay wait for `flush`."""
-        known, data = self._packed.get(type(message), (None, b""))
-        if known is not message and known != message and len(data := pack(message)) > _LONG_BYTES:
-            self._packed[type(message)] = message, data
+        """A message is encoded once for all its receivers. Messages that go through a relay wait for `flush`."""
+        known, data, seq = self._packed.get(type(message), (None, b"", None))
+        if known is not message and known != message:
+            seq = message.seq if isinstance(message, _AWAITED) else None
+            is_for_all = seq is not None or (isinstance(message, m.EventBatch) and not message.catching_up)
+            data = pack(message, is_for_all)
+            self._packed[type(message)] = message, data, seq
         if hops := self._relayed.get(route):
-            seq = message.seq if isinstance(message, m.Quiesce | m.Assign | m.Work) else None
             self._packers[hops[0]].add(hops[1], data, seq)
         elif route in self.listener:  # Otherwise its relay has died, and it must not be taken for closed.
             self.listener.send(route, data)
@@ -70,13 +73,13 @@ class Connections:
 
     def _unpack(self, relay: RoutingId, batch: UpstreamBatch) -> Iterator[tuple[RoutingId, Incoming]]:
         age = self._age(batch)
-        for route, data in batch.messages:
-            self._relayed[relay + route] = relay, route
-            incoming = self._expand(relay + route, self._codec.decode(data))
+        for last_hop, message in batch.whole_messages():
+            self._relayed[route := relay + last_hop] = relay, last_hop
+            incoming = self._expand(route, message)
             if age and isinstance(incoming, m.Report):  # Its worker may have stalled since.
                 incoming = msgspec.structs.replace(incoming, coordinator_silence=incoming.coordinator_silence + age)
             if incoming:
-                yield relay + route, incoming
+                yield route, incoming
         self._closed += [relay + route for route in batch.closed]
 
     def _age(self, batch: UpstreamBatch) -> float:

@@ -267,6 +267,27 @@ class Coordinator:
     # Workers and hosts.
 
     def hear(self, report: m.Report) -> None:
+        if not (self._is_routine(report) and self.membership.hear_calm(report)):
+            self._hear_in_full(report)
+            return
+        if report.writing and (report.writing.asks or report.writing.trouble or self.checkpointing.checkpoint):
+            self._hear_writing(report.peer.id, report.writing)
+        self.round.take_answer(report, self.commit.state.step)
+        if self.round.has_news or self.checkpointing.checkpoint:
+            self.commit.advance()
+
+    def _is_routine(self, report: m.Report) -> bool:
+        """Whether a member reports only its progress with a step, as nearly all reports do. They take a short cut."""
+        command, slow = self.round.command, report.slow_call
+        return (
+            report.seq == command.seq
+            and isinstance(command, m.Work)
+            and report.peer.id in self.round.members
+            and not (report.problem or report.finding or report.emergency or self.out.ended)
+            and not (slow and slow.timeout > _TIMEOUT_GROWTH * self._warned_timeout)
+        )
+
+    def _hear_in_full(self, report: m.Report) -> None:
         worker, membership = report.peer.id, self.membership
         was_live, was_suspected = worker in membership.live, worker in membership.suspected
         if self._resign_for_rival(report.seq.generation):
@@ -377,8 +398,7 @@ class Coordinator:
         """Passes each part of a live worker's report to the state machine that it concerns."""
         command, members = self.command, self.round.members
         if report.writing:
-            cannot_write = isinstance(command, m.Work) and worker in command.cannot_write and worker in members
-            self.checkpointing.hear(worker, report.writing, cannot_write)
+            self._hear_writing(worker, report.writing)
         if (slow := report.slow_call) and slow.timeout > _TIMEOUT_GROWTH * self._warned_timeout:
             self._warned_timeout = slow.timeout
             self.out.emit(events.Warned(self.out.wall, _describe_slow_call(worker, slow)))
@@ -390,6 +410,11 @@ class Coordinator:
             self.commit.dismiss([worker])
         elif worker in self.catch_up.learners and (learn := self.catch_up.hear(report)):
             self.out.send([worker], learn)
+
+    def _hear_writing(self, worker: str, writing: m.Writing) -> None:
+        command = self.round.command
+        cannot_write = isinstance(command, m.Work) and worker in command.cannot_write and worker in self.round.members
+        self.checkpointing.hear(worker, writing, cannot_write)
 
     def _hear_member(self, worker: str, report: m.Report) -> None:
         if report.seq != self.round.command.seq:

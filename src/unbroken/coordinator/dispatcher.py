@@ -125,8 +125,8 @@ class Dispatcher:
         if self._predecessor < report.seq.generation < coordinator.config.generation:
             self._lease.predecessor = self._predecessor = report.seq.generation
         coordinator.hear(report)
-        unstamped = report.stamp is None or self._membership.elapsed - report.stamp.time > _MAX_STAMP_AGE * deadline
-        if unstamped or report.coordinator_silence > _MAX_DEAF * deadline:
+        is_deaf, stamp = report.coordinator_silence > _MAX_DEAF * deadline, report.stamp
+        if is_deaf or stamp is None or self._membership.elapsed - stamp.time > _MAX_STAMP_AGE * deadline:
             self._connections.send(route, ping)
 
     def _forget_route(self, worker: str) -> None:

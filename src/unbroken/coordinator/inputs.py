@@ -5,7 +5,7 @@ new memory zeroed, so that uninitialised padding no longer differs and a majorit
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any, Literal, NamedTuple
 
 from unbroken.comm.messages import Disputed, Vote, host_of, slot_of
@@ -130,6 +130,8 @@ def added_pins(votes: Mapping[str, Vote], pinned: Pins) -> Pins:
 
 def input_difference(step: int, votes: Mapping[str, Vote], order: DataOrder) -> Difference | None:
     """Of all the differences, the one that most workers have a value for."""
+    if _all_agree(votes.values()):
+        return None
     return max(_differences(step, votes, order), key=lambda difference: len(difference.values), default=None)
 
 
@@ -154,6 +156,15 @@ def describe_unhashed_rates(step: int) -> str:
         f"The job's schedule is too long, or too slow, to be computed ahead as far as step {step}. Until a host "
         "starts and computes more, a resume compares only samples of the learning rates."
     )
+
+
+def _all_agree(votes: Collection[Vote]) -> bool:
+    """A quick way to find that there are no `_differences`, since every worker waits for the answer."""
+    if len({repr(vote.stats.rate) for vote in votes}) > 1 or len({vote.stats.rates for vote in votes} - {0}) > 1:
+        return False
+    batches = {loaded for vote in votes for loaded in vote.stats.batches}
+    held_out = {loaded for vote in votes for loaded in vote.held_out_batches}
+    return len(dict(batches)) == len(batches) and len(dict(held_out)) == len(held_out)
 
 
 def _differences(step: int, votes: Mapping[str, Vote], order: DataOrder) -> Iterator[Difference]:

@@ -48,7 +48,7 @@ _RECALLS = 3
 """So often a worker is recalled with no step in between. Then it would cost more time than its state saves."""
 
 
-@dataclass
+@dataclass(slots=True)
 class _Record:
     """What is known about a worker that has reported to this coordinator."""
 
@@ -73,6 +73,8 @@ class _Record:
     """The peers that it was cut off from. It may return only once it reaches them."""
     lagging_since: float = math.inf
     relay_died_at: float = math.inf
+    calm_until: float = -math.inf
+    """Until this `Membership.elapsed` the worker is *calm*: it is active, has no complaint, and no timeout is near."""
 
 
 def _alarm_counter(alarms: Sequence[str]) -> Callable[[str], int]:
@@ -108,12 +110,13 @@ class Membership:
         """Hosts that must exit, with the message for each. None of their workers is heard again."""
         self.awaited: dict[str, float] = {}
         """A previous coordinator's workers that have not reported yet, each with `elapsed` when the wait began."""
-        self.world_size = 0
-        """The most workers that the run is known to have had. It never falls, since workers would learn that late."""
         self._deadline = deadline
+        self.world_size = 0
         self._living: dict[str, tuple[Set[str], float]] = {}
         """By host: the workers whose processes it last said were alive, and when."""
         self._records: dict[str, _Record] = {}
+        self._scanned, self._scanned_at = dict[str, _Record](), math.nan
+        """The last result of `_troubled`, and when it held. Some of those workers may have become calm since."""
         self._false_alarms: list[tuple[float, str]] = []
         """When a suspected worker came back, and its id."""
         self._lost_at: dict[str, float] = {}
@@ -134,6 +137,17 @@ class Membership:
         """The evicted workers whose state a quiesce waits for. They return despite a backoff or a cut."""
         self.recalls = Counter[str]()
         """How often each has so returned since the last step."""
+
+    @property
+    def world_size(self) -> int:
+        """The most workers that the run is known to have had. It never falls, since workers would learn that late."""
+        return self._world_size
+
+    @world_size.setter
+    def world_size(self, workers: int) -> None:
+        self._world_size = workers
+        self._reply_seconds = self._reply_interval()
+        self._calm_seconds = min(self.min_patience(), 2 * self._reply_seconds)
 
     @property
     def is_large_run(self) -> bool:
@@ -164,6 +178,7 @@ class Membership:
                 record.in_touch_since = self.now - oldest * self._deadline
         elif report.serial <= record.report.serial:
             return False
+        self._disturb(record)
         if record.eviction or worker in self.suspected or report.seq != record.report.seq:
             record.lagging_since = math.inf  # It has taken a command, or its command was no longer repeated.
         # TCP delivers reports for a while after a one-way cut, so they count only if the worker hears the replies.
@@ -194,11 +209,37 @@ class Membership:
             if not self._false_alarms or self.now - self._false_alarms[-1][0] > _HEARTBEAT * self._deadline:
                 self._false_alarms.append((self.now, worker))  # A whole rack that returns together counts once.
         self.live[worker] = report
-        self.world_size = max(self.world_size, len(self.live))
+        if len(self.live) > self.world_size:
+            self.world_size = len(self.live)
         if report.leaving:
             self.leaving.add(worker)
         self._note_sighting(worker, record)
+        is_active = worker not in self.suspected and record.lagging_since == math.inf
+        if is_active and record.heard_at == self.now and self._sounds_calm(report, self.elapsed):
+            record.calm_until = self.elapsed + self._calm_seconds
         return True
+
+    def hear_calm(self, report: Report) -> bool:
+        """Does quickly what `hear` would, if the worker is calm and stays so. Otherwise it returns False."""
+        worker, elapsed = report.peer.id, self.now + self.skipped
+        record = self._records.get(worker)
+        if record is None or record.calm_until < elapsed or report.serial <= record.report.serial:
+            return False
+        if not (report.stamp and self._sounds_calm(report, elapsed) and worker in self.sightings.present):
+            return False
+        record.report = self.live[worker] = report
+        record.heard_at, record.arrived_at, record.calm_until = self.now, elapsed, elapsed + self._calm_seconds
+        if (seen_at := min(elapsed, report.stamp.time + _STAMP_AGE * self._deadline)) > record.seen_at:
+            record.seen_at = seen_at
+            self.sightings.see(worker, seen_at)
+        return True
+
+    def _sounds_calm(self, report: Report, elapsed: float) -> bool:
+        if report.hung_call or report.unreachable or report.peer_silences or report.leaving or not report.stamp:
+            return False
+        return (
+            report.coordinator_silence <= self._reply_seconds and elapsed - report.stamp.time < _RECENT * self._deadline
+        )
 
     def _note_sighting(self, worker: str, record: _Record) -> None:
         stamped_at = self.elapsed - self._age(record.report)
@@ -242,11 +283,13 @@ class Membership:
     def suspect(self, worker: str) -> None:
         if worker not in self.suspected:
             self.liveness.move(worker, Liveness.SUSPECTED, self.now)
+            self._disturb(self._records[worker])
 
     def evict(self, worker: str, eviction: Eviction) -> None:
         self.liveness.move(worker, Liveness.EVICTED, self.now)
         record, forgiven = self._records[worker], self.now - _EVICTION_MEMORY * self._deadline
         record.eviction, record.evicted_at = eviction, [*(t for t in record.evicted_at if t > forgiven), self.now]
+        self._disturb(record)
         record.must_reach = frozenset(a if b == worker else b for a, b in self._cuts if worker in (a, b))
         self._cuts = {pair: since for pair, since in self._cuts.items() if worker not in pair}
         self._note_loss(worker, eviction)
@@ -295,6 +338,16 @@ class Membership:
 
     # Failure detection.
 
+    def _troubled(self) -> dict[str, _Record]:
+        """The workers that are not calm, including the evicted. The frequent checks need look at no others."""
+        if (elapsed := self.elapsed) != self._scanned_at:
+            self._scanned = {worker: record for worker, record in self._records.items() if record.calm_until < elapsed}
+            self._scanned_at = elapsed
+        return self._scanned
+
+    def _disturb(self, record: _Record) -> None:
+        record.calm_until, self._scanned_at = -math.inf, math.nan
+
     def was_paused(self, seconds: float) -> None:
         """The coordinator has not run for so long. Workers that were paused with it must not count as cut off."""
         if seconds > _GAP_IN_FAILOVER * self._deadline:
@@ -305,11 +358,13 @@ class Membership:
         """Notes that the worker's latest report shows that it has not taken its command."""
         record = self._records[worker]
         record.lagging_since = min(record.lagging_since, self.now)
+        self._disturb(record)
 
     def relay_died(self, workers: Iterable[str]) -> None:
         """Notes that the relay of these workers has died. Some of them may have died with it."""
         for worker in self.live.keys() & workers:
             self._records[worker].relay_died_at = self.now
+            self._disturb(self._records[worker])
 
     def min_patience(self) -> float:
         """Seconds of silence after which a worker is unresponsive, unless there have been false alarms."""
@@ -323,7 +378,7 @@ class Membership:
         alarms, least = _alarm_counter([worker for _, worker in self._false_alarms]), self.min_patience()
         return {
             worker
-            for worker in workers
+            for worker in set(self._troubled()).intersection(workers)
             if (
                 (silence := self.now - max((record := self._records[worker]).heard_at, self.resumed_at)) > least
                 and silence > least * 2 ** min(weight * alarms(worker) // 3, 8)
@@ -341,7 +396,7 @@ class Membership:
         self._living = {host: said for host, said in self._living.items() if said[1] > recent}
         found, replies, usual = {}, self._reply_interval(), _HEARTBEAT * self._deadline
         may_judge = self.attention.may_judge(self.elapsed)
-        for worker, record in list(self._records.items()):
+        for worker, record in self._troubled().items():
             # In a large run heartbeats are further apart, so a cut may be older than it looks. That counts as silence.
             older = max(min(record.report.coordinator_silence, replies) - usual, 0)
             silence = (self.now - unread - record.heard_at + older) / self._deadline
@@ -349,7 +404,7 @@ class Membership:
             if record.eviction:
                 if silence > _EVICTION_MEMORY:
                     self.liveness.move(worker, Liveness.UNKNOWN, self.now)
-                    del self._records[worker]
+                    self._disturb(self._records.pop(worker))
             elif silence > SILENCE:
                 found[worker] = Eviction(Reason.SILENT, self.now - record.heard_at)
             elif unseen > UNSEEN * self._deadline:
@@ -367,9 +422,8 @@ class Membership:
         """Notes in the table which evictions are coming that the watchers could not foresee by themselves."""
         table = self.sightings
         charges = {worker: charge for worker, charge in table.charges.items() if worker in self.awaited}
-        for worker in self.live:
-            record = self._records[worker]
-            if record.heard_at - record.lagging_since > _GAP * self._deadline:
+        for worker, record in self._troubled().items():
+            if worker in self.live and record.heard_at - record.lagging_since > _GAP * self._deadline:
                 charges[worker] = Charge(record.lagging_since + self.skipped, Reason.DEAF.value)
         table.charges = {w: charge for w, charge in (charges | self._cut_charges).items() if w in table.present}
         if self.now > self._deadline:
@@ -384,7 +438,8 @@ class Membership:
     def has_complaints(self) -> bool:
         """Whether any worker misses a peer, or did at the last check. If not, `cut_off` has nothing to do."""
         had_some = self._cuts or self._cut_charges or self._restarts or self._aging
-        return bool(had_some) or any(report.unreachable or report.peer_silences for report in self.live.values())
+        reports = (self.live[worker] for worker in self._troubled() if worker in self.live)
+        return bool(had_some) or any(report.unreachable or report.peer_silences for report in reports)
 
     def cut_off(self, workers: Collection[str], rank: Callable[[str], Any], linked: bool = True) -> dict[str, Eviction]:
         """A small set of `workers` whose eviction leaves no broken link. Ties go against the highest `rank`.
@@ -478,7 +533,8 @@ class Membership:
 
     def head_count(self, seconds: float) -> tuple[int, int]:
         """How many workers were heard in the last `seconds`, and how many are missing or were just evicted for that."""
-        present = sum(self.now - self._records[worker].heard_at < seconds for worker in self.live)
+        doubtful = self._troubled().keys() & self.live.keys() if seconds > self._calm_seconds else self.live
+        present = len(self.live) - sum(self.now - self._records[worker].heard_at >= seconds for worker in doubtful)
         return present, len(self.live) - present + len(self.awaited) + len(self._lost_at)
 
     def deadline_began(self, awaited: str) -> float:
@@ -543,7 +599,7 @@ class Membership:
         return 2 * self.count_in_touch() < len(self.live)
 
     def count_in_touch(self) -> int:
-        return len(self.live) - self._count_out_of_touch(self.live)
+        return len(self.live) - self._count_out_of_touch(self._troubled().keys() & self.live.keys())
 
     def out_of_touch(self, workers: Iterable[str]) -> bool:
         """Whether any of `workers` has lacked contact for so long that its host may have found another coordinator."""

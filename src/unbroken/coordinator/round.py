@@ -47,6 +47,11 @@ class Round:
         """The decision that the members apply before they compute this round's step."""
         return self.command.decision if isinstance(self.command, m.Work) else None
 
+    @property
+    def has_news(self) -> bool:
+        """Whether all answers are in, or all hashes of an update that has yet to be agreed."""
+        return not self.unanswered or (bool(self.applied) and not self.unapplied)
+
     def next_seq(self) -> m.SequenceNumber:
         return m.SequenceNumber(self.command.seq.generation, self.command.seq.number + 1)
 
@@ -95,7 +100,8 @@ class Round:
             self.applied[worker] = report.state_hashes
         if answered := report.answer is not None and worker in self.unanswered:
             self.unanswered.remove(worker)
-            self.request_confirmation(self.confirming & {worker})
+            if worker in self.confirming:
+                self.request_confirmation([worker])
         return answered
 
     def request_confirmation(self, workers: Iterable[str]) -> None:

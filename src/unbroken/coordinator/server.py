@@ -1,5 +1,6 @@
 """The coordinator process: the event loop that connects `Coordinator` to sockets, a clock, the store and etcd."""
 
+import gc
 import math
 import os
 import secrets
@@ -24,7 +25,7 @@ from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.etcd import Etcd
 from unbroken.comm.listener import Listener
-from unbroken.comm.sockets import Keys, Network, Socket, encode
+from unbroken.comm.sockets import Keys, Network, Socket, encode, has_message
 from unbroken.comm.system import REAL_SYSTEM, Inbox
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.coordinator import Coordinator
@@ -59,9 +60,11 @@ _FREEZE = 0.06
 """A multiple of --deadline. If etcd has lost its data, a freeze this short is enough for a rival to be elected."""
 _LEASE_UPDATE = 0.04
 """Deadlines between two updates of what the lease tells the hosts about this coordinator's health."""
-_NAP_SECONDS = 0.002
+_NAP_SECONDS, _MID_STEP_NAP_SECONDS = 0.001, 0.008
 """Per unit of timeout scale. Waking up costs more than a message does, so a large run lets a few messages gather."""
 _BATCH = 256
+_OBJECTS_PER_COLLECTION = 50_000
+"""Reports hold no cycles, and with the default the garbage collector would scan each of them several times."""
 _LINGER_SECONDS = 0.3
 """How long the coordinator stays after its host begins to stop, in case all hosts do and a checkpoint is needed."""
 _CROWD_SECONDS = 0.25  # Between two counts of the starting hosts.
@@ -90,6 +93,7 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
         agent.send(encode(Claim(generation, address)))
         if timings.timeout_scale(candidacy.hosts) > 1:  # A large run slows etcd and the store, and that time counts.
             candidacy = replace(candidacy, vacancy=candidacy.vacancy + time.monotonic() - candidacy.made)
+        gc.set_threshold(_OBJECTS_PER_COLLECTION)
         _Server(candidacy, claim, router, store, lease, agent).run()
         lease.give_up()
 
@@ -200,7 +204,7 @@ class _Server:
                 self._leave_at = now + (0 if coordinator.ended else _LINGER_SECONDS)
             if self._leave_at is not None and (self._candidacy.owns_etcd or not self._lease.replaceable):
                 coordinator.stop.closing = True  # Without etcd, no successor can be elected to save the state.
-            taken = self._take_input(ready, now)
+            self._take_input(ready, now)
             if now >= status_due:
                 status_due, self._storage.status = now + CHECK_SECONDS, self._status()
                 self._dispatcher.check_connections(now)
@@ -212,8 +216,11 @@ class _Server:
                 lease_due = now + _LEASE_UPDATE * deadline
                 self._lease.weak, self._lease.yields_to = coordinator.weak, coordinator.mandate.yields_to()
                 self._lease.hosts = self._subscribers.size
-            if taken < _BATCH and (timeout_scale := timings.timeout_scale(coordinator.membership.world_size)) > 1:
-                time.sleep(_NAP_SECONDS * timeout_scale)
+            if (
+                not has_message(listener.router)
+                and (timeout_scale := timings.timeout_scale(coordinator.membership.world_size)) > 1
+            ):
+                time.sleep((_MID_STEP_NAP_SECONDS if self._is_in_mid_step else _NAP_SECONDS) * timeout_scale)
         if not self._resigned:
             # If other hosts' workers remain, one of those hosts takes over. It must wait until this process has exited,
             # so the wait for the store is short then. Its workers know the steps that are not yet written.
@@ -230,6 +237,12 @@ class _Server:
             if (hosts := crowd.size()) is not None:
                 self._inbox.post(partial(self._coordinator.rendezvous.hosts_are_starting, hosts))
             time.sleep(_CROWD_SECONDS)
+
+    @property
+    def _is_in_mid_step(self) -> bool:
+        """Whether most workers are still computing, so that nobody waits for the coordinator."""
+        round_ = self._coordinator.round
+        return isinstance(round_.command, m.Work) and 2 * len(round_.unanswered) > len(round_.members)
 
     @property
     def _is_last(self) -> bool:
@@ -258,12 +271,12 @@ class _Server:
         self._store.turn_to("")
         self._is_borrowing = False
 
-    def _take_input(self, ready: dict[object, int], now: float) -> int:
+    def _take_input(self, ready: dict[object, int], now: float) -> None:
         if self._inbox.bell in ready:
             self._inbox.run()
         if self._listener.monitor in ready:
             self._listener.note_hang_ups(now)
-        return self._dispatcher.take_messages(now, _BATCH)
+        self._dispatcher.take_messages(now, _BATCH)
 
     def _carry_out(self, now: float) -> None:
         effects = self._coordinator.effects()

@@ -189,12 +189,13 @@ def _ends_of_bad_links(votes: Votes) -> set[str]:
 
     If an all-reduce does not balance, those are all its members.
     """
-    if sum(sum(vote.checksums.values()) for vote in votes.values()) % 2**64 == 0:
+    if sum(vote.checksums.total for vote in votes.values()) % 2**64 == 0:
         return set()
-    totals = Counter[m.Link]()
-    for vote in votes.values():
-        totals.update(vote.checksums)
-    return {worker for worker, vote in votes.items() if any(totals[link] % 2**64 for link in vote.checksums)}
+    checksums, totals = {worker: vote.checksums.by_link() for worker, vote in votes.items()}, Counter[m.Link]()
+    for own in checksums.values():
+        totals.update(own)
+    ends = {worker for worker, own in checksums.items() if any(totals[link] % 2**64 for link in own)}
+    return ends or {worker for worker, own in checksums.items() if votes[worker].checksums != m.LinkChecksums.of(own)}
 
 
 def _origin_of_non_finite(votes: Votes) -> str | None:

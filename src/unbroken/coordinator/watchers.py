@@ -49,8 +49,9 @@ class Watchers:
                 self._hosts.setdefault(name, _Host(address, heard_at=self._deadline))
 
     def review(self) -> None:
-        now = self._membership.now
-        self._hosts = {name: h for name, h in self._hosts.items() if now - h.heard_at < _SILENT * self._deadline}
+        long_ago = self._membership.now - _SILENT * self._deadline
+        for name in [name for name, host in self._hosts.items() if host.heard_at <= long_ago]:
+            del self._hosts[name]
 
         def rank(name: str) -> tuple[bool, bool, bool, int]:
             """By hash and not by name, so that one rack seldom has all three."""
@@ -58,7 +59,10 @@ class Watchers:
             is_own = name == self._own_host and not self._misses_workers  # A successor would be on probation.
             return is_own, is_busy, name not in self._appointed, zlib.crc32(name.encode())
 
-        able = sorted((name for name, host in self._hosts.items() if host.address), key=rank)
+        able = [name for name in self._appointed if name in self._hosts and self._hosts[name].address]
+        if len(able) < len(TURNS) or self._own_host in able:
+            able = [name for name, host in self._hosts.items() if host.address]
+        able.sort(key=rank)
         self._appointed = {name: self._hosts[name].address for name in able[: len(TURNS)]}
 
     def news(self) -> m.Watch | None:
