@@ -134,7 +134,7 @@ class InstrumentedTrainer(Trainer):
             raise
         match task:
             case Compute(train=True) if vote:
-                self._checks.voted(self._worker.name, task.seq, sum(vote.checksums.values()))
+                self._checks.voted(self._worker.name, task.seq, sum(vote.checksums.by_link().values()))
             case Stop(discard=True):
                 self._world.note(self._worker.name, "outvoted state dropped")
             case Load():

@@ -180,7 +180,9 @@ def _undated(real: Any, protocol: WorkerProtocol, outcome: Any) -> m.Inventory:
 
 def _ignore_checksum(real: Any, coordinator: Coordinator, report: m.Report) -> None:
     if isinstance(report.answer, m.Vote):
-        report = msgspec.structs.replace(report, answer=msgspec.structs.replace(report.answer, checksums={}))
+        report = msgspec.structs.replace(
+            report, answer=msgspec.structs.replace(report.answer, checksums=m.LinkChecksums())
+        )
     real(coordinator, report)
 
 

@@ -1,4 +1,4 @@
-"""Chooses the route from a host to the coordinator: direct, or through one of two relays. It does no I/O.
+"""Chooses the route from a host to the coordinator: direct, or through one of its relays. It does no I/O.
 
 A host keeps its route while answers arrive on it, and tries the others when they stop.
 """
@@ -12,6 +12,8 @@ _OVERDUE = 0.18  # A heartbeat's answer is overdue. Trying the second relay cost
 _STRANDED, _SPREAD = 0.45, 0.1
 """By then the relays have had time to find a new coordinator, and the host still has time to reach one directly."""
 
+_MANY_RELAYS = 6
+"""With more, a host keeps two in reserve. Or the loss of an eighth would send one host in 64 over a cold path."""
 _KEEPALIVE_SECONDS = 15  # On some networks, a path that is idle for 30 s takes seconds to reopen.
 
 
@@ -33,11 +35,12 @@ class RouteSelector:
         return self.taken.address if self.taken else ""
 
     def choose(self, known: m.RouteTable, alone: bool) -> None:
-        """Picks two relays, or none if `alone`. Rendezvous hashing spreads hosts evenly, and a change moves few."""
+        """Picks the relays, or none if `alone`. Rendezvous hashing spreads hosts evenly, and a change moves few."""
         ranked = sorted(known.relays, key=lambda relay: hashlib.blake2s(f"{self._host} {relay}".encode()).digest())
-        if not alone and set(ranked[:2]) != set(self.relays):
+        chosen = tuple(ranked[: 3 if len(ranked) > _MANY_RELAYS else 2])
+        if not alone and set(chosen) != set(self.relays):
             self._keepalive_at = 0.0  # A relay announces a new coordinator only to hosts that it has heard from.
-        self.known, self.relays = known, () if alone else tuple(ranked[:2])
+        self.known, self.relays = known, () if alone else chosen
 
     def to_try(self, now: float, silence: float) -> list[str]:
         """The relays that get the next heartbeat."""
@@ -70,7 +73,9 @@ class RouteSelector:
                 and taken.address in self.relays
                 and taken.address != route.address
             ):
-                self.relays = route.address, taken.address  # Demote a failed relay, which may answer at times.
+                # Demote a failed relay, which may answer at times.
+                others = (relay for relay in self.relays if relay not in (route.address, taken.address))
+                self.relays = route.address, *others, taken.address
             self.taken, self.is_direct = route, direct
 
     def overdue(self, silence: float) -> bool:

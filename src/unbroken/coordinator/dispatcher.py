@@ -10,6 +10,7 @@ from unbroken.comm import timings
 from unbroken.comm.listener import Listener, RoutingId
 from unbroken.coordinator.connections import Connections
 from unbroken.coordinator.coordinator import Coordinator
+from unbroken.coordinator.crowd import FEW_HOSTS
 from unbroken.coordinator.election import Candidacy
 from unbroken.coordinator.lease import Lease
 from unbroken.coordinator.liveness import Reason
@@ -74,6 +75,11 @@ class Dispatcher:
         if self._lease.workers is not None or self._membership.now > self._coordinator.config.deadline:
             present = self._coordinator.commit.paused or self._coordinator.commit.laid_out
             self._lease.workers = workers_of(present) if present else len(self._membership.live)
+
+    def hosts_are_starting(self, hosts: int) -> None:
+        self._coordinator.rendezvous.hosts_are_starting(hosts)
+        if hosts > FEW_HOSTS:  # The lease, the elections and the events then follow the rules for a large run at once.
+            self.subscribers.size = max(self.subscribers.size, hosts)
 
     def take_closed(self, now: float, unsure: bool) -> int:
         """Handles closed connections. If a rival coordinator has taken those workers, returns its term, and else 0.

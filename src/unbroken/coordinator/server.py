@@ -235,7 +235,7 @@ class _Server:
         crowd = Crowd(Etcd(settings.etcd, timeout=settings.deadline), token, settings.directory)
         while self._coordinator.balancer.layout is None:
             if (hosts := crowd.size()) is not None:
-                self._inbox.post(partial(self._coordinator.rendezvous.hosts_are_starting, hosts))
+                self._inbox.post(partial(self._dispatcher.hosts_are_starting, hosts))
             time.sleep(_CROWD_SECONDS)
 
     @property

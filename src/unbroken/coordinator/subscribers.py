@@ -17,8 +17,8 @@ _FORGET_AFTER, _ALL_FOUND = 2, 12
 """Deadlines after which a silent host is forgotten, and after which every host has found a new coordinator."""
 _END_WAIT, _END_WAIT_WITH_RELAYS = 0.5, 0.8
 """Deadlines to wait for the hosts to acknowledge the run's last event."""
-_BATCH_SECONDS = 0.1
-"""Between two batches to all hosts, per unit of timeout scale above 1. The loss of 125 workers is 125 events."""
+_BATCH_SECONDS, _UNBATCHED_HOSTS = 0.075, 100
+"""Between two batches to more hosts than these, per unit of timeout scale. The loss of 125 workers is 125 events."""
 
 
 @dataclass
@@ -63,7 +63,7 @@ class Subscribers:
         with_news = replace(batch, watch=watch)
         self._backlog += self._unsent
         self._count += len(self._unsent)
-        self._unsent, self._due = [], now + _BATCH_SECONDS * (timeout_scale(self.size) - 1)
+        self._unsent, self._due = [], now + _BATCH_SECONDS * timeout_scale(self.size) * (self.size > _UNBATCHED_HOSTS)
         for host in self._hosts.values():
             if host.heartbeat.watcher_address:
                 self._send(host.route, with_news)
