@@ -77,9 +77,10 @@ class Dispatcher:
             self._lease.workers = workers_of(present) if present else len(self._membership.live)
 
     def hosts_are_starting(self, hosts: int) -> None:
-        self._coordinator.rendezvous.hosts_are_starting(hosts)
-        if hosts > FEW_HOSTS:  # The lease, the elections and the events then follow the rules for a large run at once.
+        self._coordinator.rendezvous.hosts_are_starting(hosts, arrived=len(self.subscribers))
+        if hosts > FEW_HOSTS:  # The lease, heartbeats and events then follow the rules for a large run at once.
             self.subscribers.size = max(self.subscribers.size, hosts)
+            self._membership.world_size = max(self._membership.world_size, hosts)
 
     def take_closed(self, now: float, unsure: bool) -> int:
         """Handles closed connections. If a rival coordinator has taken those workers, returns its term, and else 0.

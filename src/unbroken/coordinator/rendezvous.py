@@ -47,16 +47,16 @@ class Rendezvous:
         """The previous coordinator fell silent, so its workers' deadline is running. They may also just be slow."""
         self._frozen_seconds = 0.0
         self._has_sightings = self._finished = self._was_watcher = False
-        self._starting = self._most_starting = 0
+        self._starting = self._crowd = 0
 
     def expect(self, workers: int) -> None:
         if workers > self._expected:
             self._last_arrival = self._membership.now
         self._expected = workers
 
-    def hosts_are_starting(self, hosts: int) -> None:
-        """So many hosts have begun their start, and have yet to reach a coordinator."""
-        self._starting, self._most_starting = hosts, max(self._most_starting, hosts)
+    def hosts_are_starting(self, hosts: int, arrived: int) -> None:
+        """So many hosts have begun their start, and have yet to join those that have `arrived`."""
+        self._starting, self._crowd = hosts, max(self._crowd, hosts + arrived)
 
     def arrived(self, report: Report) -> None:
         self._last_arrival = self._membership.now
@@ -152,7 +152,7 @@ class Rendezvous:
         """Seconds to wait after the last arrival."""
         deadline, all_here = self._config.deadline, len(members) >= self._expected
         if layout is None:
-            if members and self._most_starting > FEW_HOSTS and not self._membership.leaving:
+            if self._crowd > FEW_HOSTS and not self._membership.leaving:
                 return self._crowd_patience(len(members))
             if not all_here and not self._membership.leaving:
                 return deadline * (1 if members else 6)
@@ -166,7 +166,7 @@ class Rendezvous:
         return deadline * (_STRAGGLERS if state_is_held else 0.5)
 
     def _crowd_patience(self, workers: int) -> float:
-        missing = self._starting / self._most_starting + 1 - workers / max(self._expected, workers)
+        missing = self._starting / self._crowd + 1 - workers / max(self._expected, workers, 1)
         if not missing:
             return self._config.settle
         return self._config.deadline * (_CROWD_PATIENCE if missing > _LAST_FEW else 1)

@@ -49,6 +49,9 @@ class Subscribers:
         self.size = size
         """The number of hosts. They take a while to find a successor, so it falls only when most have gone."""
 
+    def __len__(self) -> int:
+        return len(self._hosts)
+
     def publish(self, event: Event) -> None:
         self._unsent.append(replace(event, examples=None) if isinstance(event, Stepped) else event)
 
