@@ -215,7 +215,7 @@ class Membership:
             self.leaving.add(worker)
         self._note_sighting(worker, record)
         is_active = worker not in self.suspected and record.lagging_since == math.inf
-        if is_active and record.heard_at == self.now and self._sounds_calm(report, self.elapsed):
+        if is_active and record.heard_at == self.now and self._sounds_calm(report, self._age(report)):
             record.calm_until = self.elapsed + self._calm_seconds
         return True
 
@@ -225,21 +225,19 @@ class Membership:
         record = self._records.get(worker)
         if record is None or record.calm_until < elapsed or report.serial <= record.report.serial:
             return False
-        if not (report.stamp and self._sounds_calm(report, elapsed) and worker in self.sightings.present):
+        if not (self._sounds_calm(report, age := self._age(report)) and worker in self.sightings.present):
             return False
         record.report = self.live[worker] = report
         record.heard_at, record.arrived_at, record.calm_until = self.now, elapsed, elapsed + self._calm_seconds
-        if (seen_at := min(elapsed, report.stamp.time + _STAMP_AGE * self._deadline)) > record.seen_at:
+        if (seen_at := min(elapsed, elapsed - age + _STAMP_AGE * self._deadline)) > record.seen_at:
             record.seen_at = seen_at
             self.sightings.see(worker, seen_at)
         return True
 
-    def _sounds_calm(self, report: Report, elapsed: float) -> bool:
+    def _sounds_calm(self, report: Report, age: float) -> bool:
         if report.hung_call or report.unreachable or report.peer_silences or report.leaving or not report.stamp:
             return False
-        return (
-            report.coordinator_silence <= self._reply_seconds and elapsed - report.stamp.time < _RECENT * self._deadline
-        )
+        return report.coordinator_silence <= self._reply_seconds and age < _RECENT * self._deadline
 
     def _note_sighting(self, worker: str, record: _Record) -> None:
         stamped_at = self.elapsed - self._age(record.report)
