@@ -11,8 +11,8 @@ from contextlib import suppress
 from unbroken.agent.host import Host
 from unbroken.checkpoint.records.run import stored_run
 from unbroken.comm.etcd import EtcdAway
-from unbroken.coordinator.crowd import FEW_HOSTS
 from unbroken.coordinator.election import has_claim
+from unbroken.coordinator.rendezvous import FEW_HOSTS
 from unbroken.errors import UnbrokenError
 
 _FIRST_HOSTS, _DOUBLING_SECONDS = 6, 8.0

@@ -11,8 +11,6 @@ from unbroken.comm.etcd import Etcd, EtcdAway
 from unbroken.comm.sockets import Keys
 from unbroken.comm.system import REAL_SYSTEM
 
-FEW_HOSTS = 32
-"""More starting hosts than these are a crowd."""
 _ROOT = "/unbroken/directories/starting/"
 _LEASE_SECONDS = 120  # For so long, a host that is killed as it starts still counts.
 

@@ -10,11 +10,11 @@ from unbroken.comm import timings
 from unbroken.comm.listener import Listener, RoutingId
 from unbroken.coordinator.connections import Connections
 from unbroken.coordinator.coordinator import Coordinator
-from unbroken.coordinator.crowd import FEW_HOSTS
 from unbroken.coordinator.election import Candidacy
 from unbroken.coordinator.lease import Lease
 from unbroken.coordinator.liveness import Reason
 from unbroken.coordinator.relays import Relays
+from unbroken.coordinator.rendezvous import FEW_HOSTS
 from unbroken.coordinator.subscribers import Subscribers
 from unbroken.events import workers_of
 

@@ -8,11 +8,12 @@ from collections.abc import Container, Set
 from unbroken.comm.messages import Report, host_of
 from unbroken.comm.timings import DISCOVERY_SECONDS, doubt_seconds
 from unbroken.coordinator.config import CoordinatorConfig
-from unbroken.coordinator.crowd import FEW_HOSTS
 from unbroken.coordinator.liveness import Reason
 from unbroken.coordinator.membership import SILENCE, Membership
 from unbroken.plan.layout import Layout
 
+FEW_HOSTS = 32
+"""More starting hosts than these are a crowd: see crowd.py."""
 _ETCD_POLL_SECONDS = 0.1
 """How often a host that has lost its coordinator looks in etcd."""
 _STRAGGLERS = 0.25
