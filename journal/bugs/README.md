@@ -429,6 +429,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A worker that stalls twice across a failover gets its healthy peer evicted](second-stall-across-a-failover.md) | fixed |
 | [A worker that stalls twice in a row gets its healthy peer evicted](second-stall-looks-like-a-cut.md) | fixed |
 | [A worker that took no commands and then froze was evicted late](deaf-worker-that-freezes-is-evicted-late.md) | fixed |
+| [A worker that waited for the copy of a large sample was evicted](wait-for-a-sample-counts-as-a-stall.md) | fixed |
 | [A worker that was slow again soon after it had recovered stayed out ever longer](second-slow-spell-lengthens-the-wait.md) | fixed |
 | [A worker that was slow for a few seconds stayed out for twelve deadlines](briefly-slow-worker-stays-out.md) | fixed |
 | [A worker was evicted as cut off a second after its cut had ended](stale-connection-after-a-cut.md) | fixed |

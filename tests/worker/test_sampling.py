@@ -51,6 +51,8 @@ def test_each_large_layer_is_checked_once_in_an_interval_that_fits_the_budget(
 def test_a_small_layer_is_checked_in_every_step_however_slow_it_is() -> None:
     small, large = replace(LAYER, backward=1), replace(LAYER, cost=LARGE, backward=1)
     assert local_interval(replace(PROFILE, layers=(small,) * 3)) == 1
+    frozen = replace(small, cost=Cost(1 << 30, 0, 0))
+    assert local_interval(replace(PROFILE, layers=(frozen, small, small))) == 8
     mixed = replace(PROFILE, layers=(large, small, large))
     assert local_interval(mixed) == 8
     assert all(1 in step_sampler(mixed, "w", step, LAYERS, 8).chosen for step in range(1, 20))

@@ -12,9 +12,11 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 from contextlib import contextmanager
 from itertools import pairwise
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -23,6 +25,7 @@ from tests.support.harness import PATIENCE
 from tests.support.servers import eventually
 from unbroken.comm.timings import FIRST_CALL
 from unbroken.numerics.names import BETWEEN_CALLS
+from unbroken.worker.spot_checks import _Copy
 from unbroken.worker.stall_timer import StallTimer
 
 FOREVER = 3600
@@ -67,6 +70,14 @@ def test_our_own_work_may_take_any_time_and_the_jobs_as_long_as_a_first_call() -
         assert first_overrun(timer, 2 * 10 * FIRST_CALL) is None
     with watched(spinning_in("the_job")) as timer:
         assert (first_overrun(timer, 5000) or 0) > 0.9 * 10 * FIRST_CALL
+
+
+def test_the_wait_for_a_copy_of_a_large_sample_is_no_stall() -> None:
+    copy = _Copy(Future[Any](), (), 0)
+    with watched(lambda timers, timer, _: (timers.put(timer()), copy.finished_file())) as timer:
+        overrun = first_overrun(timer, 50)
+        copy.file.set_result(None)
+    assert overrun is None
 
 
 @pytest.mark.parametrize("phase", ["waiting", "copying"])

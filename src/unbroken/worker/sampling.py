@@ -10,7 +10,7 @@ from unbroken.numerics.samples import Sampler, chosen_micro_batch
 from unbroken.preflight.profile import JobProfile
 
 _LARGE_LAYER_BYTES = 4 << 20
-"""A layer with fewer bytes of trained weights is checked in every step. Larger ones take turns."""
+"""A layer with fewer bytes of weights is checked in every step. Larger ones take turns."""
 _BUDGET, _FREE_SECONDS = 0.015, 0.02
 """A step's checks of large layers may take this share of its passes' processor time, or these seconds."""
 _SECONDS_PER_BYTE = 2e-9
@@ -30,7 +30,7 @@ def local_interval(profile: JobProfile) -> int:
     passes = sum(layer.seconds for layer in profile.layers)
     seconds = 0.0
     for index, layer in enumerate(profile.layers):
-        if (size := _trained_bytes(profile, index)) >= _LARGE_LAYER_BYTES:
+        if (size := _weight_bytes(profile, index)) >= _LARGE_LAYER_BYTES:
             seconds += layer.seconds + _SECONDS_PER_BYTE * size
     budget = max(_BUDGET * passes * profile.order.micro_batches, _FREE_SECONDS)
     interval = 1
@@ -44,7 +44,7 @@ def step_sampler(profile: JobProfile, worker: str, step: int, layers: Sequence[i
     order, chosen = profile.order, {}
     for layer in layers:
         has_turn = (step + layer) % interval == 0 or step == profile.steps
-        if has_turn or _trained_bytes(profile, layer) < _LARGE_LAYER_BYTES:
+        if has_turn or _weight_bytes(profile, layer) < _LARGE_LAYER_BYTES:
             chosen[layer] = chosen_micro_batch(step, layer, order.micro_batches_of(step))
     if step == profile.steps:
         remote = _few_layers(profile, worker, step, layers)
@@ -65,9 +65,10 @@ def evaluation_sampler(profile: JobProfile, worker: str, step: int, layers: Sequ
     return Sampler(chosen, remote, partial(_rank, turn, short))
 
 
-def _trained_bytes(profile: JobProfile, layer: int) -> int:
-    tied = sum(tie.cost.gradient for tie in profile.ties if layer in tie.layers)
-    return profile.layers[layer].cost.gradient + tied
+def _weight_bytes(profile: JobProfile, layer: int) -> int:
+    """An estimate that includes frozen weights: all of the state but two moments of each trained weight."""
+    costs = [profile.layers[layer].cost, *(tie.cost for tie in profile.ties if layer in tie.layers)]
+    return sum(max(cost.gradient, cost.state - 2 * cost.gradient) for cost in costs)
 
 
 def _rank(turn: int, short: int, micro_batch: int) -> int:
