@@ -15,6 +15,7 @@ $(READY): requirements.lock pyproject.toml src/unbroken/device/cpu/_fused.c src/
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet -r requirements.lock
 	$(BIN)/pip install --quiet --no-deps --no-build-isolation --editable .
+	$(BIN)/python -m compileall -q src  # pip does this only for a plain install.
 	touch $@
 
 demo: $(READY)

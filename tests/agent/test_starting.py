@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import tempfile
 from collections import Counter
 from pathlib import Path
 
@@ -69,23 +70,51 @@ def job():
 """
 
 
-def test_a_restart_only_surveys_the_layers_unless_something_has_changed_that_they_look_at(
+def test_a_later_host_only_surveys_the_layers_unless_something_has_changed_that_they_look_at(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """With the flag, the layer's first pass is as before, so the survey alone would not notice it."""
 
     def start(status: int) -> str:
-        same_mark = {"UNBROKEN_TEST_MARK": str(tmp_path)}
-        return unbroken("run", job, "--dir", tmp_path / "run", "--workers", 1, status=status, env=same_mark).errors
+        new_host = {"XDG_STATE_HOME": tempfile.mkdtemp(dir=tmp_path)}
+        return unbroken("run", job, "--dir", tmp_path / "run", "--workers", 1, status=status, env=new_host).errors
 
     (job := tmp_path / "watched.py").write_text(_WATCHED_JOB)
     assert start(0).count("a pass in ub-preflight") > 10
-    assert start(0).count("a pass in ub-preflight") == 2
+    assert start(0).count("a pass in ub-preflight") == 3
+    (verdict,) = (tmp_path / "run" / "fingerprints" / "verdicts").iterdir()
+    verdict.write_bytes(verdict.read_bytes()[:-1])
+    assert start(0).count("a pass in ub-preflight") > 10
     (tmp_path / "flag").touch()
     assert "run twice on the same input" in start(2)
     (tmp_path / "flag").unlink()
     monkeypatch.setenv("FLAG", "")
     assert "run twice on the same input" in start(2)
+
+
+_IMPORTS_EARLY = """
+import sys, tempfile, pathlib
+from unbroken.agent.early_imports import import_early
+from unbroken.device.arithmetic import Arithmetic
+from unbroken.numerics.job_file import JobFile
+
+def outcome(job, library=""):
+    site, folder = (pathlib.Path(tempfile.mkdtemp(dir=sys.argv[1])) for _ in range(2))
+    (site / "peft.py").write_text(library)
+    (folder / "model.py").write_text("import peft")
+    (folder / "job.py").write_text(job)
+    sys.path.insert(0, str(site))
+    return import_early(JobFile(str(folder / "job.py"), (), Arithmetic())), bool(sys.modules.pop("peft", None))
+
+assert outcome("'A job.'; import os, torch; import peft") == outcome("from model import *") == (True, True)
+assert outcome("import os; os.environ['A'] = 'b'; import peft") == outcome("import other, peft") == (True, False)
+assert outcome("import peft", "import random; random.random()") == (False, True)
+assert outcome("import peft", "import _thread, time; _thread.start_new_thread(time.sleep, (99,))") == (False, True)
+"""
+
+
+def test_the_fork_server_imports_only_what_a_job_imports_first_and_what_leaves_no_trace(tmp_path: Path) -> None:
+    subprocess.run([sys.executable, "-c", _IMPORTS_EARLY, tmp_path], check=True)
 
 
 _SLOW_JOB = """

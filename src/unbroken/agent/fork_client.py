@@ -40,6 +40,8 @@ _POLL_SECONDS = 0.01
 _SLOW_LOAD_SECONDS = 0.5  # A job that takes this long to load is loaded early.
 _STARTED_BY = "UNBROKEN_STARTED_BY"
 """An environment variable that all descendants of a fork server inherit, with a mark of its client."""
+EARLY_IMPORTS = "UNBROKEN_EARLY_IMPORTS"
+"""A variable with the `JobFile` for early_imports.py. Only a client's first server gets it."""
 _NO_MALLOC_CACHES = "glibc.malloc.tcache_count=0:glibc.malloc.mxfast=0"
 """Aligning a tensor leaves a scrap on each side. These caches would give the scraps to the next small objects, which
 may stay. The tensor's hole is then too small to align the next one of its size, so the heap grows with each layer."""
@@ -53,6 +55,7 @@ class PreflightRole(msgspec.Struct, frozen=True, tag="ub-preflight"):
     settings: Settings
     only_plans: bool = False  # If not, the process tells the agent how long the job took to load.
     saved_step: int = 0  # The rates are hashed at least as far as this.
+    verdicts: list[bytes] = []  # See preflight_runner/passed_checks.py.
 
 
 class DataCheckRole(msgspec.Struct, frozen=True, tag="ub-data-check"):
@@ -235,7 +238,11 @@ class ForkClient:
     """
 
     def __init__(
-        self, arithmetic: Arithmetic, server: str = "unbroken.agent.fork_server", log: int | None = None
+        self,
+        arithmetic: Arithmetic,
+        server: str = "unbroken.agent.fork_server",
+        log: int | None = None,
+        job: JobFile | None = None,
     ) -> None:
         """`server` is the fork server's module. Its processes print to the descriptor `log`, if one is given."""
         self._environment, self._code, self._log = warm_environment(arithmetic), _SERVER_CODE.format(server), log
@@ -246,7 +253,10 @@ class ForkClient:
         self._early_due = 0.0
         self._socket: socket.socket
         self._warm = self._has_started_workers = False
+        if job:
+            self._environment[EARLY_IMPORTS] = msgspec.json.encode(JobFile(job.path, (), arithmetic)).decode()
         self._start()
+        self._environment.pop(EARLY_IMPORTS, None)
 
     def start(self, role: msgspec.Struct, *descriptors: int) -> Child:
         """Starts a process that inherits `descriptors`. The first call waits for the fork server's imports."""

@@ -85,7 +85,7 @@ def open_host(
     settings = replace(check_addresses(settings), folder=_socket_folder(stack))
     adopt_orphans()
     allow_many_descriptors()
-    fork_client = fork_client_type(settings.job.arithmetic)
+    fork_client = fork_client_type(settings.job.arithmetic, job=settings.job)
     stack.callback(fork_client.close)
     server = None if settings.etcd else EtcdServer()
     if server:

@@ -2,6 +2,7 @@
 
 import dataclasses
 import time
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -34,6 +35,7 @@ from unbroken.checkpoint.records.run import (
     read_status,
     register_run,
 )
+from unbroken.checkpoint.records.verdicts import read_verdicts, share_verdict
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm.settings import InitFrom, Settings
 from unbroken.errors import Damaged, JobFailed, Refused
@@ -51,21 +53,26 @@ class CheckedJob:
     """The step of the newest checkpoint that the preflight knew of."""
     checker: CheckerRole
     """Has the job's source files as the preflight found them."""
+    verdict: bytes = b""
+    """For later hosts, unless the store has it already."""
 
 
 def check_job(host: Host) -> CheckedJob:
     """Runs the preflight. That takes long, so it does not wait for a store that is late."""
-    saved, footprints = 0, list[int]()
+    saved, footprints, verdicts, inherited = 0, list[int](), list[bytes](), list[bytes]()
     with suppress(StoreError):
         if has_run(host.store):
             saved, footprints = _saved_step(host.store), read_footprints(host.store)
+            verdicts = read_verdicts(host.store)
     with suppress(StoreError):
         flag, directory = host.settings.init_from, host.settings.directory
         saved = saved or init_from.expected_step(flag, host.store, directory, host.stack, refuses=host.is_local)
-    preflight = preflight_job(host.fork_client, host.settings, saved)
+        inherited = [] if verdicts else init_from.parent_s_verdicts(flag)
+    preflight = preflight_job(host.fork_client, host.settings, saved, verdicts=verdicts + inherited)
+    verdict, preflight = preflight.verdict, replace(preflight, verdict=b"")
     checker = CheckerRole(host.settings, preflight, read_sources(preflight))
     _fitting_profile(preflight, like_footprint(footprints, preflight.profile.footprint), host.settings)
-    return CheckedJob(preflight, saved, checker)
+    return CheckedJob(preflight, saved, checker, b"" if verdict in verdicts else verdict)
 
 
 def recheck_job(host: Host, job: CheckedJob) -> CheckedJob:
@@ -73,10 +80,10 @@ def recheck_job(host: Host, job: CheckedJob) -> CheckedJob:
     preflight, saved = job.preflight, job.saved
     came_late = not saved and (saved := host.retry(lambda: _saved_step(host.store)))
     if came_late and not preflight.rates.after(min(saved, preflight.profile.steps)):
-        preflight = preflight_job(host.fork_client, host.settings, saved)
+        preflight = replace(preflight_job(host.fork_client, host.settings, saved), verdict=b"")
     checker = replace(job.checker, preflight=preflight)
     preflight = host.retry(partial(older_runs.guarded, preflight, host.store, host.settings.directory))
-    return CheckedJob(preflight, saved, checker)
+    return CheckedJob(preflight, saved, checker, job.verdict)
 
 
 def match_run(host: Host, preflight: PreflightResult) -> RunRecord:
@@ -90,6 +97,12 @@ def match_run(host: Host, preflight: PreflightResult) -> RunRecord:
     )
     host.use_only_run(run.id)
     return run
+
+
+def share_checks(host: Host, job: CheckedJob) -> None:
+    """Call it once the job has been found to be the run's. The bits of a host without workers are not compared."""
+    if job.verdict and host.settings.workers:
+        share_verdict(host.store, job.verdict)
 
 
 def for_the_run(job: CheckedJob, run: RunRecord, directory: str) -> CheckedJob:
@@ -122,10 +135,14 @@ def with_data_plan(checker: CheckerRole, host: Host) -> CheckerRole:
 
 
 def preflight_job(
-    fork_client: ForkClient, settings: Settings, saved_step: int = 0, only_plans: bool = False
+    fork_client: ForkClient,
+    settings: Settings,
+    saved_step: int = 0,
+    only_plans: bool = False,
+    verdicts: Sequence[bytes] = (),
 ) -> PreflightResult:
     """Runs the preflight in a child process, and raises the error that stopped it, if any."""
-    if not (data := fork_client.run(PreflightRole(settings, only_plans, saved_step))):
+    if not (data := fork_client.run(PreflightRole(settings, only_plans, saved_step, list(verdicts)))):
         raise Refused(f"The job file {settings.job.path} ended its process while it was loaded.")
     return msgspec.msgpack.decode(data, type=Answer[PreflightResult]).result()
 

@@ -72,6 +72,7 @@ def run_agent(
         job = job_checks.recheck_job(host, job)
         host.retry(partial(_deliver_findings_unless_etcd_is_away, host))
         run = host.retry_with_one_reading(partial(_match_run, host, job.preflight))
+        job_checks.share_checks(host, job)
         job = job_checks.for_the_run(job, run, settings.directory)
         preflight = host.retry(partial(job_checks.agree_with_other_hosts, host, job.preflight))
         announcer = resuming.Announcer(host, preflight.profile.steps, dashboard, settings.from_save)

@@ -1,7 +1,6 @@
 """Hashes the files that `job()` reads. What it makes of them may be in objects that memory.py cannot look into."""
 
 import os
-import sys
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -11,6 +10,7 @@ from unbroken.data.audit import listening, path_in
 from unbroken.data.data_paths import DataPaths
 from unbroken.data.hashing import hash_block, regular_status
 from unbroken.data.mappings import parse_maps, read_maps
+from unbroken.data.modules import module_files
 from unbroken.data.names import printable
 from unbroken.data.pins import BLOCK_BYTES
 from unbroken.job import Job
@@ -57,8 +57,7 @@ def hash_reads(job: Job, read: Collection[str], run_directory: str = "") -> dict
 def files_of_settings(job: Job, read: Collection[str]) -> list[str]:
     """These are pinned as texts. So are a few Python files that were read but not imported, as for `exec`."""
     paths = list(filter(DataPaths(job).may_be_data, read))
-    modules = {getattr(module, "__dict__", {}).get("__file__") for module in list(sys.modules.values())}
-    imported = {os.path.abspath(path) for path in modules if isinstance(path, str)}
+    imported = set(map(os.path.abspath, module_files().values()))
     scripts = [path for path in paths if path.endswith(".py") and path not in imported and "-packages/" not in path]
     others = _unmapped([path for path in paths if not path.endswith(".py")])
     settings = [path for size, name, path in others if _has_settings(name, size)]

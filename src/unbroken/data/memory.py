@@ -250,7 +250,7 @@ def _begins_plainly(value: Any, depth: int = 0) -> bool:
         items = value.items() if isinstance(value, dict) else value
         is_record = depth and len(value) <= _FEW_ENTRIES
         return all(_begins_plainly(item, depth + 1) for item in islice(items, None if is_record else 1))
-    return type(value) in (type(None), bool, int, float, str) and not _is_path(value)
+    return type(value) in (type(None), bool, int, float, str, bytes) and not _is_path(value)
 
 
 def _parts(value: Any) -> Iterator[tuple[str, object]]:

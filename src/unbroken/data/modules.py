@@ -34,12 +34,17 @@ def _has_packages(folder: str) -> bool:
     return any(Path(folder).glob("*.dist-info"))
 
 
+def module_files() -> dict[str, str]:
+    """Of the modules that have been imported, by name."""
+    files = {name: getattr(module, "__dict__", {}).get("__file__") for name, module in list(sys.modules.items())}
+    return {name: file for name, file in files.items() if isinstance(file, str)}
+
+
 def imported_code() -> str:
     """The hash of the job's modules and of the libraries, wherever they lie. A compiled one counts by its size."""
     hashes = {"python": sys.version, "numpy": numpy.__version__}
-    for name, module in list(sys.modules.items()):
-        file = getattr(module, "__dict__", {}).get("__file__")
-        if isinstance(file, str) and name.partition(".")[0] not in _KNOWN_BY_VERSION:
+    for name, file in module_files().items():
+        if name.partition(".")[0] not in _KNOWN_BY_VERSION:
             with suppress(OSError):
                 hashes[name] = digest(Path(file).read_bytes()) if file.endswith(".py") else str(os.path.getsize(file))
     return combine(hashes)

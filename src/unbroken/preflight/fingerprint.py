@@ -123,6 +123,8 @@ class PreflightResult(msgspec.Struct, frozen=True):
     older_run: str = ""
     """The run's directory, if it began with an older arithmetic. See agent/older_runs.py."""
     initial_weights: InitialWeights | None = None
+    verdict: bytes = b""
+    """For later hosts: see agent/preflight_runner/passed_checks.py. The agent takes it out."""
 
 
 def job_differences(run: JobIdentity, here: JobIdentity) -> Iterator[str]:

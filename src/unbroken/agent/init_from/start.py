@@ -15,6 +15,7 @@ from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records.model_record import read_definitions
 from unbroken.checkpoint.records.run import RunRecord, read_run
+from unbroken.checkpoint.records.verdicts import read_verdicts
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.comm.settings import InitFrom
@@ -46,6 +47,11 @@ def expected_step(flag: InitFrom | None, store: Store, directory: str, stack: Ex
         if refuses:
             raise
     return 0
+
+
+def parent_s_verdicts(flag: InitFrom | None) -> list[bytes]:
+    """They serve a fork that has its parent's job."""
+    return read_verdicts(for_host(open_store(flag.directory), _LOOKUP_SECONDS)) if flag else []
 
 
 def _is_within(directory: str, parent: str) -> bool:

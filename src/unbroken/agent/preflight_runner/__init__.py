@@ -1,7 +1,7 @@
 """Runs the checks of the preflight package in short-lived processes, which isolate the user's code.
 
 runner             `preflight` profiles a job; `open_profiled` loads it in a worker and checks that it is unchanged
-layer_checks       makes all checks of the layers, unless passed_checks remembers them
+layer_checks       makes all checks of the layers, unless passed_checks has an earlier host's verdict
 layer_probes       surveys the layers in order, and probes them side by side
 plain_loop_check   compares the layers run in isolation with a plain PyTorch loop
 estimate           profiles a large model for `unbroken plan`, with few checks

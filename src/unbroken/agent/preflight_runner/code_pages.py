@@ -37,7 +37,7 @@ def map_code(blocks: Set[Block]) -> None:
 
 def _code_mappings() -> Iterator[tuple[str, int, int]]:
     for line in Path("/proc/self/maps").read_text(errors="replace").splitlines():
-        addresses, permissions, offset, _, inode, *_ = line.split()
+        addresses, permissions, offset, _, inode, *path = line.split()
         if permissions == "r-xp" and inode != "0":
             start, end = (int(address, 16) for address in addresses.split("-"))
-            yield f"{inode}+{offset}", start, end
+            yield f"{' '.join(path)}+{offset}", start, end

@@ -52,6 +52,8 @@ _AHEAD_SECONDS = 5.0
 """The batches to come are hashed only at a pace that gets through all of them within this time."""
 _TRIAL_SECONDS = 0.5
 """How far the loading may fall behind that pace. It gives up then, so a large data set costs little more than this."""
+_PINNED_SHARE = 0.1
+"""The share of those two times that data gets whose pins do not depend on these loads."""
 _DROP_IT = "If that is a rank, a folder, a time or an id of the process, drop it in `collate`"
 
 
@@ -113,16 +115,22 @@ class DataCheck:
         pinned = {*known.paths(), *self._used.paths()} - self._used.written
         whole = pinned & {*known.whole, *self._used.whole}
         self._reads_unpinned = bool(job.unpinned_files) or self._unpinned.any_beside(whole, pinned)
+        opens_files = self._used.absent or self._used.listed or self._used.written or whole - known.whole.keys()
+        self._is_pinned_without_loads = not (self._reads_unpinned or opens_files)
+        """Whether the examples come only from memory, and from files that are known once the job is loaded."""
         reader.load_within(self._watch.loading)
         others = imported_code(), memory.settings, stamps_of_reads(job, loaded.read, reads)
         self._numbers, self._loader = memory.numbers, memory.numbers + digest(repr(others).encode())
         """The hash of all that turns the data into examples and is not pinned. It begins with that of the numbers."""
-        self._has_new_loader, self._is_edited = True, False
+        self._run_s_loader, self._is_edited = "", False
+
+    @property
+    def _has_new_loader(self) -> bool:
+        return self._run_s_loader != self._loader
 
     def run(self, is_edited: bool = False) -> DataPlan:
         """`is_edited` is `Changes.may_reach_the_data`."""
         self._is_edited = is_edited
-        self._has_new_loader = pins.read_loader(self._store) != self._loader
         plan = self._compare_or_pin()
         if self._has_new_loader:
             is_the_only_one = not (self._recorded.others_are_training or self._is_brief)
@@ -138,6 +146,7 @@ class DataCheck:
         while True:
             number, baseline = pins.read_baseline(self._store)
             expected, mends = baseline or self._older_baseline(), 0.0
+            self._run_s_loader = pins.read_loader(self._store) or expected.loader
             try:
                 plan = self._compare(expected, pins.read_pins(self._store, number, baseline), has_pins=bool(baseline))
                 if baseline:
@@ -145,7 +154,7 @@ class DataCheck:
             except Refused as difference:
                 mends = self._check_mend(expected, difference)
             taken = replace(self._take_baseline(), since=expected.since, mends=mends, job_reads=self._plan.job_reads)
-            if pins.create_baseline(self._store, number + 1, taken):
+            if pins.create_baseline(self._store, number + 1, replace(taken, loader=self._loader)):
                 return self._plan_with(taken.files)
 
     def _find_unseen_reads(self, job: Job, named: Iterable[str], timeout: float, directory: str) -> Suffixes:
@@ -186,12 +195,20 @@ class DataCheck:
         for key in changed_keys(pinned, found):
             raise Refused(describe_change(key))
         self._compare_samples(expected)
-        skipped = self._compare_recorded_steps(expected, has_pins)
-        self._compare_listed_batches(expected)
+        skipped = 0
+        if not self._pins_vouch(expected, has_all_files=pinned.keys() <= found.keys()):
+            skipped = self._compare_recorded_steps(expected, has_pins)
+            self._compare_listed_batches(expected)
         if has_pins:
             self._compare_memory(expected)
         self._judge_gaps(expected, has_pins, skipped)
         return self._plan_with(dict(islice(pinned.items(), MOST_REMEMBERED)) | found)
+
+    def _pins_vouch(self, expected: Baseline, has_all_files: bool) -> bool:
+        """Whether the same code will read the same data, so that there is no need to load any batch again."""
+        is_same = (expected.memory, expected.job_reads) == (self._plan.memory, self._plan.job_reads) and has_all_files
+        has_doubts = self._has_new_loader or self._is_edited or self._recorded.from_save is not None
+        return self._is_pinned_without_loads and is_same and not has_doubts
 
     def _plan_with(self, known: Pins) -> DataPlan:
         is_padded = self._reader.loads_into_zeros
@@ -259,7 +276,7 @@ class DataCheck:
 
     def _unpinned_change(self, expected: Baseline) -> str:
         """What a new `steps` or a new path has changed beyond the place of the run's files, or ""."""
-        if not pins.read_loader(self._store).startswith(self._numbers):
+        if not self._run_s_loader.startswith(self._numbers):
             return "other settings"
         is_the_run_s = [self._watch.plan.names(path) in expected.anchors for path in self._plan.loaded_with_job]
         reads_the_run_s = any(self._watch.plan.names(path) in expected.anchors for path in self._anchors)
@@ -312,9 +329,10 @@ class DataCheck:
     def _hash_ahead(self, hash_of: Callable[..., int], numbers: range) -> dict[int, int]:
         """None, if they would take too long. A batch that does not load, or varies, has the hash 0."""
         reader, hashes, began = self._reader, dict[int, int](), self._reader.now()
+        share = _PINNED_SHARE if self._is_pinned_without_loads and not self._used.parts else 1.0
         with reader.within(2 * _AHEAD_SECONDS):
             for number in () if self._is_brief else numbers:
-                end = began + _TRIAL_SECONDS + _AHEAD_SECONDS * (len(hashes) + 1) / len(numbers)
+                end = began + share * (_TRIAL_SECONDS + _AHEAD_SECONDS * (len(hashes) + 1) / len(numbers))
                 hashes[number] = _or_zero(partial(hash_of, number, end))
                 if reader.now() > end:
                     return {}

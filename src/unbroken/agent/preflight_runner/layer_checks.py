@@ -90,14 +90,17 @@ def check_layers(
     return CheckedLayers(found, survey_digest(layers.surveys), plan, allowed_uses(probes, plain), log.close(), warning)
 
 
-def are_unchanged(job: Job, limits: Limits, pool: SideBySide, checked: CheckedLayers) -> bool:
-    """Whether a new survey finds the layers that were `checked`. A table of rates that ends early is made anew."""
+def confirmed(job: Job, limits: Limits, pool: SideBySide, checked: CheckedLayers) -> CheckedLayers | None:
+    """Adds this host's times, if a new survey finds the layers that were `checked`."""
     schedules = (schedule for probed in checked.found for schedule in probed.probe.schedules.values())
-    if any(steps_in(schedule) < job.steps for schedule in schedules):
-        return False
-    job = with_plan(job, checked.optimizers) if checked.optimizers.changes_settings else job
-    layers = LayerProbes(empty_model(job), limits, pool)
-    return layers.start(with_probes=False) and survey_digest(layers.surveys) == checked.survey
+    if any(steps_in(schedule) < job.steps for schedule in schedules):  # The table of rates must be made anew.
+        return None
+    job, log = with_plan(job, checked.optimizers) if checked.optimizers.changes_settings else job, CallLog()
+    probes = [probed.probe for probed in checked.found]
+    layers = LayerProbes(empty_model(job, log.announce), replace(limits, log=log), pool, probes)
+    is_same = layers.start(with_probes=False) and survey_digest(layers.surveys) == checked.survey
+    times = log.close(checked.call_times)
+    return msgspec.structs.replace(checked, call_times=times) if is_same else None
 
 
 def _supervise(pool: SideBySide, check: Callable[[], object], kind: Any, memory: int) -> Piece:

@@ -21,7 +21,7 @@ from unbroken.checkpoint.shards import check_round_trip
 from unbroken.comm import frames
 from unbroken.errors import UnbrokenError
 from unbroken.numerics.model import Model
-from unbroken.preflight.profiling.passes import Activations
+from unbroken.preflight.profiling.passes import Activations, LayerRunner, build_layer
 from unbroken.preflight.profiling.probe import LayerProbe, probe_layer
 from unbroken.preflight.profiling.signatures import builder_signature
 from unbroken.preflight.profiling.survey import LayerSurvey, survey_layer
@@ -64,7 +64,10 @@ class LayerProbes:
         self._error: UnbrokenError | None = None
 
     def start(self, with_probes: bool = True) -> bool:
-        """Surveys the layers and starts their probes. Returns False if the survey has failed."""
+        """Surveys the layers and starts their probes. Returns False if the survey has failed.
+
+        Without probes, one layer of each kind must give the gradients that it gave `before`.
+        """
         count, self._with_probes = len(self._model.job.layers), with_probes
         try:
             while len(self.surveys) < count:
@@ -109,7 +112,10 @@ class LayerProbes:
         inputs, signatures = unpack(packed, model), [survey.signature for survey in self.surveys]
         shared_bytes = sent_bytes = 0
         for index in range(len(signatures), len(builders)):
-            survey, inputs = survey_layer(model, index, inputs, signatures)
+            survey, outputs = survey_layer(model, index, inputs, signatures)
+            if not self._with_probes and survey.signature not in signatures:
+                self._compare_gradients(index, inputs)
+            inputs = outputs
             drop_layers(model)
             signatures.append(survey.signature)
             if self._before:
@@ -125,6 +131,15 @@ class LayerProbes:
             shared_bytes, sent_bytes = 0, sent_bytes + 2 * survey.output
             if is_full:
                 return
+
+    def _compare_gradients(self, index: int, inputs: Activations) -> None:
+        """In training, only updates are always compared with another machine's."""
+        self._model.sparse_dims = (probe := self._before[index]).sparse_dims
+        if probe.sparse_dims:  # The layer was built without knowing of them.
+            drop_layers(self._model)
+            build_layer(self._model, index)
+        if LayerRunner(self._model, index, inputs[0]).first().digest != probe.first_pass:
+            raise UnbrokenError(f"Layer {index} has other gradients on this host.")
 
     def _probe(self, layers: range, packed: Packed) -> Iterator[Probed]:
         model, inputs = self._model, unpack(packed, self._model)

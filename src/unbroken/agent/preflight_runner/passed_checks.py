@@ -1,7 +1,8 @@
-"""Lets a host remember that a job's layers have passed, so that a restart does not check them again.
+"""Lets a host take over the verdict of an earlier host of the run, and so skip the checks of the layers.
 
-The note counts only if nothing has changed that the checks can depend on: the flags, the machine, the environment,
-and every module and file that the job has looked at. The survey must then find the same layers and outputs too.
+A verdict counts only if all is the same that the checks can depend on: the code and its libraries, the arguments, the
+kind of processor, the variables that the job names, and the files that it has looked at. This host's survey must
+then find the same layers and outputs too.
 """
 
 import fcntl
@@ -9,33 +10,34 @@ import importlib.util
 import inspect
 import os
 import posix
-import socket
 import stat
-import sys
 import time
 import traceback
 import zlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import AbstractContextManager, suppress
+from pathlib import Path
 from typing import Any
 
 import msgspec
 
+import unbroken
 from unbroken.agent.linux import read_whole
 from unbroken.agent.preflight_runner.layer_probes import Probed
-from unbroken.checkpoint.notes import HostNotes
 from unbroken.data.audit import LISTINGS, STAT, listening, path_in
+from unbroken.data.hashing import hash_block, hash_listing
+from unbroken.data.modules import imported_code, module_files
 from unbroken.device.interface import default_device
+from unbroken.job import Job
 from unbroken.numerics.digests import digest
 from unbroken.numerics.input_use import InputUses
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.optimizer_plan import OptimizerPlan
 from unbroken.preflight.profile import CallTimes
+from unbroken.preflight.texts.collect import Collected
 
-_NOTES = HostNotes("passed-checks", largest=64 << 20)
-_NEW_AT_EACH_START = {"UNBROKEN_STARTED_BY", "INVOCATION_ID", "JOURNAL_STREAM", "SYSTEMD_EXEC_PID", "OLDPWD", "_"}
-"""Environment variables that the agent, systemd or a shell sets."""
 _NOT_FILES = ("/proc/", "/sys/", "/dev/null")
+_LARGEST = 256 << 20
 
 
 class CheckedLayers(msgspec.Struct, frozen=True):
@@ -51,45 +53,51 @@ class CheckedLayers(msgspec.Struct, frozen=True):
 
 
 class _Note(msgspec.Struct, frozen=True):
-    key: str
-    paths: list[bytes]
-    """Those that the checks looked at, and the loading of the job did not."""
+    files: dict[bytes, str]
+    """The `_contents` of each path that the loading or the checks looked at, but for the modules."""
     layers: CheckedLayers
 
 
 class PassedChecks:
-    """A host has one note for each job file."""
-
-    def __init__(self, file: JobFile, *flags: object) -> None:
-        self._name, self._flags = digest(os.fsencode(socket.gethostname() + file.path)), (file, *flags)
+    def __init__(self, verdicts: Sequence[bytes]) -> None:
+        """`verdicts` are those of earlier hosts."""
+        self.verdict = b""
+        """The one that this host has taken over or made. It begins with its key."""
+        self._verdicts, self._key, self._loaded = verdicts, "", set[bytes]()
         self._log = os.memfd_create("unbroken-paths")
         fcntl.fcntl(self._log, fcntl.F_SETFL, os.O_APPEND)
         self._began = time.time_ns()
-        self._loaded, self._surroundings = set[bytes](), ""
 
     def watching(self) -> AbstractContextManager[None]:
         """Goes around the loading and the checks, to learn which paths this process and its forks look at."""
         return listening(self._on_audit_event)
 
-    def recall(self) -> CheckedLayers | None:
+    def recall(self, job: Job, file: JobFile, texts: Collected) -> CheckedLayers | None:
         """Call it once the job has been loaded."""
-        modules = (getattr(module, "__dict__", {}).get("__file__") for module in list(sys.modules.values()))
-        self._loaded = self._paths() | {os.fsencode(path) for path in modules if isinstance(path, str)}
-        environment = sorted(item for item in os.environ.items() if item[0] not in _NEW_AT_EACH_START)
-        self._surroundings = repr((self._flags, default_device().describe(), os.getcwd(), environment))
-        stored = _NOTES.get(self._name)
-        os.ftruncate(self._log, 0)  # The note itself is nothing that the job has looked at.
-        with suppress(zlib.error, msgspec.DecodeError):
-            note = msgspec.msgpack.decode(zlib.decompress(stored), type=_Note)
-            if note.key == self._key(_versions(self._loaded.union(note.paths))):
-                return note.layers
+        self._loaded = self._paths() - set(map(os.fsencode, module_files().values()))
+        self._key = _key(job, file, texts)
+        layers = self._matching()
+        os.ftruncate(self._log, 0)  # The job has not looked at what this method has read.
+        return layers
+
+    def _matching(self) -> CheckedLayers | None:
+        for verdict in (verdict for verdict in self._verdicts if verdict.startswith(self._key.encode())):
+            with suppress(zlib.error, msgspec.DecodeError):
+                inflater = zlib.decompressobj()
+                note = msgspec.msgpack.decode(inflater.decompress(verdict[len(self._key) :], _LARGEST), type=_Note)
+                if inflater.eof and all(_contents(path) == contents for path, contents in note.files.items()):
+                    self.verdict = verdict
+                    return note.layers
         return None
 
     def remember(self, layers: CheckedLayers) -> None:
-        versions = _versions(paths := self._loaded | self._paths())
-        if all(changed < self._began for changed, *_ in versions.values()):  # Or the checks may have seen another.
-            note = _Note(self._key(versions), sorted(paths - self._loaded), layers)
-            _NOTES.write(self._name, zlib.compress(msgspec.msgpack.encode(note), 1))
+        paths = self._loaded | self._paths()
+        note = _Note({path: _contents(path) for path in paths}, layers)
+        if not _has_changed(paths, since=self._began):  # Or the checks may have seen other contents.
+            self.verdict = self._key.encode() + zlib.compress(msgspec.msgpack.encode(note), 1)
+
+    def _paths(self) -> set[bytes]:
+        return set(read_whole(self._log).split(b"\0")) - {b""}
 
     def _on_audit_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         if (found := path_in(event, arguments)) and not found[1]:
@@ -105,11 +113,19 @@ class PassedChecks:
             with suppress(OSError):
                 os.write(self._log, os.fsencode(path) + b"\0")
 
-    def _paths(self) -> set[bytes]:
-        return set(read_whole(self._log).split(b"\0"))
 
-    def _key(self, versions: dict[bytes, tuple[int, ...]]) -> str:
-        return digest(ascii((self._surroundings, versions)).encode())
+def _key(job: Job, file: JobFile, texts: Collected) -> str:
+    """The survey sees all that `steps` can change in the checks, but for a scheduler's rates and the first batch."""
+    arguments = [one for one in file.arguments if job.lr_scheduler or not one.startswith("steps=")]
+    code = imported_code(), sorted(texts.sources.values()), _own_version()
+    variables = sorted(item for item in os.environ.items() if item[0] in texts.words)
+    host = file.arithmetic, default_device().describe(), variables
+    return digest(ascii((code, arguments, job.batch_sizes[0][0], host)).encode())
+
+
+def _own_version() -> str:
+    """Hosts of two releases, or of two commits, may make other checks."""
+    return digest(b"".join(path.read_bytes() for path in sorted(Path(unbroken.__file__).parent.rglob("*.py"))))
 
 
 def _is_importing() -> bool:
@@ -118,15 +134,24 @@ def _is_importing() -> bool:
     return "importlib" in next((module for module in modules if not module.startswith("unbroken.")), "")
 
 
-def _versions(paths: Iterable[bytes]) -> dict[bytes, tuple[int, ...]]:
-    """For each path that exists: the time of its last change, its size and its inode.
+def _contents(path: bytes) -> str:
+    """A large file counts by its size and its first block. What the layers make of the rest is in the survey.
 
-    A folder's changes count only if it has been listed, in which case its path ends in a slash.
+    A folder's names count only if it has been listed, in which case its path ends in a slash.
     """
-    found: dict[bytes, tuple[int, ...]] = {}
-    for path in sorted(paths):
+    try:
+        status = posix.stat(path)
+        if stat.S_ISREG(status.st_mode):
+            return f"{status.st_size} {hash_block(os.fsdecode(path), 0)}"
+        return str(hash_listing(os.fsdecode(path))) if path.endswith(b"/") else "no file"
+    except OSError:
+        return "absent"
+
+
+def _has_changed(paths: Iterable[bytes], since: int) -> bool:
+    for path in paths:
         with suppress(OSError):
-            status = posix.stat(path)  # `os.stat` is being watched.
-            is_folder = stat.S_ISDIR(status.st_mode) and not path.endswith(b"/")
-            found[path] = (0, 0, status.st_ino) if is_folder else (status.st_ctime_ns, status.st_size, status.st_ino)
-    return found
+            status = posix.stat(path)
+            if status.st_ctime_ns >= since and (stat.S_ISREG(status.st_mode) or path.endswith(b"/")):
+                return True
+    return False

@@ -43,6 +43,8 @@ class Baseline(msgspec.Struct, frozen=True):
     """The time of the failure after which the user has changed the data, if that is why this baseline was taken."""
     job_reads: dict[str, int] = {}
     """What `hash_reads` has found."""
+    loader: str = ""
+    """That host's `read_loader`, for those that start before it has been written."""
 
 
 class _Added(msgspec.Struct):

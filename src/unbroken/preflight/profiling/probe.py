@@ -62,6 +62,8 @@ class LayerProbe(msgspec.Struct, frozen=True):
     """Whether it was timed and checked. If not, `layer_profiles` gives it the times of the layers like it."""
     digest: str
     """The hash of the initial state, the first pass, and the state after an update."""
+    first_pass: str
+    """The hash of the first micro-batch's outputs and gradients."""
     outputs: str
     """The hash of the first micro-batch's outputs, or of its loss."""
     split_differs: bool
@@ -188,6 +190,7 @@ def _probe(
         signature=signature,
         is_full=is_full,
         digest=combine(hashes),
+        first_pass=first.digest,
         outputs=outputs_digest(first.outputs, first.step.losses),
         split_differs=is_full and (split is None or split.digest != first.digest),
         weights={name: type_of(t) for state in states for name, t in (state.parameters | state.buffers()).items()},

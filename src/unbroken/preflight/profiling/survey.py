@@ -8,6 +8,8 @@ from unbroken.numerics.digests import digest
 from unbroken.numerics.model import Model
 from unbroken.numerics.planned_optimizer import plan_of
 from unbroken.preflight.checks.all_rates import scheduled_kinds
+from unbroken.preflight.checks.lr_schedules import rate_at
+from unbroken.preflight.checks.optimizer_settings import describe_optimizer
 from unbroken.preflight.checks.sketches import outputs_digest
 from unbroken.preflight.definitions import define
 from unbroken.preflight.fingerprint import Definition
@@ -25,6 +27,8 @@ class LayerSurvey(msgspec.Struct, frozen=True):
 
     signature: str
     definition: Definition
+    initial: str
+    """The hash of the weights and the buffers as they were built, and of the optimizer's settings."""
     outputs: str
     schedules: tuple[str, ...]
     weights: int
@@ -42,7 +46,7 @@ class LayerSurvey(msgspec.Struct, frozen=True):
 
 def survey_digest(surveys: Sequence[LayerSurvey]) -> str:
     """Equal for two loads of one job. Their signatures are not, since those have addresses in them."""
-    return digest(ascii([(one.definition, one.outputs, one.training_bytes) for one in surveys]).encode())
+    return digest(ascii([(one.definition, one.initial, one.outputs, one.training_bytes) for one in surveys]).encode())
 
 
 def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[str]) -> tuple[LayerSurvey, Activations]:
@@ -51,6 +55,9 @@ def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[st
     build_layer(model, index)
     signature, states = layer_signature(model, index, inputs[0]), model.layer_states.values()
     definition = define(model, index)
+    weights = [tensor for state in states for tensor in state.weights().values()]
+    settings = describe_optimizer(list(states)), rate_at(model, 0) if index == 0 else None
+    initial = digest(repr((model.device.hash_tensors(weights), settings)).encode())
     first, losses, activation_bytes = forward_first_micro_batch(model, index, inputs[0])
     if keeps_second_input(signature, earlier) and types_of(first) == types_of(inputs[0]):
         second = inputs[1]
@@ -59,6 +66,7 @@ def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[st
     survey = LayerSurvey(
         signature=signature,
         definition=definition,
+        initial=initial,
         outputs=outputs_digest(first, losses),
         schedules=tuple(scheduled_kinds(model, states, known=())),
         weights=sum(t.nbytes for state in states for t in (state.parameters | state.buffers()).values()),

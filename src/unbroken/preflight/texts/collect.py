@@ -33,6 +33,8 @@ class Collected(NamedTuple):
     texts: dict[str, Text]
     sources: dict[str, str]
     """By path, the hash of each file's bytes."""
+    words: set[str]
+    """The strings in the code and the arguments. Any variable of the environment that the job reads is among them."""
 
     def added_to(self, result: PreflightResult) -> PreflightResult:
         parts: dict[str, str] = {}
@@ -59,7 +61,9 @@ def collect(job: Job, file: JobFile, imported: Iterable[str], read: Collection[s
     for name in sorted((libraries | _BEHIND_CAUSAL_LM) - sys.stdlib_module_names - {"torch", "unbroken"}):
         if isinstance(version := getattr(sys.modules.get(name), "__version__", None), str):
             texts[f"the version of {name}"] = Text("library", str(version), str(version), shown=str(version))
-    return Collected(texts, sources)
+    nodes = (node for module in modules.values() for node in ast.walk(module.tree))
+    words = {node.value for node in nodes if isinstance(node, ast.Constant) and isinstance(node.value, str)}
+    return Collected(texts, sources, words.union(split_settings(file.arguments).values()))
 
 
 def has_other_sources(profiled: PreflightResult) -> bool:
