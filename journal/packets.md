@@ -1,0 +1,9 @@
+# Packets between workers
+
+## Questions for real hosts
+
+One machine counts packets exactly, but cannot price them: the hosts of cluster-64 pay for a tunnel and a hypervisor that it does not have.
+
+1. On 4 hosts: what do a small message, a bare acknowledgement and a megabyte cost, and how much of that do ZeroMQ's thread, the congestion control,
+   the buffers' sizes and the moment of reading change? (`benchmarks/packets.py`)
+2. On 8 workers: does a whole step gain what the probe promises?
