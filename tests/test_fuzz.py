@@ -3,7 +3,9 @@
 import json
 import math
 import shutil
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
@@ -11,13 +13,12 @@ from typing import Any
 import msgspec
 import pytest
 import torch
-import zmq
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 from msgspec import inspect
 
 from tests.support.harness import GPT, PATIENCE, sets, unbroken
-from tests.support.loopback import KEYS, network_of
+from tests.support.loopback import KEYS, RawPeer, network_of
 from tests.test_security import SMALL
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.manifest import Manifest, decode_manifest, folder, manifest_path
@@ -157,38 +158,41 @@ def test_a_worker_can_report_after_any_commands(commands: list[m.Command]) -> No
 
 
 def test_transport_works_after_any_nonsense_from_a_member() -> None:
-    """Waits on the file descriptors, as the training thread does. Polling the socket itself would reset them."""
+    """Waits on the file descriptors, as the training thread does."""
     heads = any_of(_Ping | _Piece).map(encode)
     in_seq = any_of(_Piece).map(
         lambda piece: encode(msgspec.structs.replace(piece, receiver="a", generation=1, sent=1, key=("x",)))
     )
-    messages = st.tuples(heads | in_seq | in_seq.flatmap(corrupted), st.lists(st.binary(max_size=8), max_size=2))
+    messages = st.tuples(heads | in_seq | in_seq.flatmap(corrupted), st.binary(max_size=16))
     with network_of(KEYS) as network:
         transport = Transport(network, "a", 2.0)
-        peer = network.dial(zmq.DEALER, transport.address)
+        send = partial(RawPeer(network).send, transport.address)
+        send(encode(_Piece("b", "a", 0, 1, ("connected",), (), b"")))
+        transport.take(0, ("connected",), CPU)
+
+        def await_arrival(has_arrived: Callable[[], object]) -> None:
+            with transport._lock:  # Or the transport's own thread might read it first.
+                while not has_arrived():
+                    assert transport._epoll.poll(PATIENCE)
+                    transport.receive(0.0)
 
         @fuzz
         @given(st.lists(messages, max_size=4), any_of(dict[str, str]))
-        def check(nonsense: list[tuple[bytes, list[bytes]]], probed: dict[str, str]) -> None:
+        def check(nonsense: list[tuple[bytes, bytes]], probed: dict[str, str]) -> None:
             transport.begin(1)
             for head, data in nonsense:
-                peer.send_multipart([head, *data])
-            peer.send(b"")  # In case a header has announced a frame.
-            peer.send(encode(_Ping("last", "a", 0, 0, "")))
+                send(head, data)
             transport.probe({"last": "127.0.0.1:1"})
-            while not transport.reached():
-                assert transport._epoll.poll(PATIENCE)
-                transport.receive(0.0)
+            send(encode(_Ping("last", "a", 0, 0, "")))
+            await_arrival(transport.reached)
             if ("x",) in transport:
                 with suppress(frames.Malformed):
                     transport.take(1, ("x",), CPU)
             transport.probe(probed)
             transport.ping()
             transport.begin(2)
-            peer.send(encode(_Piece("b", "a", 2, 1, ("sound",), (), b"note")))
-            while ("sound",) not in transport:
-                assert transport._epoll.poll(PATIENCE)
-                transport.receive(0.0)
+            send(encode(_Piece("b", "a", 2, 1, ("sound",), (), b"note")))
+            await_arrival(lambda: ("sound",) in transport)
             assert transport.take(2, ("sound",), CPU).note == b"note"
 
         check()

@@ -22,7 +22,7 @@ from tests.support import attacks
 from tests.support.attacks import Tap, connect, say
 from tests.support.browser import fetch
 from tests.support.harness import GPT, JOBS, PATIENCE, ROOT, Bits, Command, sets, unbroken
-from tests.support.loopback import KEYS, TOKEN, network_of
+from tests.support.loopback import KEYS, TOKEN, RawPeer, network_of
 from tests.support.servers import EtcdCluster, S3Server, eventually
 from unbroken.agent.last_entry import Memory
 from unbroken.checkpoint import ledger
@@ -140,10 +140,9 @@ def test_a_stranger_on_a_dead_peers_port_neither_blocks_transport_nor_hides_the_
         address = f"127.0.0.1:{stranger.getsockname()[1]}"
         transport.connect(0, {"b": address}, ["b"])
         say(stranger.accept()[0], b"HTTP/1.1 400 Bad Request\r\n\r\n")
-    peer = network.context.socket(zmq.DEALER)
-    peer.curve_secretkey, peer.curve_server = KEYS.server_secret, True
-    peer.bind(f"tcp://{address}")
-    eventually(lambda: transport.ping() or drain(peer), "a ping")
+    with network_of(KEYS, port=int(address.rpartition(":")[2])) as other:
+        peer = RawPeer(other)
+        eventually(lambda: transport.ping() or peer.received, "a ping")
 
 
 def test_a_flipped_bit_is_not_delivered_and_the_connection_recovers(network: Network) -> None:

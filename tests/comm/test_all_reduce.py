@@ -49,7 +49,7 @@ def transports(request: pytest.FixtureRequest) -> Iterator[list[Transport]]:
             transport.connect(0, {other.me: other.address for other in transports}, [other.me for other in transports])
         yield transports
         for network in networks:
-            network.context.destroy()
+            network.close()
 
 
 def filled(seed: int, dtype: torch.dtype, preserve_local_sums: bool) -> Bucket:

@@ -1,26 +1,26 @@
 """A worker's connections to its peers cost little, close when they should, and do not hold each other up."""
 
 import socket
-import subprocess
-import sys
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
-from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import psutil
 import pytest
 import torch
 import zmq
 
-from tests.support.loopback import KEYS, network_of
+from tests.support.loopback import KEYS, RawPeer, network_of
 from tests.support.servers import eventually
 from unbroken.comm import frames
-from unbroken.comm.connections import PeerConnections
+from unbroken.comm.links import Record
 from unbroken.comm.messages import Ping
 from unbroken.comm.names import Names
 from unbroken.comm.sockets import Network, drain, encode
 from unbroken.comm.transport import Transport, _Piece, _Ping
+
+CPU = torch.device("cpu")
 
 
 @pytest.fixture
@@ -34,143 +34,116 @@ def descriptors() -> int:
 
 
 def test_a_peer_costs_only_its_connection_and_an_idle_one_nothing(network: Network) -> None:
-    inboxes = {str(peer): network.listen(zmq.DEALER) for peer in range(20)}
+    peers = {str(number): RawPeer(network) for number in range(20)}
     transport, before = Transport(network, "me", 2.0), descriptors()
-    transport.connect(0, {peer: address for peer, (_, address) in inboxes.items()}, inboxes)
+    transport.connect(0, {name: peer.address for name, peer in peers.items()}, peers)
     transport.ping()
-    for inbox, _ in inboxes.values():
-        eventually(lambda inbox=inbox: drain(inbox), "a ping")
-    assert descriptors() - before <= 2 * len(inboxes)  # Both ends are in this process.
+    eventually(lambda: all(peer.received for peer in peers.values()), "the pings")
+    assert descriptors() - before <= 2 * len(peers)  # Both ends are in this process.
     transport.watch(0, ())
     transport.receive(now=100)
     eventually(lambda: transport.ping() or descriptors() <= before, "the connections to close")
 
 
 def test_a_peer_that_takes_nothing_holds_up_no_other(network: Network) -> None:
-    connections, (inbox, address) = PeerConnections(network, 2.0), network.listen(zmq.DEALER)
-    with socket.create_server(("127.0.0.1", 0)) as frozen:
-        connections.dial("frozen", f"127.0.0.1:{frozen.getsockname()[1]}")
-        connections.dial("well", address)
+    sender, frozen, well = (RawPeer(network) for _ in range(3))
+    sender.send(frozen.address, b"first")
+    eventually(lambda: frozen.received, "the handshake")
+    with socket.create_server(("127.0.0.1", 0)) as mute, frozen.lock:
         for _ in range(5000):
-            connections.send("frozen", [bytes(4096)])
-        connections.send("well", [b"head", b"data"])
-        assert [inbox.poll(60_000) and inbox.recv_multipart() for _ in range(2)] == [[b"head"], [b"data"]]
+            for address in (frozen.address, f"127.0.0.1:{mute.getsockname()[1]}"):
+                sender.send(address, bytes(4096))
+        sender.send(well.address, b"head", b"data")
+        assert eventually(lambda: well.received, "the message") == [(b"head", b"data")]
 
 
 def test_hanging_up_on_a_dead_peer_spares_the_one_that_has_its_port(network: Network) -> None:
-    connections, (inbox, address) = PeerConnections(network, 2.0), network.listen(zmq.DEALER)
-    for peer in ("dead", "heir"):
-        connections.dial(peer, address)
-    connections.hang_up("dead")
-    connections.send("heir", [b"message"])
-    assert eventually(lambda: drain(inbox), "the message") == [[b"message"]]
+    sender, heir = RawPeer(network), RawPeer(network)
+    with sender.lock:
+        for peer in ("dead", "heir"):
+            sender.connections.dial(peer, heir.address)
+        sender.connections.hang_up("dead")
+        sender.connections.send("heir", Record(b"message"))
+    assert eventually(lambda: heir.received, "the message") == [(b"message", b"")]
 
 
 def test_a_peer_that_has_a_dead_ones_port_gets_a_connection_of_its_own(network: Network) -> None:
-    connections, (inbox, address) = PeerConnections(network, 2.0), network.listen(zmq.ROUTER)
+    sender, heir = RawPeer(network), RawPeer(network)
     for peer in ("dead", "heir"):
-        connections.dial(peer, address)
-        connections.send(peer, [b"message"])
-    assert len({inbox.poll(60_000) and inbox.recv_multipart()[0] for _ in range(2)}) == 2
+        sender.send(heir.address, b"message", name=peer)
+    eventually(lambda: len(heir.received) == 2, "the messages")
+    assert len(heir.connections._incoming) == 2
 
 
 def test_a_peer_can_be_dialled_again_at_once(network: Network) -> None:
-    connections, (inbox, address) = PeerConnections(network, 2.0), network.listen(zmq.DEALER)
-    for _ in range(200):
-        connections.hang_up("peer")
-        connections.dial("peer", address)
-    connections.send("peer", [b"message"])
-    assert eventually(lambda: drain(inbox), "the message") == [[b"message"]]
+    sender, peer = RawPeer(network), RawPeer(network)
+    with sender.lock:
+        for _ in range(200):
+            sender.connections.hang_up("peer")
+            sender.connections.dial("peer", peer.address)
+        sender.connections.send("peer", Record(b"message"))
+    assert eventually(lambda: peer.received, "the message") == [(b"message", b"")]
 
 
-@contextmanager
-def frozen_peer(network: Network) -> Iterator[tuple[zmq.Socket, str, Callable[[], None]]]:
-    """One that takes little and dies at the end, its address, and a way to let our ZeroMQ catch up."""
-    inbox, address = network.listen(zmq.DEALER)
-    witness = network.dial(zmq.DEALER, address)
+@pytest.mark.parametrize("is_nearby", [False, True])
+def test_a_message_larger_than_the_kernel_s_buffers_needs_no_further_call_of_the_sender(is_nearby: bool) -> None:
+    with TemporaryDirectory() as folder, network_of(KEYS, folder * is_nearby) as network:
+        a, b, tensors = Transport(network, "a", 60.0), Transport(network, "b", 60.0), (torch.rand(9_000_001),) * 2
+        a.introduce("b", b.address)
+        a.send(0, "b", ("state",), tensors, b"note")
+        assert a.is_remote("b") != is_nearby
+        message = b.take(0, ("state",), CPU)
+        assert message.note == b"note" and all(got.equal(tensors[0]) for got in message.tensors)
 
-    def catch_up() -> None:
-        witness.send(b"")
-        eventually(lambda: drain(inbox), "a message through the same thread")
 
+@pytest.mark.parametrize("note", [b"", bytes(1 << 20)], ids=["in a frame", "in a header"])
+def test_a_peer_may_die_just_after_we_hung_up_on_it_in_mid_message(network: Network, note: bytes) -> None:
+    transport, well = Transport(network, "me", 2.0), RawPeer(network)
     with network_of(KEYS) as other:
-        frozen = other.context.socket(zmq.DEALER)
-        frozen.curve_secretkey, frozen.curve_server, frozen.rcvhwm = KEYS.server_secret, True, 1
-        yield frozen, f"127.0.0.1:{frozen.bind_to_random_port('tcp://127.0.0.1')}", catch_up
-        catch_up()
-    catch_up()
-
-
-def test_a_peer_may_die_just_after_we_hung_up_on_it_in_mid_message(network: Network) -> None:
-    """Without the linger, ZeroMQ aborts this process."""
-    connections = PeerConnections(network, 2.0)
-    with frozen_peer(network) as (frozen, address, catch_up):
-        connections.dial("peer", address)
-        for _ in range(8):
-            connections.send("peer", [bytes(1 << 20)] * 16)
-        assert frozen.poll(60_000)
-        catch_up()
-        connections.hang_up("peer")
-
-
-def test_a_peer_may_die_just_after_a_message_of_many_tensors_outlasted_the_linger(network: Network) -> None:
-    """If the tensors shared a message, ZeroMQ could abort this process."""
-    transport = Transport(network, "me", deadline=0)
-    with frozen_peer(network) as (frozen, address, catch_up):
-        transport.introduce("peer", address)
-        transport.send(0, "peer", ("state",), (torch.zeros(1 << 15),) * 512)
-        assert frozen.poll(60_000) and len(frozen.recv_multipart()) == 1
-        catch_up()
-        transport._disconnect("peer")
-
-
-def _hang_up_within_a_header() -> None:
-    """A real header is short, and is seldom where the connection is stuck. These are long, so that one is."""
-    with network_of(KEYS) as network:
-        transport = Transport(network, "me", deadline=0)
-        with frozen_peer(network) as (frozen, address, catch_up):
-            transport.introduce("peer", address)
+        transport.introduce("peer", (frozen := RawPeer(other)).address)
+        transport.send(0, "peer", ("first",))
+        eventually(lambda: frozen.received, "the handshake")
+        with frozen.lock:
             for _ in range(64):
-                transport.send(0, "peer", ("state",), (torch.zeros(1),), note=bytes(1 << 20))
-            assert frozen.poll(60_000)
-            catch_up()
-            transport._disconnect("peer")
+                transport.send(0, "peer", ("state",), (torch.zeros(1 if note else 1 << 15),) * 8, note)
+            with transport._lock:
+                assert transport._connections.is_sending("peer")
+                transport._disconnect("peer")
+    transport.introduce("well", well.address)
+    transport.send(0, "well", ("next",))
+    eventually(lambda: transport.receive(0) or well.received, "the next message")
 
 
-def test_a_peer_may_die_just_after_a_header_outlasted_the_linger() -> None:
-    play = f"import {__name__} as tests; tests._hang_up_within_a_header()"
-    assert subprocess.run([sys.executable, "-c", play], cwd=Path(__file__).parents[2]).returncode == 0
-
-
-def test_a_frame_belongs_only_to_the_header_before_it_on_its_own_connection(network: Network) -> None:
-    transport = Transport(network, "me", 2.0)
-    tensors = {sender: torch.full((4,), float(ord(sender))) for sender in "ab"}
-    packed = {sender: frames.pack((tensor,)) for sender, tensor in tensors.items()}
-    a, b, broken, reconnected = (network.dial(zmq.DEALER, transport.address) for _ in range(4))
-    for sender, connection in (("a", a), ("b", b), ("c", broken)):
-        connection.send(encode(_Piece(sender, "me", 0, 1, (sender,), packed["a"][0], b"", has_frame=True)))
-    eventually(lambda: transport.receive(0) or len(transport._headers) == 3, "the headers")
-    for sender, connection in (("b", b), ("a", a)):
-        connection.send(packed[sender][1][0])
-        assert transport.take(0, (sender,), torch.device("cpu")).tensors[0].equal(tensors[sender])
-    reconnected.send(packed["a"][1][0])
-    reconnected.send(encode(_Ping("c", "me", 0, 1, "")))
+def test_a_piece_that_a_broken_connection_has_cut_short_is_lost_and_spoils_no_other(network: Network) -> None:
+    transport, broken, tensor = Transport(network, "me", 60.0), RawPeer(network), torch.rand(8 << 20)
+    forms = frames.describe((tensor,))
+    broken.send(transport.address, encode(_Ping("c", "me", 0, 0, "")))
+    eventually(lambda: transport.receive(0) or "c" in transport._heard, "the handshake")
+    with transport._lock:  # The transport reads nothing meanwhile, and the kernel cannot hold a whole frame.
+        for sender, peer in (("a", RawPeer(network)), ("c", broken), ("b", RawPeer(network))):
+            data = (tensor + ord(sender)).numpy().tobytes()
+            peer.send(transport.address, encode(_Piece(sender, "me", 0, 1, (sender,), forms, b"")), data)
+        with broken.lock:
+            broken.connections.hang_up(transport.address)
+    for sender in "ba":
+        assert transport.take(0, (sender,), CPU).tensors[0].equal(tensor + ord(sender))
+    broken.send(transport.address, bytes(16))
+    broken.send(transport.address, encode(_Ping("c", "me", 0, 1, "")))
     assert eventually(lambda: transport.receive(0) or transport.lost_from, "the loss") == "c"
     assert ("c",) not in transport
 
 
 def test_a_ping_that_a_message_has_overtaken_is_no_sign_of_a_loss(network: Network) -> None:
-    transport = Transport(network, "me", 2.0)
-    peer = network.dial(zmq.DEALER, transport.address)
+    transport, peer = Transport(network, "me", 2.0), RawPeer(network)
     for head in (
         _Piece("b", "me", 0, 1, ("first",), (), b""),
         _Ping("b", "me", 0, 0, ""),
         _Piece("b", "me", 0, 2, ("next",), (), b""),
     ):
-        peer.send(encode(head))
+        peer.send(transport.address, encode(head))
     eventually(lambda: transport.receive(0) or transport.lost_from or ("next",) in transport, "the messages")
     assert not transport.lost_from
-    peer.send(encode(_Ping("b", "me", 0, 3, "")))
+    peer.send(transport.address, encode(_Ping("b", "me", 0, 3, "")))
     assert eventually(lambda: transport.receive(0) or transport.lost_from, "the loss") == "b"
 
 
@@ -180,23 +153,22 @@ def test_a_long_silent_peer_that_is_not_watched_gets_a_new_connection(
     network: Network, pings: bool, has_messages: bool
 ) -> None:
     """A listener that never answers stands in for a connection in TCP's back-off."""
-    transport, (inbox, address) = Transport(network, "me", 60.0), network.listen(zmq.DEALER)
+    transport, peer = Transport(network, "me", 60.0), RawPeer(network)
     with socket.create_server(("127.0.0.1", 0)) as stuck:
         transport.connect(0, {"b": f"127.0.0.1:{stuck.getsockname()[1]}"}, ["b"])
         if has_messages:
             transport.send(0, "b", ("update",))
         transport.watch(0, ())
         transport.receive(now=30)
-        old = transport._connections._remote["b"]
+        old = transport._connections._peers["b"]
         if pings:
-            peer = network.dial(zmq.DEALER, transport.address)
-            peer.send(encode(_Ping("b", "me", 0, 0, address)))
+            peer.send(transport.address, encode(_Ping("b", "me", 0, 0, peer.address)))
             eventually(lambda: transport.receive(30) or transport._heard["b"] == 30, "the ping")
         else:
-            transport.introduce("b", address)
+            transport.introduce("b", peer.address)
             transport.send(0, "b", ("state",))
-        assert (transport._connections._remote["b"] is old) == has_messages
-        assert has_messages or inbox.poll(60_000)
+        assert (transport._connections._peers["b"] is old) == has_messages
+        assert has_messages or eventually(lambda: peer.received, "a message")
 
 
 def test_messages_for_another_worker_are_dropped(network: Network) -> None:
@@ -207,7 +179,8 @@ def test_messages_for_another_worker_are_dropped(network: Network) -> None:
     a.ping()
     a.send(0, "c", ("slice",), (torch.ones(3),))
     # A message that follows on the same connection shows that the first two have been read.
-    a._connections.send("c", [encode(_Piece("other", "b", 0, 1, ("last",), (), b""))])
+    with a._lock:
+        a._connections.send("c", Record(encode(_Piece("other", "b", 0, 1, ("last",), (), b""))))
     eventually(lambda: b.receive(0) or ("last",) in b, "the messages")
     assert ("slice",) not in b and not b.reached() and not b.lost_from
 
@@ -225,15 +198,12 @@ def silent_name_server(monkeypatch: pytest.MonkeyPatch) -> Iterator[list[str]]:
 
 
 def test_a_name_that_gets_no_answer_holds_up_no_other_peer(network: Network, monkeypatch: pytest.MonkeyPatch) -> None:
-    (named, address), (well, other) = network.listen(zmq.DEALER), network.listen(zmq.DEALER)
-    connections = PeerConnections(network, 2.0)
-    with silent_name_server(monkeypatch) as endpoints:
-        for peer, to in (("named", address.replace("127.0.0.1", "c.cluster.test")), ("well", other)):
-            connections.dial(peer, to)
-            connections.send(peer, [b"first"])
-        assert eventually(lambda: drain(well), "the message") == [[b"first"]]
-    assert eventually(lambda: connections.finish_dialling() or drain(named), "the message") == [[b"first"]]
-    assert endpoints == [f"tcp://{other}", f"tcp://{address}"]  # ZeroMQ would look a name up on its only thread.
+    sender, named, well = (RawPeer(network) for _ in range(3))
+    with silent_name_server(monkeypatch):
+        for address in (named.address.replace("127.0.0.1", "c.cluster.test"), well.address):
+            sender.send(address, b"first")
+        assert eventually(lambda: well.received, "the message") == [(b"first", b"")] and not named.received
+    assert eventually(lambda: named.received, "the message") == [(b"first", b"")]
 
 
 def test_a_coordinator_s_name_is_looked_up_aside_too(network: Network, monkeypatch: pytest.MonkeyPatch) -> None:

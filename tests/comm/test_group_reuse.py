@@ -55,7 +55,7 @@ class Holder:
         self._stopped.set()
         self._receiver.join()
         self.transport.begin(-1)
-        self._network.context.destroy()
+        self._network.close()
 
     def _receive(self) -> None:
         while not self._stopped.is_set():

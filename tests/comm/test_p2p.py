@@ -16,7 +16,6 @@ from queue import SimpleQueue
 import psutil
 import pytest
 import torch
-from zmq.utils.garbage import gc as zmq_collector
 
 from tests.comm.test_group import LONG, Member, Remote, footprint, form
 from tests.coordinator.test_crashes import replaced
@@ -170,10 +169,11 @@ def workers(request: pytest.FixtureRequest) -> Iterator[Workers]:
     threads, workers = set(threading.enumerate()), Workers(getattr(request, "param", LONG))
     yield workers
     workers.close()
-    eventually(lambda: set(threading.enumerate()) <= {*threads, zmq_collector.thread}, "the links' threads to end")
+    threads |= {transport.chores_thread for transport in workers.transports.values()}
+    eventually(lambda: set(threading.enumerate()) <= threads, "the links' threads to end")
     for transport in workers.transports.values():
         transport.begin(-1)
-    workers.network.context.destroy()
+    workers.network.close()
 
 
 def assorted(size: int) -> Tensors:

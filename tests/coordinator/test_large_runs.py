@@ -145,8 +145,7 @@ def test_in_a_large_run_a_new_peer_has_longer_to_answer_than_one_that_has_answer
             lambda: transport.ping() or peer.receive(0) or transport.receive(0) or transport._heard["b"] == 0,
             "an answer",
         )
-        transport.inbox.close()
-        transport._inboxes = []
+        transport._connections.receive = list  # Nothing more arrives.
         for now, unreachable in ((2.9, ()), (3.1, ("b",)), (3.6, ("b", "c"))):
             transport.receive(now)
             assert transport.unreachable() == unreachable

@@ -1,7 +1,8 @@
 """Two effects of TCP around a one-way network cut, which long fault-injection runs found."""
 
+import socket
+
 import pytest
-import zmq
 
 from unbroken.comm.messages import Peer
 from unbroken.comm.settings import Cadence, Settings
@@ -28,14 +29,14 @@ def test_a_peer_that_fell_silent_is_connected_anew_for_the_next_layout() -> None
     job = JobFile("", (), Arithmetic())
     settings = Settings(job, "", 1, LayoutConfig(), 1, 5, Cadence(1), "zeromq", bind="127.0.0.1", advertise="127.0.0.1")
     network = Network(Keys("token", "run"), settings)
-    peer, address = network.listen(zmq.DEALER)
-    accepted = peer.get_monitor_socket(zmq.EVENT_ACCEPTED)
+    (peer := network.on_close.enter_context(socket.create_server(("127.0.0.1", 0)))).settimeout(60)
+    address = f"127.0.0.1:{peer.getsockname()[1]}"
     transport = Transport(network, "me", settings.deadline)
     try:
         for generation in (1, 2):
             transport.receive(now=10 * generation)
             transport.begin(generation)
             transport.connect(generation, {"peer": address}, ["peer"])
-            assert accepted.poll(60_000) and accepted.recv_multipart()
+            network.on_close.enter_context(peer.accept()[0])
     finally:
-        network.context.destroy()
+        network.close()

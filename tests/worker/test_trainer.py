@@ -64,7 +64,7 @@ def trainer(tmp_path: Path) -> Iterator[Trainer]:
     profile = JobProfile((layer,) * 2, (), data_order(JOB), JOB.steps, None, {}, 0)
     with ExitStack() as stack:
         agent, _ = map(stack.enter_context, socket.socketpair())
-        stack.callback((network := Network(Keys("token", "run"), settings)).context.destroy)
+        stack.callback((network := Network(Keys("token", "run"), settings)).close)
         transport, store = Transport(network, ME, 60.0), open_store(str(tmp_path))
         stack.callback((writer := Writer(store, ME, lambda _: None, 60.0)).close, 60.0)
         replica, checks = Replica(empty_model(JOB), profile, Numerics()), SpotChecks(profile, transport, agent, print)

@@ -1,10 +1,11 @@
 """Communication between the processes of a run.
 
 messages.py     what the coordinator, the workers and the hosts' agents say to each other
-backend.py      the interface for a step's activations and all-reduces, and its ZeroMQ implementation
+backend.py      the interface for a step's activations and all-reduces, and its built-in implementation
 distributed/    the torch.distributed implementation of that interface
 all_reduce.py   the all-reduce of integer gradients
 transport.py    messages and pings between workers
-sockets.py      encrypted ZeroMQ sockets
+connections.py  the sockets that carry those, with links.py, streams.py and encryption.py
+sockets.py      encrypted ZeroMQ sockets, for all other processes
 etcd.py         the etcd client, for the election of a coordinator
 """

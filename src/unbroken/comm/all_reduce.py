@@ -1,4 +1,4 @@
-"""The ZeroMQ backend's all-reduce of one bucket of integer gradients: a reduce-scatter and then an all-gather.
+"""The default backend's all-reduce of one bucket of integer gradients: a reduce-scatter and then an all-gather.
 
 plan/butterfly.py says who sends which slice to whom. Integer addition is associative, so the route does not affect
 the bits. The all-reduce is a generator that yields the key of each message that it has to wait for, so a worker can

@@ -1,4 +1,4 @@
-"""The interface that carries a step's tensors, and its default implementation on ZeroMQ.
+"""The interface that carries a step's tensors, and its default implementation.
 
 `--exchange` chooses the backend. The other one, on torch.distributed, is in distributed/backend.py. With either, small
 messages and heartbeats go through the `Transport`, and a received tensor is taken from there by its key.
@@ -45,7 +45,10 @@ class Backend:
 
 
 class ZeroMQBackend(Backend):
-    """Sends everything over the transport's own connections, so there is nothing to open or close."""
+    """Sends everything over the transport's own connections, so there is nothing to open or close.
+
+    It is named after its flag, `--exchange zeromq`, although ZeroMQ carries only the coordinator's messages.
+    """
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport

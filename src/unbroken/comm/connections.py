@@ -1,137 +1,254 @@
-"""A worker's outgoing connections. Those to other hosts share one ZeroMQ socket, to save file descriptors.
+"""A worker's connections to and from its peers: over TCP between hosts, and over Unix sockets within one.
 
-Each connection still has its own unbounded queue, so a frozen peer does not delay messages to the others.
+Whoever sends a record writes it to the socket at once, and records wait in the receiver's kernel until the worker asks
+for them. So the usual message wakes no thread at either end. A background thread does the chores that cannot wait:
+handshakes, and records that do not fit into the kernel's buffers. journal/packets.md has what each choice here gained.
+
+Each peer has its own unbounded queue, so a frozen peer does not delay messages to the others. A broken connection is
+dialled again, and the queue is kept. But what had left the queue may be lost, and nobody here is told.
 """
 
-import itertools
+import math
+import os
+import select
+import socket
+import time
+from collections import deque
+from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
-from typing import Any
+from dataclasses import dataclass, field
+from functools import partial
 
-import zmq
-
+from unbroken.comm.links import IncomingLink, OutgoingLink, Record
 from unbroken.comm.shared_buffers import Sender
-from unbroken.comm.sockets import Network, Socket
+from unbroken.comm.sockets import Network
+from unbroken.comm.streams import Streams
 
 _COPIED_BYTES = 1 << 20
-"""Shorter frames are copied. A zero-copy frame is released by an extra thread, which takes the GIL."""
+"""A shorter frame is copied if it has to wait, so that it does not keep a larger tensor alive."""
+_LARGE_BYTES = 2 << 20
+"""A link that has carried so long a frame within the last deadline is read in the background, or it would stall."""
 _SHARED_BYTES = 24 << 20
 """The most memory that a worker's shared buffers take together, however many peers it has on its host."""
-_LINGER = 2
-"""Deadlines for which a closed connection may go on sending. TCP gives up on a stuck connection after one deadline.
-
-ZeroMQ aborts the process if a connection that was closed between two parts of a message then breaks before `tend` is
-called. Lingering only postpones that. So a header and its frame go to another host as two messages of one part each.
-"""
-_LAST, _MORE = int(zmq.NOBLOCK), int(zmq.NOBLOCK | zmq.SNDMORE)
+_REDIAL_SECONDS = 0.1
+_CHORES_PER_TURN = 16
 
 
-def _send_frames(socket: Socket, message: list[Any]) -> None:
-    """Like `send_multipart`, without its checks and its arithmetic on enums, which cost more than a short message."""
-    for frame in message[:-1]:
-        socket.send(frame, _MORE, copy=False)
-    socket.send(message[-1], _LAST, copy=False)
+@dataclass
+class _Peer:
+    address: str
+    """HOST:PORT, or the path of a Unix socket."""
+    is_remote: bool
+    queue: deque[Record] = field(default_factory=deque)
+    link: OutgoingLink | None = None
+    dialled_at: float = -math.inf
 
 
-@dataclass(frozen=True)
-class _Remote:
-    endpoint: str
-    route: bytes
+class _Chores:
+    """The sockets that the background thread waits for, each with what to do when it is ready."""
+
+    def __init__(self) -> None:
+        self.poller = select.epoll()
+        self._watched: dict[int, tuple[int, Callable[[int], None]]] = {}
+
+    def watch(self, line: socket.socket, events: int, action: Callable[[int], None]) -> None:
+        """`action` gets the events that have occurred."""
+        if (before := self._watched.get(line.fileno())) is None:
+            self.poller.register(line, events)
+        elif before[0] != events:
+            self.poller.modify(line, events)
+        self._watched[line.fileno()] = events, action
+
+    def forget(self, line: socket.socket) -> None:
+        if self._watched.pop(line.fileno(), None):
+            self.poller.unregister(line)
+
+    def run(self) -> None:
+        for descriptor, events in self.poller.poll(0, _CHORES_PER_TURN):
+            if descriptor in self._watched:
+                self._watched[descriptor][1](events)
 
 
 class PeerConnections:
     """Not thread-safe."""
 
-    def __init__(self, network: Network, deadline: float) -> None:
-        self._network, self._deadline = network, deadline
-        self._router = network.dialler(zmq.ROUTER)
-        self._router.router_mandatory, self._router.copy_threshold = True, _COPIED_BYTES
-        self._remote: dict[str, _Remote] = {}
-        self._local: dict[str, Socket] = {}
-        """Local connections never time out, so each has a socket of its own, which is safe to close at any time."""
-        self._waiting: dict[str, tuple[str, list[list[Any]]]] = {}
-        """For each peer whose name is being looked up: its address, and the messages for it."""
+    def __init__(self, network: Network, me: str, deadline: float) -> None:
+        self._network, self._streams, self._deadline = network, Streams(network.settings), deadline
+        self._peers: dict[str, _Peer] = {}
         self._shared: dict[str, Sender] = {}
-        self._routes = (b"r%d" % number for number in itertools.count())
-        """Routing ids are never reused, since ZeroMQ keeps an id until its connection has fully closed."""
+        self._incoming: dict[int, IncomingLink] = {}
+        self._large_at: dict[int, float] = {}
+        """Both by the socket's descriptor. The second has when a link last carried a large frame."""
+        self._records: list[Record] = []
+        self._chores = _Chores()
+        self.chores, self.arrivals = self._chores.poller, select.epoll()
+        """The one is readable when `do_chores` is due, and the other while `receive` has something to read."""
+        listener, self.address = self._streams.listen()
+        self._listeners = list(filter(None, [listener, self._streams.listen_nearby(me)]))
+        self._listen()
 
     def __contains__(self, peer: str) -> bool:
-        return peer in self._local or self.is_remote(peer)
+        return peer in self._peers
+
+    @property
+    def is_closed(self) -> bool:
+        return not self._listeners
 
     def is_remote(self, peer: str) -> bool:
         """Whether there is a connection to the peer, and it leads to another host."""
-        return peer in self._remote or peer in self._waiting
+        return (known := self._peers.get(peer)) is not None and known.is_remote
 
-    def dial(self, peer: str, address: str) -> None:
-        """Connects to the peer. Does nothing if there is a connection already, or if the address is invalid."""
-        if peer in self:
+    def is_sending(self, name: str) -> bool:
+        """Whether records are queued for a connection that works."""
+        peer = self._peers[name]
+        return bool(peer.queue and peer.link and peer.link.is_open and peer.is_remote)
+
+    def dial(self, name: str, address: str) -> None:
+        """Connects to the peer. Does nothing if there is a connection already."""
+        if name in self._peers:
             return
-        with suppress(zmq.ZMQError):
-            if socket := self._network.dial_nearby(zmq.PUSH, peer):
-                socket.copy_threshold, self._local[peer] = _COPIED_BYTES, socket
-                with suppress(OSError):
-                    self._shared[peer] = Sender(self._network.folder, peer)
-            elif numeric := self._network.names.numeric(address):
-                self._remote[peer] = self._connect(numeric)
-            else:
-                self._waiting[peer] = address, []
+        folder = self._network.folder
+        if os.path.isdir(folder) and name in os.listdir(folder):
+            peer = self._peers[name] = _Peer(f"{folder}/{name}", is_remote=False)
+            with suppress(OSError):
+                self._shared[name] = Sender(folder, name)
+        else:
+            peer = self._peers[name] = _Peer(address, is_remote=True)
+        self._open(peer)
 
-    def finish_dialling(self) -> None:
-        """Connects to the peers whose names have been looked up since. Call it often."""
-        for peer, (address, messages) in list(self._waiting.items()):
-            if self._network.names.numeric(address):
-                del self._waiting[peer]
-                self.dial(peer, address)
-                for message in messages:
-                    self.send(peer, message)
-
-    def share(self, peer: str, message: list[Any], lend: bool) -> bool:
-        """Sends a header and at most one frame through shared memory, if it can. That may overtake earlier messages."""
-        if peer not in self._shared:
+    def share(self, name: str, record: Record, lend: bool) -> bool:
+        """Sends a record through shared memory, if it can. That may overtake earlier records."""
+        if name not in self._shared:
             return False
         growth = max(_SHARED_BYTES - sum(sender.touched for sender in self._shared.values()), 0)
-        return self._shared[peer].send(message[0], message[1] if len(message) > 1 else None, growth, lend)
+        return self._shared[name].send(record.header, record.frame if len(record.frame) else None, growth, lend)
 
-    def send(self, peer: str, message: list[Any]) -> None:
-        """Drops the message if there is no connection, or if ZeroMQ has given up on it. `dial` then reconnects."""
-        remote = self._remote.get(peer)
-        try:
-            if remote:
-                for part in message:
-                    _send_frames(self._router, [remote.route, part])
-            elif peer in self._local:
-                _send_frames(self._local[peer], message)
-            elif peer in self._waiting:
-                self._waiting[peer][1].append(message)
-        except zmq.ZMQError:
-            self.hang_up(peer)
+    def send(self, name: str, *records: Record) -> None:
+        """Never blocks. Long frames are borrowed until they have been sent."""
+        peer = self._peers[name]
+        was_idle = not peer.queue
+        peer.queue += records
+        if peer.link is None:
+            self._open(peer)
+        elif was_idle:
+            self._advance(peer)
+        for place in range(-min(len(records), len(peer.queue)), 0):
+            if len((record := peer.queue[place]).frame) < _COPIED_BYTES:
+                peer.queue[place] = Record(record.header, bytes(record.frame))
 
-    def hang_up(self, peer: str) -> None:
-        """Closes the connection. Queued messages may be lost, or arrive after later ones."""
-        self._waiting.pop(peer, None)
-        if sender := self._shared.pop(peer, None):
+    def hang_up(self, name: str) -> None:
+        """Closes the connection. Queued records are lost, and those on their way may arrive after later ones."""
+        if peer := self._peers.pop(name, None):
+            self._close_link(peer)
+        if sender := self._shared.pop(name, None):
             sender.close()
-        if socket := self._local.pop(peer, None):
-            socket.close()
-        elif remote := self._remote.pop(peer, None):
-            self._router.linger = int(1000 * _LINGER * self._deadline)
-            self._router.disconnect(remote.endpoint)
-            self._router.linger = 0
+
+    def receive(self) -> list[Record]:
+        """Some of the records that have arrived, in each connection's order."""
+        for descriptor, _ in self.arrivals.poll(0, len(self._incoming) + 1):
+            self._read(self._incoming[descriptor])
+        records, self._records = self._records, []
+        return records
+
+    def do_chores(self) -> None:
+        """Call `receive` afterwards."""
+        self._chores.run()
 
     def tend(self) -> None:
-        """ZeroMQ finishes closing a connection only during a later call on its socket, even a call that fails."""
-        with suppress(zmq.ZMQError):
-            self._router.send(b"nobody", _MORE)
+        """Ends handshakes that take too long, and dials again where that is due. Call it often."""
+        now, timeouts = time.monotonic(), self._streams.timeouts
+        for incoming in list(self._incoming.values()):
+            if not incoming.is_trusted and now - incoming.opened_at > timeouts.handshake:
+                self._drop(incoming)
+        for peer in self._peers.values():
+            if (link := peer.link) and not link.is_open:
+                patience = timeouts.connect if link.is_connecting else timeouts.handshake
+                if now - link.opened_at > patience:
+                    self._close_link(peer)
+            if peer.link is None and peer.queue:
+                self._open(peer)
+        self._listen()
 
-    def _connect(self, address: str) -> _Remote:
-        """Opens a separate connection even if a dead peer had this address, since the old one may be unusable.
+    def close(self) -> None:
+        for name in list(self._peers):
+            self.hang_up(name)
+        for link in list(self._incoming.values()):
+            self._drop(link)
+        while self._listeners:
+            self._chores.forget(listener := self._listeners.pop())
+            listener.close()
 
-        ZeroMQ closes all connections with the same endpoint string together, so the port gets leading zeros.
-        """
-        host, _, port = address.rpartition(":")
-        while any(remote.endpoint == f"tcp://{host}:{port}" for remote in self._remote.values()):
-            port = f"0{port}"
-        endpoint = f"tcp://{host}:{port}"
-        self._router.set(zmq.CONNECT_ROUTING_ID, route := next(self._routes))
-        self._router.connect(endpoint)
-        return _Remote(endpoint, route)
+    # Sending.
+
+    def _open(self, peer: _Peer) -> None:
+        """Does nothing while the host's name is being looked up, or if the address is invalid."""
+        if time.monotonic() - peer.dialled_at < _REDIAL_SECONDS:
+            return
+        if address := self._network.names.numeric(peer.address) if peer.is_remote else peer.address:
+            peer.dialled_at = time.monotonic()
+            with suppress(OSError):
+                line = self._streams.dial(address) if peer.is_remote else self._streams.dial_nearby(address)
+                peer.link = OutgoingLink(line, self._secret_for(line))
+            self._advance(peer)
+
+    def _advance(self, peer: _Peer, events: int = 0) -> None:
+        if (link := peer.link) is None:
+            return
+        try:
+            if events & ~select.EPOLLOUT:
+                link.read()
+            awaited = select.EPOLLIN | (select.EPOLLOUT if link.write(peer.queue) else 0)
+        except OSError:
+            self._close_link(peer)
+        else:
+            self._chores.watch(link.line, awaited, partial(self._advance, peer))
+
+    def _close_link(self, peer: _Peer) -> None:
+        if peer.link:
+            self._chores.forget(peer.link.line)
+            peer.link.line.close()
+            peer.link = None
+
+    # Receiving.
+
+    def _listen(self) -> None:
+        for listener in self._listeners:
+            self._chores.watch(listener, select.EPOLLIN, partial(self._accept, listener))
+
+    def _accept(self, listener: socket.socket, events: int) -> None:
+        try:
+            line = self._streams.accept(listener)
+        except (BlockingIOError, ConnectionError):
+            return
+        except OSError:  # There is no descriptor left. `tend` tries again.
+            self._chores.forget(listener)
+            return
+        link = self._incoming[line.fileno()] = IncomingLink(line, self._secret_for(line))
+        self.arrivals.register(line, select.EPOLLIN)
+        self._read(link)
+
+    def _read(self, link: IncomingLink, events: int = 0) -> None:
+        descriptor, before, now = link.line.fileno(), len(self._records), time.monotonic()
+        try:
+            link.read(self._records)
+        except OSError:
+            self._drop(link)
+            return
+        if any(len(record.frame) >= _LARGE_BYTES for record in self._records[before:]):
+            self._large_at[descriptor] = now
+        is_busy = now - self._large_at.get(descriptor, -math.inf) < self._deadline
+        if is_busy or link.is_within_record or not link.is_trusted:
+            self._chores.watch(link.line, select.EPOLLIN, partial(self._read, link))
+        else:
+            self._chores.forget(link.line)
+
+    def _drop(self, link: IncomingLink) -> None:
+        del self._incoming[link.line.fileno()]
+        self._large_at.pop(link.line.fileno(), None)
+        self._chores.forget(link.line)
+        self.arrivals.unregister(link.line)
+        link.line.close()
+
+    def _secret_for(self, line: socket.socket) -> bytes | None:
+        """A Unix socket is protected by its folder's permissions."""
+        return None if line.family == socket.AF_UNIX else self._network.keys.link_secret

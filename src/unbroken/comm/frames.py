@@ -16,8 +16,6 @@ from unbroken.numerics.tensors import Tensors, dense, is_dense
 
 _FRAME = 4 << 20
 """Bytes in a frame at most, which bounds the copies that encryption makes."""
-_SHARED = 8 << 10
-"""ZeroMQ keeps frames up to this size together in one buffer."""
 
 
 class Form(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -97,7 +95,7 @@ def _tensor(form: Form, frames: Iterator[Any]) -> torch.Tensor:
     size = math.prod(form.shape) * dtype.itemsize
     frame = next(frames) if size else b""
     # A writable frame is used without a copy. Layers get copies of their inputs, so its alignment changes no bit.
-    if size == len(frame) > _SHARED and not memoryview(frame).readonly:
+    if size == len(frame) > 0 and not memoryview(frame).readonly:
         tensor = torch.frombuffer(frame, dtype=dtype)
         if tensor.data_ptr() % dtype.itemsize == 0:
             return tensor.as_strided(form.shape, form.strides)

@@ -3,7 +3,7 @@
 Each sender has its own buffer for each receiver. It copies a message's data there, and sends the header over a
 Unix socket. The receiver copies the data out, or uses it in place if the sender has lent it, and notes in the buffer
 how many messages it is done with. Neither ever waits for the other or takes a lock, so a frozen or dead peer can at
-worst fill its own buffer. A message that does not fit is refused, and the caller sends it through ZeroMQ.
+worst fill its own buffer. A message that does not fit is refused, and the caller sends it through a socket.
 """
 
 import mmap

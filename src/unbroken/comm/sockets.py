@@ -3,11 +3,10 @@
 import hashlib
 import hmac
 import math
-import os
 import zlib
 from collections import deque
-from contextlib import suppress
-from typing import Any, Generic, TypeVar
+from contextlib import ExitStack, suppress
+from typing import Any, Generic, NamedTuple, Self, TypeVar
 
 import msgspec
 import zmq
@@ -33,10 +32,32 @@ _MAX_DRAINED = 4096
 _BACKLOG = 16
 """Messages that may wait for a connection to the coordinator."""
 _EVENTS, _POLLIN = int(zmq.EVENTS), int(zmq.POLLIN)
-_LOCAL_BUFFER = 4 << 20
-"""Bytes. A message that fits is handed over at once, without waking each side repeatedly."""
 _PROBING_SECONDS = 120
 """How long a listener keeps a connection whose other end is unreachable."""
+
+
+class SocketTimeouts(NamedTuple):
+    """In seconds."""
+
+    connect: float
+    unacknowledged: float
+    """After a partition, TCP's own back-off would keep a connection dead for long after the network is back."""
+    handshake: float
+    """Bounds how long a stranger can hold a descriptor and a buffer, or a client can hang."""
+    keepalive: int
+    """A client that gave up during a partition could not say so. Probes at this interval free its descriptor."""
+
+    @classmethod
+    def for_deadline(cls, deadline: float) -> Self:
+        return cls(max(1.0, deadline / 2), deadline, max(2.0, deadline), min(math.ceil(deadline), 10))
+
+    @property
+    def keepalive_probes(self) -> int:
+        return _PROBING_SECONDS // self.keepalive
+
+
+def cannot_listen(settings: Settings, error: Exception | None) -> Refused:
+    return Refused(f"Cannot listen on {settings.bind}: {error or 'every port is in use'}; check --bind and --ports.")
 
 
 class Keys:
@@ -55,6 +76,8 @@ class Keys:
         self.server_public = zmq.curve_public(self.server_secret)
         self.client_secret = zmq.utils.z85.encode(self.sign(b"client" + launch.encode()))
         self.client_public = zmq.curve_public(self.client_secret)
+        self.link_secret = self.sign(b"link" + launch.encode())
+        """For the connections between workers: see encryption.py."""
 
     def sign(self, data: bytes) -> bytes:
         return hmac.digest(self._root, data, "sha256")
@@ -73,48 +96,29 @@ class Network:
     """Creates one process's sockets. It must itself be created after any fork."""
 
     def __init__(self, keys: Keys, settings: Settings) -> None:
-        self._keys = keys
-        self._settings, self._deadline = settings, settings.deadline
+        self.keys, self.settings = keys, settings
+        self._timeouts = SocketTimeouts.for_deadline(settings.deadline)
         self.folder = settings.folder
         """Where this host's processes have their Unix sockets. It may be empty."""
         self.context: zmq.Context[Socket] = zmq.Context()
         self.context.max_sockets = 8192
         self.names = Names()
+        self.on_close = ExitStack()
 
     def listen(self, kind: int) -> tuple[Socket, str]:
         """A socket on a free port, and the address at which others reach it."""
         socket = self._socket(kind)
-        socket.curve_secretkey, socket.curve_server = self._keys.server_secret, True
+        socket.curve_secretkey, socket.curve_server = self.keys.server_secret, True
         socket.backlog = 4096
-        # A client that gave up during a partition could not say so. Keepalive probes free its descriptor.
-        socket.tcp_keepalive_idle = socket.tcp_keepalive_intvl = pause = min(math.ceil(self._deadline), 10)
-        socket.tcp_keepalive_cnt = _PROBING_SECONDS // pause
-        ports = self._settings.ports
+        socket.tcp_keepalive_idle = socket.tcp_keepalive_intvl = self._timeouts.keepalive
+        socket.tcp_keepalive_cnt = self._timeouts.keepalive_probes
+        ports = self.settings.ports
         bounds = {"min_port": ports[0], "max_port": ports[1] + 1, "max_tries": 1000} if ports else {}
         try:
-            port = socket.bind_to_random_port(f"tcp://{self._settings.bind}", **bounds)
+            port = socket.bind_to_random_port(f"tcp://{self.settings.bind}", **bounds)
         except zmq.ZMQBaseError as error:
-            reason = "every port is in use" if isinstance(error, zmq.ZMQBindError) else error
-            raise Refused(f"Cannot listen on {self._settings.bind}: {reason}; check --bind and --ports.") from None
-        return socket, f"{self._settings.advertise}:{port}"
-
-    def listen_nearby(self, kind: int, name: str) -> Socket | None:
-        """A Unix socket for this host's processes. The folder's permissions protect it, so it is not encrypted."""
-        socket = self._socket(kind)
-        with suppress(zmq.ZMQError):  # The path may be too long.
-            if self.folder:
-                socket.bind(f"ipc://{self.folder}/{name}")
-                return socket
-        socket.close()
-        return None
-
-    def dial_nearby(self, kind: int, name: str) -> Socket | None:
-        if not (os.path.isdir(self.folder) and name in os.listdir(self.folder)):
-            return None
-        socket = self._socket(kind)
-        socket.sndbuf = _LOCAL_BUFFER
-        socket.connect(f"ipc://{self.folder}/{name}")
-        return socket
+            raise cannot_listen(self.settings, None if isinstance(error, zmq.ZMQBindError) else error) from None
+        return socket, f"{self.settings.advertise}:{port}"
 
     def dialler(self, kind: int) -> Socket:
         """A client socket that has yet to connect.
@@ -122,12 +126,11 @@ class Network:
         ZeroMQ never reconnects once it has been answered with junk, and a send then blocks for ever. So send with
         NOBLOCK, and reconnect explicitly.
         """
-        socket, keys = self._socket(kind), self._keys
+        socket, keys = self._socket(kind), self.keys
         socket.curve_serverkey = keys.server_public
         socket.curve_publickey, socket.curve_secretkey = keys.client_public, keys.client_secret
-        # After a partition, TCP's own back-off would keep a connection dead for long after the network is back.
-        socket.tcp_maxrt = int(self._deadline * 1000)
-        socket.connect_timeout = int(max(1.0, self._deadline / 2) * 1000)
+        socket.tcp_maxrt = int(1000 * self._timeouts.unacknowledged)
+        socket.connect_timeout = int(1000 * self._timeouts.connect)
         return socket
 
     def dial(self, kind: int, address: str) -> Socket:
@@ -144,13 +147,13 @@ class Network:
 
     def close(self) -> None:
         """Also closes the sockets that are still open."""
+        self.on_close.close()
         self.context.destroy()
 
     def _socket(self, kind: int) -> Socket:
         socket = self.context.socket(kind)
         socket.linger, socket.maxmsgsize, socket.rcvhwm, socket.sndhwm = 0, LARGEST_FRAME, 0, 0
-        # The handshake timeout bounds how long a stranger can hold a descriptor and a buffer, or a client can hang.
-        socket.handshake_ivl = int(max(2.0, self._deadline) * 1000)
+        socket.handshake_ivl = int(1000 * self._timeouts.handshake)
         socket.tcp_keepalive, socket.tcp_keepalive_idle, socket.tcp_keepalive_intvl = 1, 30, 10
         return socket
 

@@ -68,9 +68,10 @@ def set_urgent(urgent: bool, thread: int = 0) -> None:
             os.setpriority(os.PRIO_PROCESS, thread, new)
 
 
-def hurry_sockets() -> None:
-    """Raises the priority of this thread, and of ZeroMQ's I/O thread, which makes the handshakes."""
+def hurry_sockets(links: threading.Thread) -> None:
+    """Raises the priority of this thread, and of those that make the handshakes: `links` and ZeroMQ's."""
     set_urgent(True)
+    set_urgent(True, links.native_id or 0)
     for task in Path("/proc/self/task").iterdir():
         with suppress(OSError):
             if (task / "comm").read_text().startswith("ZMQbg/IO"):

@@ -24,12 +24,13 @@ from typing import Any, TypeVar
 
 import msgspec
 import torch
-import zmq
 
 from unbroken.comm import frames
 from unbroken.comm.connections import PeerConnections
+from unbroken.comm.links import Record
 from unbroken.comm.shared_buffers import Receiver
-from unbroken.comm.sockets import Codec, Network, encode, has_message
+from unbroken.comm.sockets import Codec, Network, encode
+from unbroken.comm.system import REAL_SYSTEM
 from unbroken.numerics.tensors import Tensors
 
 T = TypeVar("T")
@@ -81,7 +82,6 @@ class _Piece(msgspec.Struct, tag=True, array_like=True):
     forms: frames.Forms | None
     """The tensors' shapes and types. Only a message's last piece has these, and the note."""
     note: bytes
-    has_frame: bool = False
 
 
 class _Parcel(msgspec.Struct, tag=True, array_like=True):
@@ -105,16 +105,13 @@ class Message:
 class Transport:
     def __init__(self, network: Network, me: str, deadline: float) -> None:
         self.me = me
-        self.inbox, self.address = network.listen(zmq.ROUTER)
-        inboxes = filter(None, [self.inbox, network.listen_nearby(zmq.PULL, me)])
-        self._inboxes = {inbox.fileno(): inbox for inbox in inboxes}
+        self._connections = PeerConnections(network, me, deadline)
+        self.address = self._connections.address
         self._shared: Receiver | None = None
         with suppress(OSError):  # The path may be too long.
             self._shared = Receiver(network.folder, me) if network.folder else None
         self._early: dict[tuple[str, int], tuple[_Piece, list[Any]]] = {}
-        """By sender and number: pieces from shared memory that have overtaken earlier ones sent through ZeroMQ."""
-        self._headers: dict[bytes, _Piece] = {}
-        """By connection from another host: the header whose frame comes next. ZeroMQ gives each a new id."""
+        """By sender and number: pieces from shared memory that have overtaken earlier ones sent through a socket."""
         self.generation = 0
         self.checks = 0
         """Counts the calls of `check`. Every wait of the training thread makes them."""
@@ -124,14 +121,14 @@ class Transport:
         """More than 1 in a large run: see comm/timings.py."""
         self.take_parcel: Callable[[str, bytes], None] = lambda sender, data: None
         """Is called on either thread, with the lock held."""
-        self._connections = PeerConnections(network, deadline)
         self._deadline = deadline
         self._codec = Codec[_Head](_Head)
         self._lock = threading.RLock()
         """Guards all fields, and the sockets."""
         self._wake_fd, self._asleep, self._epoll = os.eventfd(0), False, select.epoll()
-        for source in (self._wake_fd, *self._inboxes, *([self._shared.fileno()] if self._shared else [])):
-            self._epoll.register(source, select.EPOLLIN)
+        for source in (self._wake_fd, self._connections.arrivals, self._shared):
+            if source is not None:
+                self._epoll.register(source, select.EPOLLIN)
         self._now = 0.0
         self._heartbeat_began = self._heartbeat_sent = math.inf
         """When the network thread began its latest heartbeat, and the latest that it has finished."""
@@ -150,6 +147,8 @@ class Transport:
         self._used: dict[str, float] = {}
         self._last_sent: dict[str, float] = {}
         """When each peer was last sent a message of any kind, on its present connection."""
+        network.on_close.callback(self._close)
+        self.chores_thread = REAL_SYSTEM.start("links", self._do_chores, is_vital=True)
 
     # For the training thread.
 
@@ -221,15 +220,16 @@ class Transport:
             return self._deliver(generation, key, lambda _: Message(tensors, note))
         # Only a step's messages, whose keys start with a number, are bit-packed. A copy of a snapshot may not fit.
         forms, data = frames.pack(tensors, compress=isinstance(next(iter(key), ""), int) and self.is_remote(peer))
-        # One frame per piece, so that a slow transfer does not look like silence and can be cut: see connections.py.
-        pieces = [[frame] for frame in data] or [[]]
+        # One frame per piece, so that a slow transfer does not look like silence.
+        *earlier, last = data or [b""]
         with self._lock:
             self.check(generation)
-            for piece in pieces:
-                self._sent[peer] += 1
-                own_forms, own_note = (forms, note) if piece is pieces[-1] else (None, b"")
-                head = _Piece(self.me, peer, generation, self._sent[peer], key, own_forms, own_note, bool(piece))
-                self._send_piece(peer, [encode(head), *piece], brief)
+            pieces = [self._next_piece(peer, key, frame) for frame in earlier]
+            pieces.append(self._next_piece(peer, key, last, forms, note))
+            self._connect(peer, self.addresses[peer])
+            if unshared := [piece for piece in pieces if not self._connections.share(peer, piece, lend=brief)]:
+                self._connections.send(peer, *unshared)
+            self._last_sent[peer] = self._now
         return None
 
     def __contains__(self, key: object) -> bool:
@@ -261,7 +261,7 @@ class Transport:
     def send_parcel(self, peer: str, address: str, data: bytes) -> None:
         with self._lock:
             self._connect(peer, address)
-            self._connections.send(peer, [encode(_Parcel(self.me, peer, data))])
+            self._connections.send(peer, Record(encode(_Parcel(self.me, peer, data))))
 
     # For the network thread.
 
@@ -276,14 +276,14 @@ class Transport:
                 self.generation, self.lost_from = generation, ""
                 for records in (self._messages, self._pieces, self._early, self._sent, self._received):
                     records.clear()
-                self._headers = {route: head for route, head in self._headers.items() if head.generation >= generation}
                 self._wake()
 
     def receive(self, now: float) -> None:
         self._now, self._heartbeat_sent = now, self._heartbeat_began
         with self._lock:
-            self._connections.finish_dialling()
+            self._connections.do_chores()  # After a freeze, before any handshake is found to be overdue.
             self._collect()
+            self._connections.tend()
 
     def probe(self, peers: Mapping[str, str]) -> None:
         """Has these peers pinged too. `reached` says which of them respond."""
@@ -301,9 +301,9 @@ class Transport:
                 peer: heard for peer, heard in self._heard.items() if peer in targets or peer in self._connections
             }
             for peer, used in list(self._used.items()):
-                if self._now - used > _IDLE * self._deadline and peer not in targets:
+                is_idle = self._now - used > _IDLE * self._deadline and not self._connections.is_sending(peer)
+                if is_idle and peer not in targets:
                     self._disconnect(peer)
-            self._connections.tend()
 
     def unreachable(self) -> tuple[str, ...]:
         """The watched peers that have been silent for too long. A new layout gives each half of that time again."""
@@ -334,44 +334,35 @@ class Transport:
     def _heard_within(self, peer: str, fraction: float) -> bool:
         return peer in self._heard and self._now - self._heard[peer] < fraction * self._deadline
 
+    def _do_chores(self) -> None:
+        while not self._connections.is_closed:
+            self._connections.chores.poll(maxevents=1)
+            with self._lock:
+                self._connections.do_chores()
+                self._collect()
+
+    def _close(self) -> None:
+        with self._lock:
+            self._connections.close()
+            self._connections.chores.register(self._wake_fd, select.EPOLLOUT)  # It is writable, so the thread wakes.
+        self.chores_thread.join()
+
     def _collect(self) -> None:
-        """Reads all waiting messages. ZeroMQ's descriptors are edge-triggered, so each socket must be emptied."""
-        ready = self._epoll.poll(0, _MAX_SOURCES)
-        if not ready:
-            if self._shared:
-                self._shared.release()
-            return
-        messages = []
-        for inbox in [self._inboxes[source] for source, _ in ready if source in self._inboxes]:
-            while has_message(inbox):
-                parts: list[Any] = [frame.buffer for frame in inbox.recv_multipart(copy=False)]
-                if inbox is self.inbox:
-                    messages.append(self._pair(bytes(parts[0]), parts[1:]))
-                else:
-                    messages.append((self._decode(parts[0]), parts[1:]))
-        # Shared memory is read second, so that it has everything that was sent before those messages.
+        records = self._connections.receive()
+        # Shared memory is read second, so that it has everything that was sent before those records.
         for header, data in self._shared.receive() if self._shared else ():
             if isinstance(head := self._decode(header), _Piece):
                 self._heard[head.sender] = self._now
                 if head.generation == self.generation:
                     self._early[head.sender, head.sent] = head, data
                     self._handle_early(head.sender)
-        for head, data in messages:
-            if isinstance(head, _Parcel):
+        for header, frame in records:
+            if isinstance(head := self._decode(header), _Parcel):
                 self._heard[head.sender] = self._now
                 self.take_parcel(head.sender, head.data)
             elif head:
-                self._handle(head, data)
+                self._handle(head, [frame])
                 self._handle_early(head.sender)
-
-    def _pair(self, route: bytes, parts: list[Any]) -> tuple[_Head | None, list[Any]]:
-        """Joins a header and its frame. If their connection breaks between them, the piece is lost like any other."""
-        if waiting := self._headers.pop(route, None):
-            return waiting, parts
-        if isinstance(head := self._decode(parts[0]), _Piece) and head.has_frame:
-            self._headers[route] = head
-            return None, []
-        return head, parts[1:]
 
     def _decode(self, header: Any) -> _Head | None:
         """None for junk, and for another worker's message. Its receiver then reports the sender as unreachable."""
@@ -402,7 +393,7 @@ class Transport:
         if head.sent != self._received[sender]:
             self.lost_from = sender
         elif isinstance(head, _Piece):
-            self._pieces.setdefault(sender, []).extend(data)
+            self._pieces.setdefault(sender, []).extend(filter(len, data))
             if (forms := head.forms) is not None:
                 whole, note = self._pieces.pop(sender), head.note
                 if take := self._subscribers.get(next(iter(head.key), "")):
@@ -420,14 +411,14 @@ class Transport:
     def _ping(self, peer: str, address: str, answer_to: str) -> None:
         """Pings never use shared memory. Only a ping that follows a piece's own path can show that it was lost."""
         self._connect(peer, address)
-        self._connections.send(peer, [encode(_Ping(self.me, peer, self.generation, self._sent[peer], answer_to))])
+        self._connections.send(peer, Record(encode(_Ping(self.me, peer, self.generation, self._sent[peer], answer_to))))
         self._last_sent[peer] = self._now
 
-    def _send_piece(self, peer: str, message: list[Any], brief: bool) -> None:
-        self._connect(peer, self.addresses[peer])
-        if not self._connections.share(peer, message, lend=brief):
-            self._connections.send(peer, message)
-        self._last_sent[peer] = self._now
+    def _next_piece(
+        self, peer: str, key: Key, frame: Any, forms: frames.Forms | None = None, note: bytes = b""
+    ) -> Record:
+        self._sent[peer] += 1
+        return Record(encode(_Piece(self.me, peer, self.generation, self._sent[peer], key, forms, note)), frame)
 
     def _connect(self, peer: str, address: str) -> None:
         self._connections.dial(peer, address)

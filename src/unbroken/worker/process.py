@@ -9,6 +9,7 @@ import os
 import queue
 import signal
 import socket
+import sys
 import threading
 import time
 from contextlib import suppress
@@ -61,6 +62,8 @@ _TICKS, _TICKS_IN_LONG_CALL = 40, 100
 """The network thread's wake-ups per deadline, or per call timeout if that is shorter. Each takes the GIL."""
 _IDLE_WAKE_UPS = 5
 """Per deadline, for a training thread without a task. They show that it has not stalled."""
+_SWITCH_SECONDS = 0.0005
+"""The network thread needs the GIL again after each ping, and would by default wait 5 ms each time."""
 _GIVE_UP_LOAD = signal.SIGRTMIN
 
 
@@ -123,6 +126,7 @@ def work(
     signal.signal(signal.SIGTERM, do_nothing)  # The job may have set another handler.
     signal.signal(_GIVE_UP_LOAD, training.give_up_load)
     signal.set_wakeup_fd(thread.signal_pipe)  # Python's handlers run on the training thread, which may be busy.
+    sys.setswitchinterval(_SWITCH_SECONDS)
     threading.Thread(target=vital, args=(thread.run,), name="network", daemon=True).start()
     vital(partial(training.run, trainer, protocol, inbox))
 
@@ -315,7 +319,7 @@ class _NetworkThread:
     def _update_timeout_scale(self) -> None:
         scale = timings.timeout_scale(self._world_size())
         if scale > 1 == self._transport.timeout_scale:
-            hurry_sockets()  # In a large run, a new layout can bring a hundred handshakes within one deadline.
+            hurry_sockets(self._transport.chores_thread)  # A large run's new layout can bring a hundred handshakes.
         self._transport.timeout_scale = self._writer.timeout_scale = scale
 
     def _world_size(self) -> int:
