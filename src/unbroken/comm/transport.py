@@ -45,6 +45,8 @@ _MISSED = 0.3
 """From this long on, reports say for how long, so that neither a new layout nor a failover delays the eviction."""
 _PINGS = 0.05
 """The time between two rounds of pings. A large run has them at least twice as far apart."""
+_BURSTS = 0.1
+"""Healthy peers are all pinged in the same rounds, this far apart. A ping in a burst costs a fifth of a lone one."""
 _LONGEST_GAP = 0.11
 """A watched peer is sent something at least this often. A call that holds the GIL may take the rest of `_UNHEARD`."""
 _IDLE = 4
@@ -325,8 +327,9 @@ class Transport:
         """A peer that does not watch this worker only ever answers pings, so a silent peer is always pinged."""
         if peer in self._probed or peer in self._presumed or not self._heard_within(peer, _UNHEARD / 2):
             return True
-        last = self._last_sent.get(peer, -math.inf)
-        return self._now + self.ping_seconds - last > _LONGEST_GAP * self._deadline
+        period = _BURSTS * self._deadline
+        next_chance = self._now + max(self.ping_seconds, period - self._now % period)
+        return next_chance - self._last_sent.get(peer, -math.inf) > _LONGEST_GAP * self._deadline
 
     def _grace(self, peer: str) -> float:
         return _FIRST_CONTACT * self._deadline if self.timeout_scale > 1 and peer not in self._connections else 0
