@@ -426,6 +426,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A tie that ends the run is reported for an earlier step](tie-s-error-names-an-earlier-step.md) | fixed |
 | [A winner reported the workers that still followed a coordinator without etcd](winner-reports-a-rival-s-workers.md) | fixed |
 | [A worker exceeded `--memory` in an evaluation, if its job fitted only in lockstep](evaluation-breaks-the-lockstep.md) | fixed |
+| [A worker is evicted as cut off a second after the cut has healed](dial-outlasts-a-cut.md) | fixed |
 | [A worker that stalls twice across a failover gets its healthy peer evicted](second-stall-across-a-failover.md) | fixed |
 | [A worker that stalls twice in a row gets its healthy peer evicted](second-stall-looks-like-a-cut.md) | fixed |
 | [A worker that took no commands and then froze was evicted late](deaf-worker-that-freezes-is-evicted-late.md) | fixed |

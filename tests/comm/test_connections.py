@@ -2,6 +2,7 @@
 
 import socket
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from tempfile import TemporaryDirectory
@@ -169,6 +170,26 @@ def test_a_long_silent_peer_that_is_not_watched_gets_a_new_connection(
             transport.send(0, "b", ("state",))
         assert (transport._connections._peers["b"] is old) == has_messages
         assert has_messages or eventually(lambda: peer.received, "a message")
+
+
+@pytest.mark.parametrize(("deadlines", "has_new_layout"), [(0.11, True), (0.26, False)])
+def test_a_dial_from_during_a_cut_is_repeated_although_the_peer_is_heard(
+    network: Network, deadlines: float, has_new_layout: bool
+) -> None:
+    """Linux drops what is sent to a listener whose backlog is full, as a cut would."""
+    transport, peer = Transport(network, "me", 1.0), RawPeer(network)
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as full, socket.create_connection(full.getsockname()):
+        transport.connect(0, addresses := {"b": f"127.0.0.1:{full.getsockname()[1]}"}, "b")
+        peer.send(transport.address, encode(_Piece("b", "me", 0, 1, ("heard",), (), b"")))
+        transport.take(0, ("heard",), CPU)
+        (old := transport._connections._peers["b"].link).opened_at = time.monotonic() - deadlines
+        assert old.is_connecting
+        if has_new_layout:
+            transport.connect(0, addresses, "b")
+        else:
+            transport.receive(0)
+        peers = transport._connections._peers
+        eventually(lambda: transport.send(0, "b", ("next",)) or peers["b"].link not in (None, old), "a new dial")
 
 
 def test_messages_for_another_worker_are_dropped(network: Network) -> None:

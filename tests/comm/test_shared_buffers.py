@@ -113,3 +113,14 @@ def test_a_peer_that_is_sent_data_is_not_pinged_and_an_idle_one_is_heard_in_time
             sender.send(0, "b", ("data", str(now)))
         sender.ping()
     assert pings == [5.5 + half / 2 for half in range(9)]
+
+
+def test_idle_peers_come_to_be_pinged_together_and_none_waits_longer_for_that(network: Network) -> None:
+    sender, pings = Transport(network, "a", 5), []
+    sender._ping = lambda peer, *_, **__: (pings.append(sender._now), sender._last_sent.update({peer: sender._now}))
+    sender.connect(0, dict.fromkeys("bc", ""), "bc")
+    sender._presumed, sender._last_sent = set(), {"b": -0.25, "c": -0.5}
+    for now in (0, 0.25, 0.5, 0.75, 1):
+        sender.receive(now)
+        sender.ping(next_burst_in=0.5 - now % 0.5)
+    assert pings == [0, 0, 0.5, 0.5, 1, 1]

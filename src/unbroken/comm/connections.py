@@ -31,6 +31,8 @@ _LARGE_BYTES = 2 << 20
 _SHARED_BYTES = 24 << 20
 """The most memory that a worker's shared buffers take together, however many peers it has on its host."""
 _REDIAL_SECONDS = 0.1
+_CONNECT, _SLOW_HANDSHAKE = 0.25, 0.1
+"""Deadlines after which a dial is repeated, and after which it `is_stuck`. After a cut, TCP would wait for seconds."""
 _CHORES_PER_TURN = 16
 
 
@@ -103,6 +105,11 @@ class PeerConnections:
         peer = self._peers[name]
         return bool(peer.queue and peer.link and peer.link.is_open and peer.is_remote)
 
+    def is_stuck(self, name: str) -> bool:
+        """Whether the peer should have answered the dial by now."""
+        link = self._peers[name].link
+        return bool(link and not link.is_open and time.monotonic() - link.opened_at > _SLOW_HANDSHAKE * self._deadline)
+
     def dial(self, name: str, address: str) -> None:
         """Connects to the peer. Does nothing if there is a connection already."""
         if name in self._peers:
@@ -156,13 +163,13 @@ class PeerConnections:
 
     def tend(self) -> None:
         """Ends handshakes that take too long, and dials again where that is due. Call it often."""
-        now, timeouts = time.monotonic(), self._streams.timeouts
+        now, handshake = time.monotonic(), self._streams.timeouts.handshake
         for incoming in list(self._incoming.values()):
-            if not incoming.is_trusted and now - incoming.opened_at > timeouts.handshake:
+            if not incoming.is_trusted and now - incoming.opened_at > handshake:
                 self._drop(incoming)
         for peer in self._peers.values():
             if (link := peer.link) and not link.is_open:
-                patience = timeouts.connect if link.is_connecting else timeouts.handshake
+                patience = _CONNECT * self._deadline if link.is_connecting else handshake
                 if now - link.opened_at > patience:
                     self._close_link(peer)
             if peer.link is None and peer.queue:

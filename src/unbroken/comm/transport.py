@@ -45,8 +45,8 @@ _MISSED = 0.3
 """From this long on, reports say for how long, so that neither a new layout nor a failover delays the eviction."""
 _PINGS = 0.05
 """The time between two rounds of pings. A large run has them at least twice as far apart."""
-_BURSTS = 0.1
-"""Healthy peers are all pinged in the same rounds, this far apart. A ping in a burst costs a fifth of a lone one."""
+PING_BURSTS = 0.1
+"""Healthy peers are all pinged in the same rounds, this far apart. A ping in a burst costs a sixth of a lone one."""
 _LONGEST_GAP = 0.11
 """A watched peer is sent something at least this often. A call that holds the GIL may take the rest of `_UNHEARD`."""
 _IDLE = 4
@@ -291,13 +291,13 @@ class Transport:
         """Has these peers pinged too. `reached` says which of them respond."""
         self._probed = peers
 
-    def ping(self) -> None:
-        """Sends a round of pings, and closes idle connections."""
+    def ping(self, next_burst_in: float = 0.0) -> None:
+        """Sends the pings that can wait neither for the next round nor the next burst, and closes idle connections."""
         self._heartbeat_began = time.monotonic()
         with self._lock:
             targets = {peer: self.addresses[peer] for peer in self._watched} | dict(self._probed)
             for peer, address in targets.items():
-                if self._needs_ping(peer):
+                if self._needs_ping(peer, max(self.ping_seconds, next_burst_in)):
                     self._ping(peer, address, answer_to=self.address)
             self._heard = {
                 peer: heard for peer, heard in self._heard.items() if peer in targets or peer in self._connections
@@ -323,13 +323,11 @@ class Transport:
     def reached(self) -> tuple[str, ...]:
         return tuple(peer for peer in self._probed if self._heard_within(peer, _UNHEARD / 2))
 
-    def _needs_ping(self, peer: str) -> bool:
+    def _needs_ping(self, peer: str, next_round_in: float) -> bool:
         """A peer that does not watch this worker only ever answers pings, so a silent peer is always pinged."""
         if peer in self._probed or peer in self._presumed or not self._heard_within(peer, _UNHEARD / 2):
             return True
-        period = _BURSTS * self._deadline
-        next_chance = self._now + max(self.ping_seconds, period - self._now % period)
-        return next_chance - self._last_sent.get(peer, -math.inf) > _LONGEST_GAP * self._deadline
+        return self._now + next_round_in - self._last_sent.get(peer, -math.inf) > _LONGEST_GAP * self._deadline
 
     def _grace(self, peer: str) -> float:
         return _FIRST_CONTACT * self._deadline if self.timeout_scale > 1 and peer not in self._connections else 0
@@ -429,7 +427,9 @@ class Transport:
 
     def _disconnect_if_stale(self, peer: str) -> None:
         """After a partition, TCP's back-off would delay its recovery. No message of this generation is lost."""
-        if peer in self._connections and not self._sent[peer] and not self._heard_within(peer, _UNHEARD / 2):
+        if peer not in self._connections or self._sent[peer]:
+            return
+        if self._connections.is_stuck(peer) or not self._heard_within(peer, _UNHEARD / 2):
             self._disconnect(peer)
 
     def _disconnect(self, peer: str) -> None:

@@ -34,7 +34,7 @@ from unbroken.comm.sockets import Connection, Keys, Network
 from unbroken.comm.spot_checks import SpotCheckResult
 from unbroken.comm.system import Inbox, do_nothing, hurry_sockets
 from unbroken.comm.timings import Stopwatch
-from unbroken.comm.transport import Transport
+from unbroken.comm.transport import PING_BURSTS, Transport
 from unbroken.data.watch import DataWatch
 from unbroken.device.interface import default_device
 from unbroken.errors import vital
@@ -233,7 +233,7 @@ class _NetworkThread:
             if now >= ping_due:
                 self._update_timeout_scale()
                 ping_due = _next_multiple(transport.ping_seconds, now)
-                transport.ping()
+                transport.ping(_next_multiple(PING_BURSTS * self._deadline, now) - now)
             if now >= heartbeat_due:
                 heartbeat_due = _next_multiple(timings.heartbeat(self._deadline, self._world_size()), now)
                 has_news = True
