@@ -10,6 +10,8 @@ HELD_OUT_STEP = 0
 """What the held-out set is told, since every evaluation must see the same examples."""
 
 _step: ContextVar[int | None] = ContextVar("step", default=None)
+enter_step, leave_step = _step.set, _step.reset
+"""The two halves of `at_step`, for passes: a context manager costs them 20 microseconds."""
 
 
 def current_step() -> int:

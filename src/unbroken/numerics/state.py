@@ -36,6 +36,7 @@ DTYPES = {
 }
 """The types that a checkpoint can hold, by their names in a safetensors file."""
 _STORED_DTYPES = frozenset(DTYPES.values())
+_to_json = json.JSONEncoder(check_circular=False).encode
 
 
 def storable(tensor: Tensor, name: str) -> Tensor:
@@ -68,7 +69,7 @@ def hashing(states: Iterable[State]) -> Iterator[None]:
 
 
 def write_json(value: Any) -> Tensor:
-    return torch.frombuffer(bytearray(json.dumps(value).encode()), dtype=torch.uint8)
+    return torch.frombuffer(bytearray(_to_json(value).encode()), dtype=torch.uint8)
 
 
 def read_json(tensor: Tensor) -> Any:
@@ -77,18 +78,16 @@ def read_json(tensor: Tensor) -> Any:
 
 def flatten(value: object, name: str, tensors: State) -> Any:
     """`value` as JSON, with its tensors moved into `tensors`."""
+    # Shortcuts for the usual values come first, since the state is flattened for each hash, three times a step.
+    if type(value) is Tensor and _is_plain_float32(value):
+        tensors[name] = value.detach()
+        return {"tensor": name, "strides": value.stride(), "cpu": value.is_cpu}
+    if type(value) in SCALARS:
+        return value
+    if type(value) is dict and set(map(type, value)) <= {str}:
+        items = [[k, v if type(v) in SCALARS else flatten(v, f"{name}.{k}", tensors)] for k, v in value.items()]
+        return {"items": items}
     match value:
-        case _ if type(value) in SCALARS:  # A shortcut: the state is flattened for each hash, three times a step.
-            return value
-        case dict() if type(value) is dict and set(map(type, value)) <= {str}:  # Also a shortcut.
-            return {
-                "items": [
-                    [k, v if type(v) in SCALARS else flatten(v, f"{name}.{k}", tensors)] for k, v in value.items()
-                ]
-            }
-        case Tensor(dtype=torch.float32, layout=torch.strided) if value.is_contiguous() and not value.is_neg():
-            tensors[name] = value.detach()
-            return {"tensor": name, "strides": value.stride(), "cpu": value.is_cpu}
         case int() | float() | str():
             return value
         case Tensor() if value.is_sparse:
@@ -112,6 +111,11 @@ def flatten(value: object, name: str, tensors: State) -> Any:
         f"The optimizer keeps a {type(value).__name__} in {name.removeprefix(EXTRA)}, which cannot be saved. "
         "Its state may hold only tensors, numbers, strings, and lists or dictionaries of them."
     )
+
+
+def _is_plain_float32(tensor: Tensor) -> bool:
+    is_dense = tensor.layout is torch.strided and tensor.is_contiguous()
+    return is_dense and tensor.dtype is torch.float32 and not tensor.is_neg()
 
 
 def unflatten(value: Any, tensors: State, device: torch.device) -> Any:

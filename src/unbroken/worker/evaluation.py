@@ -18,6 +18,7 @@ from unbroken.numerics.step_result import Losses
 from unbroken.numerics.tensors import Tensors
 from unbroken.plan.costs import runs_in_lockstep
 from unbroken.plan.layout import Layout
+from unbroken.numerics.digests import keyed
 from unbroken.worker.attempt import copies_to_send, message_hash
 from unbroken.worker.replica import Replica
 from unbroken.worker.sampling import evaluation_sampler
@@ -104,14 +105,14 @@ class PipelineEvaluation:
         if chunk:
             key = self._key("inputs", chunk, micro_batch)
             inputs = self._transport.take(generation, key, self._device).tensors
-            self._checksums[self._link(chunk, micro_batch)] -= message_hash(key, inputs)
+            self._checksums[self._link(chunk, micro_batch)] -= message_hash(keyed(*key), inputs)
         outputs = self._evaluation.forward(self._chunks[chunk].layers, micro_batch, inputs)
         del inputs
         if chunk:
             send(generation, self._owner(chunk - 1, micro_batch), self._key("ack", chunk - 1, micro_batch))
         if chunk + 1 < len(self._chunks):
             key, outputs = self._key("inputs", chunk + 1, micro_batch), copies_to_send(outputs)
-            self._checksums[self._link(chunk + 1, micro_batch)] += message_hash(key, outputs)
+            self._checksums[self._link(chunk + 1, micro_batch)] += message_hash(keyed(*key), outputs)
             send(generation, self._owner(chunk + 1, micro_batch), key, outputs)
             queue.unacknowledged.append(micro_batch)
 

@@ -162,7 +162,7 @@ class _TrainingThread:
 
     def announce_call(self, call: str) -> None:
         """Runs before each call into the user's code with the call's name, and after it with an empty name."""
-        if not self.access.is_reader_s_call():
+        if not (self.access.has_had_reader and self.access.is_reader_s_call()):
             self._enter(call)
 
     def _enter(self, call: str) -> None:

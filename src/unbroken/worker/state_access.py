@@ -19,12 +19,15 @@ class StateAccess:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         """A reader holds it, which keeps the training thread from beginning or ending a call into the user's code."""
+        self.has_had_reader = False
+        """Until then, nobody need call `is_reader_s_call`."""
         self._reader = 0
         self._is_updating = self._is_reseeded = False
 
     @contextmanager
     def reading(self) -> Iterator[bool]:
         """Yields whether the state may be read. No update begins meanwhile, so be brief."""
+        self.has_had_reader = True
         with self._lock:
             self._reader = threading.get_ident()
             try:

@@ -39,6 +39,7 @@ def train_step(
     number = replica.state_hashes.step + 1
     attempt = stage.begin_step(task.seq, number, task.rescale, spot_checks.sampler(number, stage.layers, replica))
     step = attempt.step
+    step.expect_loads(stage.loads_of_passes(number))
 
     # Load the micro-batches, run the forward and backward passes, and all-reduce the gradients as integers.
     times = stage.run_passes(task.seq, attempt)

@@ -6,6 +6,8 @@
 #include <stdint.h>
 #include <string.h>
 
+#include "tensors.h"
+
 #if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 11
 #define FOR_EACH_PROCESSOR __attribute__((target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
 #else
@@ -16,6 +18,7 @@
 #define LOW 0x1.8p52
 #define PIECE 128
 #define AHEAD 1024
+#define BRIEF (1 << 18) /* So few elements are not worth releasing the GIL for. */
 #define INFINITE 0x7F800000
 
 static inline uint64_t bits_of(double value) {
@@ -152,28 +155,38 @@ static PyObject *add_rows(PyObject *module, PyObject *arguments) {
     return PyBool_FromLong(count_gradient(target, largest));
 }
 
-static PyObject *add_all(PyObject *module, PyObject *list) {
-    Py_ssize_t count = PyList_Size(list);
-    if (count < 0) return NULL;
-    void **addresses = PyMem_Malloc(count * sizeof *addresses);
-    if (!addresses) return PyErr_NoMemory();
-    for (Py_ssize_t i = 0; i < count; i++) addresses[i] = PyLong_AsVoidPtr(PyList_GetItem(list, i));
-    int finite = 1, failed = PyErr_Occurred() != NULL;
-    Py_BEGIN_ALLOW_THREADS
-    for (Py_ssize_t i = 0; !failed && i + 1 < count; i += 2) {
-        Target *target = addresses[i];
-        finite &= count_gradient(target, add_pieces(target, addresses[i + 1], 0, target->count));
-    }
-    Py_END_ALLOW_THREADS
-    PyMem_Free(addresses);
-    return failed ? NULL : PyBool_FromLong(finite);
+/* Adds one pair of a `FusedSum` and a gradient. Appends the pair to `refused` or `not_finite`, if it is either. */
+static int add_pair(PyObject *pair, PyObject *refused, PyObject *not_finite) {
+    PyObject *total = PyTuple_GetItem(pair, 0), *gradient = PyTuple_GetItem(pair, 1);
+    if (!total || !gradient) return -1;
+    Target *target = (Target *)take_integer(PyObject_GetAttr(total, names[TARGET_ADDRESS]));
+    Floats values = target ? floats_of(gradient) : (Floats){NULL};
+    if (PyErr_Occurred()) return -1;
+    if (!values.at || values.count != target->count) return PyList_Append(refused, pair);
+    PyThreadState *released = values.count > BRIEF ? PyEval_SaveThread() : NULL;
+    int finite = count_gradient(target, add_pieces(target, values.at, 0, values.count));
+    if (released) PyEval_RestoreThread(released);
+    return finite ? 0 : PyList_Append(not_finite, pair);
 }
 
-static PyObject *all_finite(PyObject *module, PyObject *arguments) {
-    unsigned long long address;
+static PyObject *add_all(PyObject *module, PyObject *const *arguments, Py_ssize_t count) {
+    if (count != 3 || !PyList_Check(arguments[0])) return PyErr_Format(PyExc_TypeError, "add_all takes three lists");
+    for (Py_ssize_t i = 0; i < PyList_Size(arguments[0]); i++)
+        if (add_pair(PyList_GetItem(arguments[0], i), arguments[1], arguments[2])) return NULL;
+    Py_RETURN_NONE;
+}
+
+static PyObject *float32_address(PyObject *module, PyObject *arguments) {
+    PyObject *tensor;
     Py_ssize_t count;
-    if (!PyArg_ParseTuple(arguments, "Kn", &address, &count)) return NULL;
-    return PyBool_FromLong(is_finite((const float *)(uintptr_t)address, count));
+    if (!PyArg_ParseTuple(arguments, "On", &tensor, &count)) return NULL;
+    Floats values = floats_of(tensor);
+    return PyErr_Occurred() ? NULL : PyLong_FromVoidPtr(values.count == count ? (void *)values.at : NULL);
+}
+
+static PyObject *is_known_finite(PyObject *module, PyObject *tensor) {
+    Floats values = floats_of(tensor);
+    return PyErr_Occurred() ? NULL : PyBool_FromLong(values.at && is_finite(values.at, values.count));
 }
 
 static PyObject *checksum_of_totals(PyObject *module, PyObject *arguments) {
@@ -254,9 +267,10 @@ static PyObject *reseed_mt19937(PyObject *module, PyObject *arguments) {
 
 static PyMethodDef methods[] = {
     {"add", add, METH_VARARGS, NULL},
-    {"add_all", add_all, METH_O, NULL},
+    {"add_all", (PyCFunction)add_all, METH_FASTCALL, NULL},
     {"add_rows", add_rows, METH_VARARGS, NULL},
-    {"all_finite", all_finite, METH_VARARGS, NULL},
+    {"float32_address", float32_address, METH_VARARGS, NULL},
+    {"is_known_finite", is_known_finite, METH_O, NULL},
     {"checksum_of_totals", checksum_of_totals, METH_VARARGS, NULL},
     {"scale_totals", scale_totals, METH_VARARGS, NULL},
     {"square_totals", square_totals, METH_VARARGS, NULL},
@@ -265,4 +279,4 @@ static PyMethodDef methods[] = {
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_fused", NULL, 0, methods};
 
-PyMODINIT_FUNC PyInit__fused(void) { return PyModuleDef_Init(&definition); }
+PyMODINIT_FUNC PyInit__fused(void) { return look_up_names() ? NULL : PyModuleDef_Init(&definition); }

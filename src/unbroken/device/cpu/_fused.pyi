@@ -1,14 +1,19 @@
+from typing import Any
+
 def add(target: int, values: int, /) -> float:
     """Rounds the float32 values at one address into the `fused._Target` at another. Returns their largest magnitude."""
 
-def add_all(addresses: list[int], /) -> bool:
-    """`add` for pairs of addresses: a `fused._Target` and its values. Returns whether all values were finite."""
+def add_all(pairs: list[Any], refused: list[Any], not_finite: list[Any], /) -> None:
+    """`add` for pairs of a `FusedSum` and a gradient. It appends to the other lists the pairs that belong there."""
 
 def add_rows(target: int, values: int, rows: int, count: int, width: int, /) -> bool:
-    """`add_all` for one matrix, of which `values` has only the `count` rows whose int64 numbers are at `rows`."""
+    """Adds the `count` rows of a matrix whose int64 numbers are at `rows`. Returns whether they were finite."""
 
-def all_finite(address: int, count: int, /) -> bool:
-    """Whether the `count` float32 values at this address are all finite."""
+def float32_address(tensor: object, count: int, /) -> int:
+    """The address of a tensor of `count` contiguous float32 values in host memory, or 0 for any other tensor."""
+
+def is_known_finite(tensor: object, /) -> bool:
+    """Whether this is such a tensor, and all its values are finite."""
 
 def checksum_of_totals(totals: int, rounded: int, count: int, start: int, /) -> int:
     """`gradient_sum.checksum_of_totals`, for the `count` values at two addresses."""

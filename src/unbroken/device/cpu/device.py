@@ -67,10 +67,11 @@ class CpuDevice(Device):
         return end - start
 
     def preempted_seconds(self) -> float:
-        with suppress(OSError):
+        try:
             numbers = os.pread(_scheduler_statistics(threading.get_native_id()), 64, 0)
-            return int(numbers.split()[1]) / 1e9  # Nanoseconds spent waiting for a core.
-        return 0.0
+        except OSError:
+            return 0.0
+        return int(numbers.split()[1]) / 1e9  # Nanoseconds spent waiting for a core.
 
     def available_memory(self) -> int:
         """Bytes that this host, or its container, can still give without swapping."""

@@ -5,7 +5,6 @@ They are optional: without them, and for the types that they do not cover, `Grad
 
 import ctypes
 import math
-from collections.abc import Sequence
 
 import torch
 from torch import Tensor, nn
@@ -56,8 +55,8 @@ class FusedSum(GradientSum):
 
     def add_rows(self, gradient: Rows, layer: int, micro_batch: int) -> None:
         indices, width = gradient.indices.contiguous(), self.size // gradient.length
-        values = _float32_address(gradient.values, len(indices) * width)
-        if not (self.target_address and values):
+        values = kernel.float32_address(gradient.values, len(indices) * width) if self.target_address else 0
+        if not values:
             super().add_rows(gradient, layer, micro_batch)
         elif not kernel.add_rows(self.target_address, values, indices.data_ptr(), len(indices), width):
             self.magnitudes.append((math.nan, layer, micro_batch))
@@ -76,7 +75,7 @@ class FusedSum(GradientSum):
         return [self._sum_of_squares(block) for block in self.total_blocks] if self._is_float32 else super().squares()
 
     def gradient(self, factor: float) -> Tensor:
-        if not self._is_float32 or self._all_were_sparse() or not _float32_address(self.parameter, self.size):
+        if not self._is_float32 or self._all_were_sparse() or not kernel.float32_address(self.parameter, self.size):
             return super().gradient(factor)
         gradient = torch.empty_like(self.parameter)
         kernel.scale_totals(gradient.data_ptr(), self.total_values.data_ptr(), self.size, self._wide, factor)
@@ -94,18 +93,18 @@ class FusedSum(GradientSum):
         return squares.sum().item()
 
 
-def add_gradients(gradients: Sequence[tuple[FusedSum, Tensor]], layer: int, micro_batch: int) -> None:
+def add_gradients(gradients: list[tuple[FusedSum, Tensor]], layer: int, micro_batch: int) -> None:
     """Rounds each gradient into its sum. The contiguous float32 gradients share one call of the kernel."""
-    addresses: list[int] = []
-    for total, gradient in gradients:
-        if total.target_address and (address := _float32_address(gradient, total.size)):
-            addresses += total.target_address, address
-        else:
-            total.add(gradient, layer, micro_batch)
-    if addresses and not kernel.add_all(addresses):
-        for total, gradient in gradients:
-            if total.target_address in addresses and not gradient.to_dense().isfinite().all():
-                total.magnitudes.append((math.nan, layer, micro_batch))
+    refused: list[tuple[FusedSum, Tensor]] = []
+    not_finite: list[tuple[FusedSum, Tensor]] = []
+    if kernel is None:
+        refused = gradients
+    else:
+        kernel.add_all(gradients, refused, not_finite)
+    for total, gradient in refused:
+        total.add(gradient, layer, micro_batch)
+    for total, _ in not_finite:
+        total.magnitudes.append((math.nan, layer, micro_batch))
 
 
 def checksum_of_totals(totals: Tensor, rounded: Tensor, start: int) -> int:
@@ -115,12 +114,4 @@ def checksum_of_totals(totals: Tensor, rounded: Tensor, start: int) -> int:
 
 
 def is_known_finite(tensor: Tensor) -> bool:
-    address = _float32_address(tensor, size := tensor.numel())
-    return kernel is not None and address != 0 and kernel.all_finite(address, size)
-
-
-def _float32_address(tensor: Tensor, size: int) -> int:
-    """The address of a tensor of `size` contiguous float32 values in host memory, or 0 for any other tensor."""
-    plain = type(tensor) in _ORDINARY and tensor.dtype is torch.float32 and tensor.layout is torch.strided
-    plain = plain and tensor.is_cpu and tensor.is_contiguous() and not tensor.is_neg() and tensor.numel() == size
-    return tensor.data_ptr() if plain else 0
+    return kernel is not None and kernel.is_known_finite(tensor)
