@@ -12,7 +12,7 @@
 typedef void Sgemm(const char *, const char *, const int *, const int *, const int *, const float *, const float *,
                    const int *, const float *, const int *, const float *, float *, const int *);
 static Sgemm *stock;
-static void (*multiply)(Gemm, const Sum *);
+static void (*multiply)(Gemm);
 
 static Matrix by_rows(const char *flag, const float *at, int stride) {
     return *flag == 'n' || *flag == 'N' ? (Matrix){at, stride, 1} : (Matrix){at, 1, stride};
@@ -25,7 +25,7 @@ static void sgemm(const char *flag_a, const char *flag_b, const int *m, const in
     if (*m < 16 || *n < 32 || *k < 1 || *alpha == 0) /* Too thin to pay for the packing. */
         stock(flag_a, flag_b, m, n, k, alpha, a, lda, b, ldb, beta, c, ldc);
     else
-        multiply((Gemm){by_rows(flag_b, b, *ldb), by_rows(flag_a, a, *lda), c, *alpha, *beta, *ldc, *n, *k, *m}, NULL);
+        multiply((Gemm){by_rows(flag_b, b, *ldb), by_rows(flag_a, a, *lda), c, *alpha, *beta, *ldc, *n, *k, *m});
 }
 
 /* The entry of a library's global offset table through which it calls the function with this name. */

@@ -7,14 +7,5 @@ typedef struct { const float *at; Size down, across; } Matrix;
 /* c = alpha * a * b + beta * c. One of each matrix's strides is 1, and c is row-major with a row stride of `down`. */
 typedef struct { Matrix a, b; float *c, alpha, beta; Size down, rows, depth, columns; } Gemm;
 
-/* An integer sum with one element for each of a contiguous c's. `add` takes the `count` values from `first` on. */
-typedef struct {
-    void (*add)(void *target, const float *values, Size first, Size count);
-    void *target;
-    const long long *elements;
-    int writes_c;
-} Sum;
-
-/* With a `sum`, beta must be 0. */
-void multiply_avx2(Gemm gemm, const Sum *sum);
-void multiply_avx512(Gemm gemm, const Sum *sum);
+void multiply_avx2(Gemm gemm);
+void multiply_avx512(Gemm gemm);

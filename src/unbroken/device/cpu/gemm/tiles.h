@@ -8,7 +8,7 @@
 
 #define UNROLLED _Pragma("GCC unroll 16")
 
-enum { DEPTH = 256, PANEL = VECTORS * LANES, TALLEST = 8, LINE = 64, TALL = 384 };
+enum { DEPTH = 256, PANEL = VECTORS * LANES, TALLEST = 8 };
 typedef int Order __attribute__((vector_size(sizeof(Vector))));
 
 INLINE Size least(Size a, Size b) { return a < b ? a : b; }
@@ -75,25 +75,9 @@ INLINE void tile(int rows, int vectors, const Gemm *p, Matrix a, Size j) {
         }
 }
 
-/* Rows of memory that will be needed soon. Each tile fetches a few lines of them, which arrive while it computes. */
-typedef struct { const char *row; Size bytes, stride, rows, lines_per_tile, done; } Ahead;
-
-INLINE Ahead ahead_of(const void *row, Size bytes, Size stride, Size rows, Size tiles) {
-    bytes += (size_t)row % LINE;
-    return (Ahead){(const char *)row - (size_t)row % LINE, bytes, stride, rows, rows * (bytes / LINE + 1) / tiles + 1};
-}
-
-INLINE void fetch(Ahead *ahead) {
-    for (Size line = 0; line < ahead->lines_per_tile && ahead->rows; line++) {
-        _mm_prefetch(ahead->row + ahead->done, _MM_HINT_T1);
-        if ((ahead->done += LINE) >= ahead->bytes) ahead->row += ahead->stride, ahead->done = 0, ahead->rows--;
-    }
-}
-
-INLINE void strip(int rows, const Gemm *p, Matrix a, Ahead *ahead) {
+INLINE void strip(int rows, const Gemm *p, Matrix a) {
     for (Size j = 0; j < p->columns; j += PANEL) {
         Size width = least(p->columns - j, PANEL);
-        fetch(ahead);
         if (VECTORS > 2 && width > 3 * LANES) tile(rows, VECTORS, p, a, j);
         else if (VECTORS > 2 && width > 2 * LANES) tile(rows, VECTORS - 1, p, a, j);
         else if (width > LANES) tile(rows, 2, p, a, j);
@@ -101,13 +85,9 @@ INLINE void strip(int rows, const Gemm *p, Matrix a, Ahead *ahead) {
     }
 }
 
-/* Where finished rows of c go, if `sum` is set: the next one begins at its element `first`. */
-typedef struct { const Sum *sum; Size first, down; } Outlet;
-
 /* Computes strips of `rows` rows from the top, and removes them from `p`, until fewer rows are left. */
-INLINE void strips(int rows, Gemm *p, Ahead *ahead, Outlet *outlet) {
+INLINE void strips(int rows, Gemm *p) {
     float copy[TALLEST * DEPTH];
-    const Sum *sum = outlet->sum;
     for (; p->rows >= rows; p->rows -= rows, p->a = from(p->a, rows, 0), p->c += rows * p->down) {
         Matrix a = p->a;
         /* Columns that lie far apart push each other out of the cache, which matters if many tiles read them. */
@@ -115,25 +95,11 @@ INLINE void strips(int rows, Gemm *p, Ahead *ahead, Outlet *outlet) {
             for (Size k = 0; k < p->depth; k++) memcpy(copy + k * rows, a.at + k * a.across, rows * sizeof(float));
             a = (Matrix){copy, 1, rows};
         }
-        Size tiles = (p->columns + PANEL - 1) / PANEL, size = sizeof *sum->elements;
-        if (sum) *ahead = ahead_of(sum->elements + outlet->first, p->columns * size, outlet->down * size, rows, tiles);
-        strip(rows, p, a, ahead);
-        for (int r = 0; sum && r < rows; r++, outlet->first += outlet->down)
-            sum->add(sum->target, p->c + r * p->down, outlet->first, p->columns);
+        strip(rows, p, a);
     }
 }
 
-/* The block of b that is packed after the one at row `k` and column `j`. */
-INLINE Ahead next_block(const Gemm *gemm, Size k, Size j, Size wide, Size tiles) {
-    if ((k += DEPTH) >= gemm->depth) k = 0, j += wide;
-    if (j >= gemm->columns) return (Ahead){0};
-    Size depth = least(DEPTH, gemm->depth - k), columns = least(wide, gemm->columns - j), size = sizeof(float);
-    Matrix b = from(gemm->b, k, j);
-    if (b.across == 1) return ahead_of(b.at, columns * size, b.down * size, depth, tiles);
-    return ahead_of(b.at, depth * size, b.across * size, columns, tiles);
-}
-
-static void multiply_blocks(Gemm gemm, Outlet outlet) {
+void MULTIPLY(Gemm gemm) {
     static _Thread_local _Alignas(64) float room[ROOM]; /* A job's thread may have a smaller stack than this. */
     /* Without `volatile`, the compiler asks the loader for the thread's address inside the loops that pack. */
     float *volatile panels = room;
@@ -142,24 +108,8 @@ static void multiply_blocks(Gemm gemm, Outlet outlet) {
         for (Size k = 0; k < gemm.depth; k += DEPTH) {
             Gemm p = {from(gemm.a, 0, k), {panels}, gemm.c + j, gemm.alpha, k ? 1 : gemm.beta, gemm.down,
                          gemm.rows, least(DEPTH, gemm.depth - k), least(wide, gemm.columns - j)};
-            Ahead ahead = next_block(&gemm, k, j, wide, p.rows / TALLEST * p.columns / PANEL + 1);
-            Outlet own = {k + DEPTH >= gemm.depth ? outlet.sum : NULL, outlet.first + j, outlet.down};
             pack(panels, from(gemm.b, k, j), p.depth, p.columns);
-            if (2 * least(p.columns, PANEL) <= PANEL) strips(TALLEST, &p, &ahead, &own);
-            strips(6, &p, &ahead, &own), strips(4, &p, &ahead, &own);
-            strips(2, &p, &ahead, &own), strips(1, &p, &ahead, &own);
-        }
-}
-
-/* A product that only goes into a sum is computed in pieces that stay in the cache, so c's memory is never touched. */
-void MULTIPLY(Gemm gemm, const Sum *sum) {
-    enum { WIDE = ROOM / DEPTH };
-    static _Thread_local _Alignas(64) float room[TALL * WIDE];
-    if (!sum || sum->writes_c) return multiply_blocks(gemm, (Outlet){sum, 0, gemm.down});
-    for (Size i = 0; i < gemm.rows; i += TALL)
-        for (Size j = 0; j < gemm.columns; j += WIDE) {
-            Gemm piece = {from(gemm.a, i, 0), from(gemm.b, 0, j), room, gemm.alpha, 0, WIDE,
-                             least(TALL, gemm.rows - i), gemm.depth, least(WIDE, gemm.columns - j)};
-            multiply_blocks(piece, (Outlet){sum, i * gemm.down + j, gemm.down});
+            if (2 * least(p.columns, PANEL) <= PANEL) strips(TALLEST, &p);
+            strips(6, &p), strips(4, &p), strips(2, &p), strips(1, &p);
         }
 }
