@@ -17,6 +17,7 @@
 #define HIGH 0x1.8p84
 #define LOW 0x1.8p52
 #define PIECE 128
+#define LANES 4
 #define AHEAD 1024
 #define BRIEF (1 << 18) /* So few elements are not worth releasing the GIL for. */
 #define INFINITE 0x7F800000
@@ -51,41 +52,64 @@ typedef struct {
     int32_t largest; /* The bits of the largest magnitude so far, as a float. It is -1 until a gradient is added. */
 } Target;
 
-/* Returns the checksum of what it has added, for sums that begin at `place` in their bucket. */
-static inline uint64_t add_rounded(uint64_t *restrict sums, const float *restrict values, Py_ssize_t count, float scale,
-                                   Py_ssize_t place) {
-    uint64_t checksum = 0, weight = 2 * place + 1;
-    for (Py_ssize_t i = 0; i < count; i++, weight += 2) {
-        /* Before AVX-512 no vector instruction turns floats into 64-bit integers. But adding HIGH leaves the multiples
-         * of 2^32 in a double's last bits, and adding LOW does the same for the rest, rounded with ties to even. */
-        double scaled = values[i] * scale, high = scaled + HIGH, low = (scaled - (high - HIGH)) + LOW;
-        /* What overflows here is garbage, but the caller sees the largest magnitude and discards the sum. */
-        uint64_t rounded = (bits_of(high) << 32) + (bits_of(low) - bits_of(LOW));
-        sums[i] += rounded;
-        checksum += rounded * weight;
-    }
-    return checksum;
+typedef double Doubles __attribute__((vector_size(LANES * sizeof(double))));
+typedef uint64_t Integers __attribute__((vector_size(LANES * sizeof(uint64_t)), aligned(sizeof(uint64_t))));
+
+/* Multiplying 64-bit integers is slow. So each lane keeps the total of its terms, and the total of its totals, as in
+ * Fletcher's checksum. The second counts a term once for every turn until the end, from which its weight follows. */
+typedef struct {
+    Integers totals, totals_of_totals;
+} Checksum;
+
+/* One turn: adds round(values * factor) to LANES sums, with ties to even. What overflows here is garbage, but the
+ * caller sees the largest magnitude and discards the sum. */
+static inline void add_lanes(uint64_t *sums, const float *values, double factor, Checksum *checksum) {
+    /* Before AVX-512 no vector instruction turns floats into 64-bit integers. But adding HIGH leaves the multiples
+     * of 2^32 in a double's last bits, and adding LOW does the same for the rest. */
+    Doubles scaled = (Doubles){values[0], values[1], values[2], values[3]} * factor;
+    Doubles high = scaled + HIGH, low = scaled - (high - (HIGH + LOW));
+    Integers terms = ((Integers)high << 32) + ((Integers)low - bits_of(LOW));
+    *(Integers *)sums += terms;
+    checksum->totals += terms;
+    checksum->totals_of_totals += checksum->totals;
 }
 
 /* Adds round(values * factor) to the `count` sums from `first` on, and returns the bits of the largest magnitude.
  * Pieces that are all zeros, as most rows of an embedding's gradient are, are skipped. */
 FOR_EACH_PROCESSOR
 static int32_t add_pieces(Target *target, const float *values, Py_ssize_t first, Py_ssize_t count) {
-    uint64_t *sums = target->elements + first, checksum = 0;
+    uint64_t *sums = target->elements + first;
+    const double factor = target->factor;
+    Checksum checksum = {{0}, {0}};
     int32_t largest = 0;
-    for (Py_ssize_t start = 0; start < count; start += PIECE) {
-        Py_ssize_t length = count - start < PIECE ? count - start : PIECE;
-        int ahead = start + AHEAD + PIECE <= count;
+    Py_ssize_t done = 0;
+    for (; done + PIECE <= count; done += PIECE) {
         /* The sums left the caches long ago, and the processor's own prefetching stops at the end of each page. */
-        for (int i = 0; ahead && i < PIECE; i += 16) __builtin_prefetch(values + start + AHEAD + i, 0, 2);
-        int32_t own = largest_bits(values + start, length);
-        if (!own) continue;
-        for (int i = 0; ahead && i < PIECE; i += 8) __builtin_prefetch(sums + start + AHEAD + i, 1, 2);
-        checksum += add_rounded(sums + start, values + start, length, target->factor, target->start + first + start);
+        for (int i = 0; i < PIECE; i += 16) __builtin_prefetch(values + done + AHEAD + i, 0, 2);
+        int32_t own = largest_bits(values + done, PIECE);
+        if (!own) {
+            checksum.totals_of_totals += PIECE / LANES * checksum.totals;
+            continue;
+        }
+        for (int i = 0; i < PIECE; i += 2 * LANES) {
+            __builtin_prefetch(sums + done + AHEAD + i, 1, 2);
+            add_lanes(sums + done + i, values + done + i, factor, &checksum);
+            add_lanes(sums + done + i + LANES, values + done + i + LANES, factor, &checksum);
+        }
         largest = own > largest ? own : largest;
     }
-    target->checksum += checksum;
-    return largest;
+    int32_t of_rest = largest_bits(values + done, count - done);
+    for (; done + LANES <= count; done += LANES) add_lanes(sums + done, values + done, factor, &checksum);
+    float last_values[LANES] = {0};
+    uint64_t last_terms[LANES] = {0};
+    for (int i = 0; done + i < count; i++) last_values[i] = values[done + i];
+    add_lanes(last_terms, last_values, factor, &checksum);
+    for (int i = 0; done + i < count; i++) sums[done + i] += last_terms[i];
+
+    Py_ssize_t end = target->start + first + done + LANES;
+    for (int lane = 0; lane < LANES; lane++)
+        target->checksum += checksum.totals[lane] * (2 * (end + lane) + 1) - 2 * LANES * checksum.totals_of_totals[lane];
+    return of_rest > largest ? of_rest : largest;
 }
 
 /* Is 0 only if `bits` are those of the float nearest to `total`, with ties to even. Only integer instructions decide, so
