@@ -289,6 +289,9 @@ class _Device:
     def preempted_seconds(self) -> float:
         return 0.0
 
+    def recycle_memory(self, on: bool) -> None:
+        pass
+
     def release_memory(self, freed: int) -> None:
         pass
 

@@ -180,6 +180,7 @@ class StageRuntime:
 
     def close(self) -> None:
         self.spare_memory = 0  # The next layout may need all of it.
+        self._replica.model.device.recycle_memory(False)
         self._backend.close()
 
     def _routes_of(self, step: int) -> Routes:

@@ -37,6 +37,7 @@ def train_step(
     """
     # Zero the gradient accumulators. After a fault, resume the interrupted attempt and keep its finished passes.
     number = replica.state_hashes.step + 1
+    replica.model.device.recycle_memory(True)
     attempt = stage.begin_step(task.seq, number, task.rescale, spot_checks.sampler(number, stage.layers, replica))
     step = attempt.step
     step.expect_loads(stage.loads_of_passes(number))

@@ -18,6 +18,11 @@ from unbroken.device.host import tensor_digest
 from unbroken.device.interface import Device
 from unbroken.torch_private import forbid_eager_fallback, raise_recompile_limit
 
+try:
+    from unbroken.device.cpu import _pages
+except ImportError:  # The package was installed without a C compiler.
+    _pages = None  # type: ignore[assignment]
+
 _WORTH_TRIMMING = 32 << 20
 """Bytes. The planner allows for smaller holes, and a trim also drops the pages of the next step's activations."""
 _WORTH_MAPPING = 256 << 10
@@ -89,6 +94,10 @@ class CpuDevice(Device):
         if freed >= _WORTH_TRIMMING:
             with suppress(AttributeError):  # Only glibc has malloc_trim.
                 _LIBC.malloc_trim(ctypes.c_size_t(0))
+
+    def recycle_memory(self, on: bool) -> None:
+        if _pages:
+            _pages.recycle(on)
 
     @contextmanager
     def lasting_memory(self) -> Iterator[None]:

@@ -1,0 +1,2 @@
+def recycle(on: bool, /) -> None:
+    """`Device.recycle_memory`."""
