@@ -11,6 +11,7 @@ One worker alone does each addition and each rounding, so each has a witness. In
 import math
 import sys
 from collections.abc import Callable, Sequence
+from functools import lru_cache
 from itertools import islice
 
 import msgspec
@@ -110,6 +111,10 @@ class ParameterView:
         if sum(map(len, self._rounded_away)) < _MOST_KEPT:
             values = gradient.values if isinstance(gradient, Rows) else gradient.detach().to_dense()
             values = torch.view_as_real(values.resolve_conj()) if values.is_complex() else values
+            drawn = values.take(_draw(values.numel(), seed).to(values.device))
+            if len(drawn) and float(drawn.abs().min()) > math.ldexp(0.5, -self.shift):  # A shortcut for the usual case.
+                self._sampled += len(drawn)
+                return
             places = _nonzero_places(values, seed)
             scaled = times_power_of_two(values.take(places).double().abs(), self.shift)
             if isinstance(gradient, Rows):
@@ -216,18 +221,19 @@ def _amax_exponent(magnitudes: Sequence[float]) -> int:
     return max(map(fixed_point.amax_exponent, magnitudes), default=fixed_point.NO_GRADIENT)
 
 
+@lru_cache(64)
+def _draw(size: int, seed: int) -> Tensor:
+    """Up to `_SAMPLE_SIZE` places. They are random: a stride can miss whole columns."""
+    if size <= _SAMPLE_SIZE:
+        return torch.arange(size, device="cpu")
+    return torch.randint(size, (_SAMPLE_SIZE,), generator=torch.Generator().manual_seed(seed), device="cpu")
+
+
 def _nonzero_places(values: Tensor, seed: int) -> Tensor:
-    """Up to `_SAMPLE_SIZE` places of elements that are not 0. They are random: a stride can miss whole columns."""
-
-    def draw(size: int) -> Tensor:
-        if size <= _SAMPLE_SIZE:
-            return torch.arange(size, device=values.device)
-        generator = torch.Generator().manual_seed(seed)
-        return torch.randint(size, (_SAMPLE_SIZE,), generator=generator, device="cpu").to(values.device)
-
-    places = draw(values.numel())
+    """Up to `_SAMPLE_SIZE` places of elements that are not 0."""
+    places = _draw(values.numel(), seed).to(values.device)
     places = places[values.take(places) != 0]
     if values.numel() > _SAMPLE_SIZE and len(places) < _SAMPLE_SIZE // 4:  # As in a table of which few rows were used.
         places = values.reshape(-1).nonzero().view(-1)
-        return places[draw(len(places))]
+        return places[_draw(len(places), seed).to(values.device)]
     return places

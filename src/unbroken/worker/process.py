@@ -169,9 +169,9 @@ class _TrainingThread:
         self._is_loading = False
         if call:
             self._transport.yield_to_heartbeat()
-        # A new command interrupts the building of layers, but not a pass, which still counts if the step is repaired.
-        if call.startswith(BUILDING):
-            self._transport.check(self._generation)
+            # A new command interrupts the building of layers, but not a pass, which still counts in a repair.
+            if call.startswith(BUILDING):
+                self._transport.check(self._generation)
         self._watchdog.write(self._generation, call, self._timer.announce(call))
         self._is_loading = call in LOADING
 

@@ -274,11 +274,12 @@ typedef struct {
 
 static inline uint32_t next_word(uint32_t word, uint32_t index) { return 1812433253u * (word ^ (word >> 30)) + index; }
 
-static PyObject *reseed_mt19937(PyObject *module, PyObject *arguments) {
-    unsigned long long address, seed;
-    if (!PyArg_ParseTuple(arguments, "KK", &address, &seed)) return NULL;
-    Twister *state = (Twister *)(uintptr_t)address;
-    uint32_t *words = state->words, word = (uint32_t)seed;
+static PyObject *reseed_mt19937(PyObject *module, PyObject *const *arguments, Py_ssize_t count) {
+    if (count != 2) return PyErr_Format(PyExc_TypeError, "reseed_mt19937 takes an address and a seed");
+    Twister *state = PyLong_AsVoidPtr(arguments[0]);
+    uint32_t word = (uint32_t)PyLong_AsUnsignedLongMask(arguments[1]);
+    if (PyErr_Occurred()) return NULL;
+    uint32_t *words = state->words;
     /* The first draw replaces every word, and the new ones do not follow the recurrence. */
     if (words[1] != next_word(words[0], 1) || words[2] != next_word(words[1], 2) || state->position != WORDS)
         Py_RETURN_FALSE;
@@ -298,7 +299,7 @@ static PyMethodDef methods[] = {
     {"checksum_of_totals", checksum_of_totals, METH_VARARGS, NULL},
     {"scale_totals", scale_totals, METH_VARARGS, NULL},
     {"square_totals", square_totals, METH_VARARGS, NULL},
-    {"reseed_mt19937", reseed_mt19937, METH_VARARGS, NULL},
+    {"reseed_mt19937", (PyCFunction)reseed_mt19937, METH_FASTCALL, NULL},
     {NULL},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_fused", NULL, 0, methods};
