@@ -66,8 +66,8 @@ class CallTimer:
         """For each call that has just overrun, its timeout for now, and the updates for which that holds."""
         self._overran: set[str] = set()
         """The calls whose last overrun was not taken as a measurement."""
-        self._brief: dict[str, _Call] = {}
-        """The calls whose last run had the usual timeout, and ended before any tick saw it. The next run reuses it."""
+        self._brief: set[str] = set()
+        """The calls whose last run was no first call, and ended before any tick saw it."""
         self._kinds: set[str] = set()
         """The names of the calls so far, without the numbers of their layers."""
         for name, times in preflight.items():
@@ -86,10 +86,7 @@ class CallTimer:
         if not name:
             self._call = None
             return self._generous
-        if (call := self._brief.get(name)) and not call.timed:
-            call.began = time.monotonic()
-            self._call = call
-        elif timeout := self._timeouts.get(name):
+        if timeout := self._timeouts.get(name):
             self._call = _Call(name, max(timeout, self._on_trial.get(name, (0, 0))[0]), first=False)
         else:
             self._call = _Call(name, timeout := self._first_timeout(name), first=True)
@@ -121,6 +118,10 @@ class CallTimer:
         """One overrun is no measurement. If the call is that slow by nature, its retry or its next overrun is one."""
         if ended.name.startswith(BUILDING):
             return
+        if ended.timed or ended.first:
+            self._brief.discard(ended.name)
+        else:
+            self._brief.add(ended.name)
         seconds = ended.seconds
         overran = seconds >= _OVERRUN * ended.timeout
         if overran and ended.name in self._overran:
@@ -134,10 +135,6 @@ class CallTimer:
             self._measured(ended.name, seconds)
         longest = max(seconds, self._longest.get(ended.name, 0))
         self._timeouts[ended.name] = self._fixed or max(self._deadline, _MARGIN * longest)
-        if ended.timed or ended.first or ended.timeout != self._timeouts[ended.name]:
-            self._brief.pop(ended.name, None)
-        else:
-            self._brief[ended.name] = ended
 
     def _first_timeout(self, name: str) -> float:
         """First calls get longer. Not on a restarted worker, or a call that always hangs would take long to fail."""
@@ -146,7 +143,6 @@ class CallTimer:
         unknown = times is None or not (kind in self._kinds or self._restarted)
         self._kinds.add(kind)
         if name.startswith(BUILDING):  # A layer that is built again starts cold again.
-            self._brief.clear()
             layer = re.compile(rf"{re.escape(name.removeprefix(BUILDING))}\b")
             self._timeouts = {call: timeout for call, timeout in self._timeouts.items() if not layer.search(call)}
         return max(measured, self._generous) if unknown or name.startswith(BUILDING) else measured

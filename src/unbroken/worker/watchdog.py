@@ -8,10 +8,8 @@ import os
 import struct
 from typing import NamedTuple
 
-_CALL, _SLOTS = struct.Struct("Qd240p"), 256
-"""Written by the training thread, into a ring of slots. A call that is still in the ring is not written again."""
-_CURRENT = struct.Struct("Q")
-"""Written by the training thread: the current call's serial times `_SLOTS`, plus its slot."""
+_CALL = struct.Struct("QQd240p")
+"""Written by the training thread."""
 _TICK = struct.Struct("QQQ")
 """Written by the network thread: a counter, a call's serial, and how many of its timeouts that call has lasted."""
 _STEP = struct.Struct("Q")
@@ -20,8 +18,7 @@ _LOADS = struct.Struct("Q")
 """Written by the training thread: a counter."""
 _POLLS = struct.Struct("Q")
 """Written by the agent: a counter."""
-_CALLS_AT = _TICK.size + _CURRENT.size
-_STEP_AT = _CALLS_AT + _SLOTS * _CALL.size
+_STEP_AT = _TICK.size + _CALL.size
 _LOADS_AT = _STEP_AT + _STEP.size
 _SIZE = _LOADS_AT + _LOADS.size + _POLLS.size
 _OVERRUN = 0.97
@@ -44,21 +41,14 @@ class CallWatchdog:
         self.descriptor = os.memfd_create("unbroken-watchdog") if descriptor is None else descriptor
         os.ftruncate(self.descriptor, _SIZE)
         self._page = mmap.mmap(self.descriptor, _SIZE)
-        self._current = memoryview(self._page)[_TICK.size : _CALLS_AT].cast("Q")
-        self._slots: dict[tuple[int, float, str], int] = {}
         self._written = 0
         self._seen = (0, 0)
         self._since = 0.0
 
     def write(self, generation: int, name: str, may_block: float = 0.0) -> None:
         """The training thread calls this as each call begins and ends."""
-        if (slot := self._slots.get((generation, may_block, name))) is None:
-            if len(self._slots) == _SLOTS:
-                self._slots.clear()
-            slot = self._slots[generation, may_block, name] = len(self._slots)
-            _CALL.pack_into(self._page, _CALLS_AT + slot * _CALL.size, generation, may_block, name.encode())
         self._written += 1
-        self._current[0] = self._written * _SLOTS + slot
+        _CALL.pack_into(self._page, _TICK.size, self._written, generation, may_block, name.encode())
 
     def tick(self, serial: int, overrun: int) -> None:
         """The network thread calls this regularly. If the ticks stop, the current call is holding the GIL."""
@@ -66,8 +56,7 @@ class CallWatchdog:
         _TICK.pack_into(self._page, 0, self._written, serial, overrun)
 
     def read(self) -> Call:
-        serial, slot = divmod(self._current[0], _SLOTS)
-        generation, may_block, name = _CALL.unpack_from(self._page, _CALLS_AT + slot * _CALL.size)
+        serial, generation, may_block, name = _CALL.unpack_from(self._page, _TICK.size)
         return Call(serial, generation, may_block, name.decode(errors="replace"))
 
     @property
@@ -116,6 +105,5 @@ class CallWatchdog:
         self._seen = (0, 0)
 
     def close(self) -> None:
-        self._current.release()
         self._page.close()
         os.close(self.descriptor)
