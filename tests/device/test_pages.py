@@ -1,4 +1,4 @@
-"""Large tensors get the pages of earlier ones. That needs a worker's settings of malloc, and so a process of its own."""
+"""Large tensors get the pages of earlier ones. The test needs a process with the settings of malloc of a worker."""
 
 import random
 import subprocess

@@ -13,12 +13,12 @@ from typing import NamedTuple
 from unbroken.comm.backend import Backend
 from unbroken.comm.messages import Link, SequenceNumber
 from unbroken.comm.transport import Key, Transport
+from unbroken.numerics.digests import keyed
 from unbroken.numerics.metrics import MetricSums
 from unbroken.numerics.step_result import Losses
 from unbroken.numerics.tensors import Tensors
 from unbroken.plan.costs import runs_in_lockstep
 from unbroken.plan.layout import Layout
-from unbroken.numerics.digests import keyed
 from unbroken.worker.attempt import copies_to_send, message_hash
 from unbroken.worker.replica import Replica
 from unbroken.worker.sampling import evaluation_sampler
