@@ -11,7 +11,7 @@ JOBS ?= $(shell echo $$(( ($$(nproc) * 5 + 3) / 8 )))
 
 setup: $(READY)
 
-$(READY): requirements.lock pyproject.toml src/unbroken/comm/_packing.c $(wildcard src/unbroken/device/cpu/*.[ch] src/unbroken/device/cpu/gemm/*.[ch])
+$(READY): requirements.lock pyproject.toml $(shell find src -name '*.[ch]')
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet -r requirements.lock
 	$(BIN)/pip install --quiet --no-deps --no-build-isolation --editable .

@@ -206,9 +206,13 @@ class Transport:
     def is_remote(self, peer: str) -> bool:
         return self._connections.is_remote(peer)
 
+    @property
+    def heartbeat_overdue_at(self) -> float:
+        return self._heartbeat_sent + self.ping_seconds + _OVERDUE * self._deadline
+
     def yield_to_heartbeat(self) -> None:
         """Waits until an overdue heartbeat is sent. A series of calls that hold the GIL can starve its thread."""
-        while time.monotonic() - self._heartbeat_sent > self.ping_seconds + _OVERDUE * self._deadline:
+        while time.monotonic() > self.heartbeat_overdue_at:
             time.sleep(0.001)
 
     def send(

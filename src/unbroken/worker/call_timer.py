@@ -8,7 +8,7 @@ import re
 import threading
 import time
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from unbroken.comm.messages import SlowCall
 from unbroken.comm.stacks import stack_of
@@ -38,7 +38,7 @@ class _Call:
     name: str
     timeout: float
     first: bool
-    began: float = field(default_factory=time.monotonic)
+    began: float
     timed: bool = False
     """Whether the network thread has seen this call running."""
     seconds: float = 0.0
@@ -74,8 +74,8 @@ class CallTimer:
             if not name.startswith(BUILDING):
                 self._measured(name, times.shortest)
 
-    def announce(self, name: str) -> float:
-        """Ends the current call, and begins the next unless `name` is empty.
+    def announce(self, name: str, began: float = 0.0) -> float:
+        """Ends the current call, and begins the next unless `name` is empty. `began` is for a call that is under way.
 
         Returns the seconds for which the new call may hold the GIL before the agent counts it as hung.
         """
@@ -86,12 +86,18 @@ class CallTimer:
         if not name:
             self._call = None
             return self._generous
+        began = began or time.monotonic()
         if timeout := self._timeouts.get(name):
-            self._call = _Call(name, max(timeout, self._on_trial.get(name, (0, 0))[0]), first=False)
+            self._call = _Call(name, max(timeout, self._on_trial.get(name, (0, 0))[0]), first=False, began=began)
         else:
-            self._call = _Call(name, timeout := self._first_timeout(name), first=True)
+            self._call = _Call(name, timeout := self._first_timeout(name), first=True, began=began)
             return max(timeout, self._deadline)
         return self._deadline
+
+    @property
+    def in_routine_call(self) -> bool:
+        """Whether the current call has nothing to teach unless a tick sees it."""
+        return (call := self._call) is not None and not call.first and call.name in self._brief
 
     def begin_update(self) -> None:
         self._on_trial = {name: (timeout, left - 1) for name, (timeout, left) in self._on_trial.items() if left > 1}

@@ -50,6 +50,7 @@ from unbroken.worker.emergency import EmergencyWriter
 from unbroken.worker.loading import CheckpointReader
 from unbroken.worker.prefetch import Prefetcher
 from unbroken.worker.protocol import Apply, Load, Task, WorkerProtocol
+from unbroken.worker.quick_calls import QuickCalls
 from unbroken.worker.replica import Numerics, Replica
 from unbroken.worker.spot_checks import SpotChecks
 from unbroken.worker.stall_timer import StallTimer
@@ -99,7 +100,7 @@ def work(
     )
     protocol, inbox = WorkerProtocol(peer), Inbox()
     timer = CallTimer(deadline, settings.call_timeout, preflight.call_times, restarted)
-    training = _TrainingThread(transport, CallWatchdog(watchdog), timer, StateAccess())
+    training = _TrainingThread(transport, CallWatchdog(watchdog), timer)
 
     device = default_device()
     model = Model(job, Calls(job.seed, device, training.announce_call), device)
@@ -132,9 +133,12 @@ def work(
 
 
 class _TrainingThread:
-    def __init__(self, transport: Transport, watchdog: CallWatchdog, timer: CallTimer, access: StateAccess) -> None:
+    def __init__(self, transport: Transport, watchdog: CallWatchdog, timer: CallTimer) -> None:
         self.tasks: queue.SimpleQueue[Task] = queue.SimpleQueue()
-        self.access = access
+        self.quick_calls = QuickCalls(watchdog, timer)
+        self.access = StateAccess(self.quick_calls.bar)
+        self.announce_call = self.quick_calls.announcer(self._announce_in_full)
+        """Runs before each call into the user's code with the call's name, and after it with an empty name."""
         self._transport, self._watchdog, self._timer = transport, watchdog, timer
         self._generation, self._is_loading = 0, False
 
@@ -160,18 +164,25 @@ class _TrainingThread:
                 outcome = trainer.perform(task)
             inbox.post(partial(protocol.finished, task, outcome))
 
-    def announce_call(self, call: str) -> None:
-        """Runs before each call into the user's code with the call's name, and after it with an empty name."""
-        if not (self.access.has_had_reader and self.access.is_reader_s_call()):
-            self._enter(call)
+    def _announce_in_full(self, call: str) -> None:
+        if self.access.is_reader_s_call():
+            return
+        self._enter(call)
+        if not call:
+            self.quick_calls.remember(call)
+            self.quick_calls.open(until=self._transport.heartbeat_overdue_at)
+        elif self._timer.in_routine_call and not self._is_loading:
+            self.quick_calls.remember(call)
 
     def _enter(self, call: str) -> None:
         self._is_loading = False
+        self.quick_calls.close(wait=True)
         if call:
             self._transport.yield_to_heartbeat()
             # A new command interrupts the building of layers, but not a pass, which still counts in a repair.
             if call.startswith(BUILDING):
                 self._transport.check(self._generation)
+                self.quick_calls.forget_all()  # The new layer's calls will be first calls.
         self._watchdog.write(self._generation, call, self._timer.announce(call))
         self._is_loading = call in LOADING
 
@@ -295,6 +306,7 @@ class _NetworkThread:
 
     def _hung_call(self, now: float) -> str:
         """What the training thread is stuck in, if it has exceeded a timeout. The agent is told too."""
+        self._training.quick_calls.close(wait=False)
         call, overrun = self._watchdog.read(), self._timer.overrun(now)
         # A call has its own timeout, so any time in one counts as progress here.
         overrun += self._stall_timer.overrun(now, now if call.name else (call.serial, self._transport.checks))

@@ -5,7 +5,7 @@ lacks the agreed hash, and is never committed.
 """
 
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from unbroken.worker.protocol import Apply, CatchUp, Task
@@ -16,18 +16,18 @@ class TaskSpoilt(BaseException):
 
 
 class StateAccess:
-    def __init__(self) -> None:
+    def __init__(self, on_reader: Callable[[], None] = lambda: None) -> None:
+        """Once `on_reader` has been called, no call into the user's code may leave out `is_reader_s_call`."""
+        self._on_reader = on_reader
         self._lock = threading.Lock()
         """A reader holds it, which keeps the training thread from beginning or ending a call into the user's code."""
-        self.has_had_reader = False
-        """Until then, nobody need call `is_reader_s_call`."""
         self._reader = 0
         self._is_updating = self._is_reseeded = False
 
     @contextmanager
     def reading(self) -> Iterator[bool]:
         """Yields whether the state may be read. No update begins meanwhile, so be brief."""
-        self.has_had_reader = True
+        self._on_reader()
         with self._lock:
             self._reader = threading.get_ident()
             try:

@@ -3,6 +3,7 @@
 The host's agent reads the page, so it can name the call even if that hangs, crashes the process, or holds the GIL.
 """
 
+import ctypes
 import mmap
 import os
 import struct
@@ -18,6 +19,7 @@ _LOADS = struct.Struct("Q")
 """Written by the training thread: a counter."""
 _POLLS = struct.Struct("Q")
 """Written by the agent: a counter."""
+_RECORD_AT = _TICK.size + struct.calcsize("QQ")
 _STEP_AT = _TICK.size + _CALL.size
 _LOADS_AT = _STEP_AT + _STEP.size
 _SIZE = _LOADS_AT + _LOADS.size + _POLLS.size
@@ -47,8 +49,17 @@ class CallWatchdog:
 
     def write(self, generation: int, name: str, may_block: float = 0.0) -> None:
         """The training thread calls this as each call begins and ends."""
-        self._written += 1
-        _CALL.pack_into(self._page, _TICK.size, self._written, generation, may_block, name.encode())
+        serial = _CALL.unpack_from(self._page, _TICK.size)[0] + 1
+        _CALL.pack_into(self._page, _TICK.size, serial, generation, may_block, name.encode())
+
+    def record(self) -> bytes:
+        """The current call's `may_block` and name, for quick_calls.py to write again."""
+        return self._page[_RECORD_AT:_STEP_AT]
+
+    def addresses(self) -> tuple[int, int]:
+        """Of the call's serial, and of its `record`."""
+        page = ctypes.addressof(ctypes.c_char.from_buffer(self._page))
+        return page + _TICK.size, page + _RECORD_AT
 
     def tick(self, serial: int, overrun: int) -> None:
         """The network thread calls this regularly. If the ticks stop, the current call is holding the GIL."""
