@@ -38,6 +38,9 @@ class StepBatches:
             return early.pop()
         if micro_batch in self._expected:
             self._expected.remove(micro_batch)
+        if batch := self._model.loaded_ahead(self._step, micro_batch):  # An early load would wait for the loader.
+            self.hashes.add((micro_batch, batch.hash))
+            return batch
         is_first, until = not self.hashes, time.perf_counter() + _AHEAD_SECONDS
         batch = latest = self._load(micro_batch)
         if is_first:  # The whole pipeline may be waiting for this batch.
