@@ -316,6 +316,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A temporary folder that was missing, cleaned or read-only crashed the host](temporary-folder-crashes-the-host.md) | fixed |
 | [A tie ends the run although a host that was mended could help to break it](mended-host-does-not-break-a-tie.md) | fixed |
 | [A tie ends the run if the other hosts cannot hold the pipeline alone](pair-with-one-other-host-stays-tied.md) | fixed |
+| [A tie with a witness ends a run that used to pause](witness-s-tie-ends-the-run.md) | fixed |
 | [A training thread that stalled outside a timed call was never evicted](stall-between-calls.md) | fixed |
 | [A worker that hung while it loaded the job was never replaced](worker-hangs-as-it-starts.md) | fixed |
 | [After a tie has ended the run, a resume on both machines fails at once, although the faulty one is mended](mended-host-fails-at-once.md) | fixed |

@@ -354,7 +354,7 @@ def test_two_hosts_outvote_one_with_as_many_workers_in_any_order(
 @jitters
 @pytest.mark.parametrize(("hosts", "stages"), [((0, 1, 1), 1), ((0, 1, 1, 1), 2)])
 @pytest.mark.parametrize("dies", ["at once", "in the repeated update"])
-@pytest.mark.usefixtures("no_room_for_witnesses")
+@pytest.mark.usefixtures("with_and_without_witnesses")
 def test_the_run_pauses_rather_than_let_the_last_side_of_a_tie_decide_it(
     seed: int, hosts: tuple[int, ...], stages: int, dies: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -336,6 +336,26 @@ def test_the_run_waits_for_a_host_if_a_tie_s_last_side_has_several_workers(
     script.finish()
 
 
+@pytest.mark.parametrize("lost", ["in the dispute", "after the bar"])
+@pytest.mark.parametrize("then", ["a third joins", "it is mended and restarted"])
+def test_two_machines_that_keep_differing_pause_if_they_have_lost_the_third(
+    lost: str, then: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = long_after_a_checkpoint((0, 1, 1, 1), LayoutConfig(2, 2))
+    spoil(script, lambda worker, step: m.host_of(worker) == "h1" and step >= 9, monkeypatch)
+    until_a_tie(script)
+    script.until(lambda: lost == "in the dispute" or script.leader.machine.recovery.blame.was_proved_wrong("h1"))
+    script.run.hosts[2].kill()
+    script.until_event(events.Paused)
+    layouts = len(script.commands(m.Assign))
+    script.wait(4 * DEADLINE)
+    assert len(script.commands(m.Assign)) == layouts
+    if then != "a third joins":
+        script.run.hosts[1].kill()
+    script.run.add_host(1, machine="h4" if then == "a third joins" else "h1")
+    script.finish()
+
+
 def joins_on_one_machine(joins: int, stages: int, workers: int = 1) -> Script:
     """As `long_after_a_checkpoint`."""
     planned = scenario((workers,) * joins, _SHAPE, LayoutConfig(stages, stages), cadence=Cadence(5), steps=14)
@@ -368,7 +388,7 @@ def test_two_sound_hosts_go_on_after_a_tie_with_a_third_that_has_died(
 
 
 @pytest.mark.parametrize("wrong", ["weights", "the optimizer's state", "a sum", "only the disputed update"])
-@pytest.mark.usefixtures("no_room_for_witnesses")
+@pytest.mark.usefixtures("with_and_without_witnesses")
 def test_the_history_catches_a_faulty_side_that_is_left_alone(wrong: str, monkeypatch: pytest.MonkeyPatch) -> None:
     script = long_after_a_checkpoint((0, 1, 1, 1), LayoutConfig(2, 2))
     faulty, sound = max(script.dp_groups(), key=len)

@@ -180,8 +180,12 @@ class Blame:
 
     def party_of(self, worker: str) -> str:
         """Its host. But the hosts of a machine that was barred for wrong results cannot check each other."""
-        bar = self._bars.get((m.MACHINE, m.machine_of(worker)))
-        return m.machine_of(worker) if bar and bar.kind == "wrong" else m.host_of(worker)
+        return m.machine_of(worker) if self.was_proved_wrong(m.machine_of(worker)) else m.host_of(worker)
+
+    def was_proved_wrong(self, machine: str) -> bool:
+        """Whether the whole machine has been barred for wrong results."""
+        bar = self._bars.get((m.MACHINE, machine))
+        return bar is not None and bar.kind == "wrong"
 
     def unwitnessed(self, dp_groups: Iterable[Collection[str]]) -> set[str]:
         """The doubted workers that no replica would check. A host has one vote, however many of a group it has."""

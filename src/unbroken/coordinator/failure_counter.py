@@ -4,7 +4,7 @@ A faulty job must fail the run, or it would take down one worker after another. 
 pipeline, no number of faults on one host blames the job. It takes faults in several attempts on other hosts.
 """
 
-from collections.abc import Callable, Sequence, Set
+from collections.abc import Callable, Iterable, Sequence, Set
 
 from unbroken.comm import messages as m
 from unbroken.coordinator.blame import Blame, attempts, sole_attempts
@@ -88,6 +88,15 @@ class FailureCounter:
         """Returns the error message if there have been too many corruptions since `step`, the furthest reached."""
         alike = [f for f in self._blame.faults if f.kind in ("corrupt", "wrong") and f.step >= latest.step]
         return describe_corruption(alike, step + 1) if self.blames_job(alike, _LIMIT + 1) else None
+
+    def keep_differing(self, live: Iterable[str]) -> bool:
+        """Whether the two machines of these workers have tied often enough. A restarted host gets new attempts."""
+        hosts, machines = set(map(m.host_of, live)), dict[int, set[str]]()
+        unsettled = {fault.generation for fault in self._blame.claims() if fault.status == m.OPEN}
+        for fault in self._blame.claims():
+            if fault.generation in unsettled and m.host_of(fault.worker) in hosts:
+                machines.setdefault(fault.generation, set()).add(m.machine_of(fault.worker))
+        return sum(len(sides) > 1 for sides in machines.values()) >= _LIMIT or len(machines) >= _ANY_HOST
 
     def keeps_being_refused(self, latest: m.Fault) -> bool:
         """Whether workers have refused too many decisions on one step."""

@@ -281,7 +281,8 @@ class Recovery:
             self.ties.settle(*about, cache(partial(results, *about)), agreed=False)
         if any(culprits.values()):
             self.evidence.record()
-            if self.ties.lack_a_party():
+            ties = self.ties
+            if ties.lack_a_party() or ties.lack_a_third_machine():
                 return None
         message = self.failures.corruption(fault, self._log.progress)
         return message and message + self._way_past_a_tie()
@@ -406,6 +407,11 @@ class Recovery:
         avoided: Container[str] = (),
     ) -> tuple[Layout, m.Repair | None] | None:
         """The layout that follows a quiesce. None if a worker that needs a witness would have to train without one."""
+        if self.ties.lack_a_third_machine() and self.failures.keep_differing(self._membership.live):
+            names = " and ".join(sorted(set(map(m.machine_of, self._membership.live))))
+            how = f"Add a host on a third machine, or mend the faulty one and restart its host.{_TRUST_ONE_HOST}"
+            self._out.warn("left out", f"The results of {names} keep differing, so the run pauses. {how}")
+            return None
         risk, lone, first = partial(self._risk, self.ties, state.step + 1), set[str](), None
         while True:
             present = {w: report for w, report in reports.items() if w not in avoided and w not in lone}
@@ -473,13 +479,15 @@ class Recovery:
 
     def _stalemate(self) -> str | None:
         ties = self.ties
-        return None if ties.lack_a_party() else self.failures.stalemate(ties.undecided(), self._log.progress)
+        if ties.lack_a_party() or ties.lack_a_third_machine():
+            return None
+        return self.failures.stalemate(ties.undecided(), self._log.progress)
 
     def _wait_for_a_witness(self, worker: str) -> None:
         if message := self._stalemate():
             raise JobFailed(message + self._way_past_a_tie())
         why = "has had results in dispute, and no replica is left to check it"
-        how = _TRUST_ONE_HOST if self.blame.party_of(worker) == m.machine_of(worker) else self._way_past_a_tie()
+        how = _TRUST_ONE_HOST if self.blame.was_proved_wrong(m.machine_of(worker)) else self._way_past_a_tie()
         self._out.warn("left out", f"Worker {worker} {why}. Add hosts, or mend its host and restart that.{how}")
 
     def _least_risky(

@@ -196,6 +196,16 @@ class Ties:
         """Whether too few are left to compare their results. Then the loss of a host is to blame, and not the job."""
         return max((len(one.parties(self._live)) for one in self._disputes if one.right is None), default=2) < 2
 
+    def lack_a_third_machine(self) -> bool:
+        """Whether the only two machines are in dispute, and a third is likely to settle that.
+
+        That is if a third has been lost during the dispute, or if others have already proved one of the two wrong.
+        """
+        live = set(map(m.machine_of, self._live))
+        disputes = [one for one in self._all if one.party is m.machine_of and self.are_about(one.about.step)]
+        heard = {m.machine_of(worker) for one in disputes for worker in one.heard}
+        return len(live) == 2 and (bool(heard - live) or any(map(self._blame.was_proved_wrong, heard)))
+
     def could_be_decided(self, step: int, groups: Sequence[Sequence[str]]) -> bool:
         """Whether all disputes are undecided ones about later steps, and the run has the means to decide each.
 
