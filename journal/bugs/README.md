@@ -275,7 +275,6 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | bug | status |
 |---|---|
 | [A bad host still ends the run if nothing shows which host it is](bad-host-that-cannot-be-singled-out.md) | **open** |
-| [A fault while a skipped step is confirmed can end the run](fault-while-a-skip-is-confirmed.md) | **open** |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
 | [A MemoryError, or an exception with a huge or non-UTF-8 message, was blamed on Unbroken or paused the run](odd-exceptions-are-misreported.md) | fixed |
 | [A NaN from one faulty host ends the run](nan-of-one-host-ends-the-run.md) | fixed |
@@ -285,6 +284,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A coordinator that kept crashing was replaced for ever](crashing-coordinator-is-replaced-for-ever.md) | fixed |
 | [A cut is never ended while one of its ends keeps stalling](cut-with-a-stuttering-end.md) | fixed |
 | [A deposed coordinator overwrote the status, even after the run had finished](deposed-coordinator-overwrites-the-status.md) | fixed |
+| [A fault while a skipped step is confirmed can end the run](fault-while-a-skip-is-confirmed.md) | fixed |
 | [A firewall that rejects connections caused two elections a second](rejecting-firewall-makes-elections-endless.md) | fixed |
 | [A healthy worker crashed as it looked at its training thread's frames](stall-timer-reads-a-freed-frame.md) | fixed |
 | [A hook that collects a pool's tasks with `as_completed` stalled the start](as-completed-stalls-the-start.md) | fixed |

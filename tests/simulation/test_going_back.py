@@ -16,6 +16,7 @@ from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger import changes as c
 from unbroken.checkpoint.records import in_doubt
+from unbroken.comm import messages as m
 from unbroken.comm.messages import Finding
 from unbroken.comm.settings import DOUBT_STEPS, Cadence
 from unbroken.numerics.step_result import NonFinite, StepStats
@@ -126,6 +127,36 @@ def test_a_step_is_skipped_once_a_second_machine_has_got_such_a_number(
     log = script.leader.machine.log
     script.until(lambda: any(decision.result.step == 8 for decision in log.decisions.values()))
     assert all(decision.result.skipped for decision in log.decisions.values())
+
+
+@pytest.mark.usefixtures("skipping")
+@pytest.mark.parametrize(("hosts", "stages"), [((1, 1), 1), ((1, 1), 2), ((2, 1), 2), ((1, 2), 2), ((4, 2), 3)])
+@pytest.mark.parametrize("fault", ["the first machine", "the second machine", "the coordinator"])
+@pytest.mark.parametrize("during", [m.Quiesce, m.Assign, m.Work])
+def test_so_it_is_although_a_fault_interrupts_the_second_machine(
+    hosts: tuple[int, ...], stages: int, fault: str, during: type, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def stats(step: Any, fits: bool = True) -> StepStats:
+        sound = real(step, fits)
+        if step.number != 8 or not (sound.losses and hasattr(step, "_worker")):
+            return sound
+        computed_by.add(step._worker.host)
+        return replace(sound, finite=False, non_finite=NonFinite(4, "the loss"))
+
+    script, real, computed_by = training(0, stages, hosts=(0, *hosts)), Step.stats, set[str]()
+    script.declare("kill_worker")
+    monkeypatch.setattr(Step, "stats", stats)
+    script.until(lambda: script.leader.machine.recovery.blame.faults)
+    (first,) = script.leader.machine.recovery.blame.faults
+    script.until(lambda: script.commands(during)[-1].seq.generation > first.generation)
+    script.until(lambda: script.commands(during)[-1].seq in (one.protocol.seq for one in script.run.workers.values()))
+    if fault == "the coordinator":
+        script.leader.kill()
+    else:
+        is_first = fault == "the first machine"
+        next(one for one in script.run.workers.values() if (one.host == m.host_of(first.worker)) == is_first).kill()
+    script.until(lambda: any(decision.result.skipped for decision in script.leader.machine.log.decisions.values()))
+    assert len(computed_by) == 2
 
 
 def test_a_job_that_fails_each_first_attempt_at_a_step_gets_only_one_machine_barred(

@@ -198,7 +198,7 @@ class Fault(msgspec.Struct, frozen=True, array_like=True):
     unread, unwritten       it held up a restore or a checkpoint, for lack of the store
     cut                     it and the worker named in `call` could not reach each other
     lost                    a message to or from it was lost, malformed or changed on its way
-    nan                     it was the first to get a number that is not finite
+    nan                     it was the first to get a number that is not finite, in the layer whose index is `call`
     refused                 with no `worker`: a decision did not follow from the votes
     """
 

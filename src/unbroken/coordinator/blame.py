@@ -219,6 +219,9 @@ class Blame:
         """The sides of all disputes, including those that were cleared."""
         return {fault: fault.claim for fault in self._faults.values() if fault.claim}
 
+    def first_nan(self, step: int) -> Fault | None:
+        return next((f for f in self.faults if (f.kind, f.step, f.status) == ("nan", step, m.OPEN)), None)
+
     def confirm(self, right: m.DisputedResult) -> None:
         """Clears those who claimed this result. If nobody did, it is kept as a cleared fault of no worker."""
         if not (sides := [fault for fault, claim in self.claims().items() if claim == right]):

@@ -430,22 +430,36 @@ class Recovery:
                 self._wait_for_a_witness(min(unchecked))
                 return None
             layout, repair = first, None
-        if self._profile.skips_nonfinite and not repair:
-            layout = min(self._with_a_second_opinion(layout, reports), layout, key=lambda one: risk(one).rank)
+        if nan := self._nan_to_confirm(state.step + 1):
+            second = self._with_a_second_opinion(nan, layout, reports, state)
+            if second is None and self._expects_another_machine(nan.worker):
+                return None
+            if second and second != layout and risk(second).rank <= risk(layout).rank:
+                layout, repair = second, None
         self.blame.lacks_witness(sorted((lone | alone).difference(layout.workers)), state.step)
         return self._witnessed(layout), repair
 
-    def _with_a_second_opinion(self, planned: Layout, reports: Mapping[str, m.Report]) -> Layout:
-        """If a machine that got a NaN cannot be left out, that stage of the last layout goes to other machines."""
-        last, present = self._balancer.layout, reports.keys() - self._membership.leaving
-        origin = next((f.worker for f in self.blame.faults if (f.kind, f.status) == ("nan", m.OPEN)), "")
-        machine = m.machine_of(origin)
-        if machine not in map(m.machine_of, planned.workers):
+    def _nan_to_confirm(self, step: int) -> m.Fault | None:
+        """A step is skipped only once a second machine has got its NaN too."""
+        return self.blame.first_nan(step) if self._profile.skips_nonfinite else None
+
+    def _with_a_second_opinion(
+        self, nan: m.Fault, planned: Layout, reports: Mapping[str, m.Report], state: m.StateHashes
+    ) -> Layout | None:
+        """A layout in which only other machines compute the NaN's layer. None if they lack the workers or memory."""
+        machine, balancer = m.machine_of(nan.worker), self._balancer
+        if set(map(m.machine_of, planned.workers)) == {machine}:  # The others may have been left out as slow.
+            everyone = balancer.usable(reports.keys() - self._membership.leaving) or planned.workers
+            planned = balancer.plan_as_equals({w: up_to_date(reports[w].state_hashes, state) for w in everyone})
+        stage = next(stage for stage in range(len(planned.dp_groups)) if int(nan.call) in planned.layers_of(stage))
+        if machine not in map(m.machine_of, planned.dp_groups[stage]):
             return planned
-        if last is None or origin not in last.workers or not present.issuperset(last.workers):
-            return planned
-        layout = _without_machine(last, last.stage_of(origin), machine)
-        return layout if layout and self._balancer.fits(layout) else planned
+        layout = _without_machine(planned, stage, machine)
+        return layout if layout and balancer.fits(layout) else None
+
+    def _expects_another_machine(self, worker: str) -> bool:
+        absent = self._membership.suspected | self._membership.expected_back()
+        return any(m.machine_of(other) != m.machine_of(worker) for other in absent)
 
     def _witnessed(self, layout: Layout) -> Layout:
         live = self._membership.live
@@ -453,6 +467,8 @@ class Recovery:
 
     def wants_other_pairs(self, step: int) -> bool:
         """Whether `step` is in dispute, and the layout in force would not settle it."""
+        if self._nan_to_confirm(step):
+            return True
         ties, layout = self.ties, self._balancer.layout
         if not (layout and ties.are_about(step)):
             return False

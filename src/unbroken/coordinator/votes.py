@@ -21,7 +21,7 @@ from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog
 from unbroken.errors import JobFailed, Refused, UnbrokenError
 from unbroken.numerics.rate_hashes import CarriedRates, RateHashes, earlier_hashes
-from unbroken.numerics.step_result import StepResult, combine_step_stats
+from unbroken.numerics.step_result import NonFinite, StepResult, combine_step_stats
 from unbroken.numerics.tally import Tally, tally
 from unbroken.preflight.profile import JobProfile
 
@@ -137,12 +137,13 @@ class VoteCounter:
 
     def _check_finite(self, step: int, votes: Votes) -> Retry | None:
         """A step is tried once more, without the host that had a NaN. If that helps, the host computes wrongly."""
-        blame, origin = self.recovery.blame, _origin_of_non_finite(votes)
-        first = self._first_nan(step)
+        blame, origin = self.recovery.blame, self._origin_of_non_finite(votes)
+        first = blame.first_nan(step)
         if first and all(vote.stats.finite for vote in votes.values()):
             return Retry(finding=_own_nan(first, votes))
         if origin and not first and (cause := votes[origin].stats.non_finite):
-            blame.note(m.Fault(origin, "nan", step, self.round.generation, summary=cause.text))
+            layer = str(self._layer_of(origin, cause))
+            blame.note(m.Fault(origin, "nan", step, self.round.generation, layer, cause.text))
             warning = f"The first number that is not finite came from worker {origin}. The step is tried once more."
             self.out.emit(events.Warned(self.out.wall, warning))
             self.recovery.forbid_repair()
@@ -151,15 +152,25 @@ class VoteCounter:
             self.out.emit(events.Warned(self.out.wall, f"It came from worker {origin} this time. {_IF_FAULTY}"))
         return None
 
-    def _first_nan(self, step: int) -> m.Fault | None:
-        faults = self.recovery.blame.faults
-        return next((f for f in faults if (f.kind, f.step, f.status) == ("nan", step, m.OPEN)), None)
+    def _origin_of_non_finite(self, votes: Votes) -> str | None:
+        """The worker that first got a number that is not finite. None in a run of one host, where no retry helps."""
+        if all(vote.stats.finite for vote in votes.values()) or len(set(map(m.host_of, self.membership.live))) == 1:
+            return None
+        causes = [(vote.stats.non_finite, worker) for worker, vote in votes.items() if vote.stats.non_finite]
+        return min(causes)[1] if causes else None
+
+    def _layer_of(self, origin: str, cause: NonFinite) -> int:
+        """The one of this worker's layers that is nearest to the cause. The order runs up the layers and back down."""
+        layout, layers = self.balancer.layout, len(self.profile.layers)
+        assert layout is not None
+        depth = layers - abs(layers - cause.compute_order)
+        return min(layout.layers_of(layout.stage_of(origin)), key=lambda layer: abs(layer - depth))
 
     def _may_skip(self, step: int, votes: Votes) -> bool:
         """With several machines, a NaN that only one of them has computed may be its fault, and is never skipped."""
         if not self.profile.skips_nonfinite:
             return False
-        first, origin = self._first_nan(step), _origin_of_non_finite(votes)
+        first, origin = self.recovery.blame.first_nan(step), self._origin_of_non_finite(votes)
         if not (first and origin) or len(set(map(m.machine_of, self.membership.live))) == 1:
             return True
         return m.machine_of(origin) != m.machine_of(first.worker)
@@ -196,14 +207,6 @@ def _ends_of_bad_links(votes: Votes) -> set[str]:
         totals.update(own)
     ends = {worker for worker, own in checksums.items() if any(totals[link] % 2**64 for link in own)}
     return ends or {worker for worker, own in checksums.items() if votes[worker].checksums != m.LinkChecksums.of(own)}
-
-
-def _origin_of_non_finite(votes: Votes) -> str | None:
-    """The worker that first got a number that is not finite. None in a run of one host, where no retry could differ."""
-    if all(vote.stats.finite for vote in votes.values()) or len(set(map(m.host_of, votes))) == 1:
-        return None
-    causes = [(vote.stats.non_finite, worker) for worker, vote in votes.items() if vote.stats.non_finite]
-    return min(causes)[1] if causes else None
 
 
 def _own_nan(fault: m.Fault, votes: Votes) -> m.Finding:
