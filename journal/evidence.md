@@ -50,6 +50,12 @@ Whoever writes a finding to the ledger decides, from the ledger alone, between a
 
 In a pipeline's first and last stage, a worker has one neighbour, and could never ask a third machine. It now asks any worker of the layout.
 
+## Skipped steps
+
+With `on_nonfinite="skip"`, a faulty machine's NaN would drop a good step. So the step is computed again with that layer on other machines, and is skipped only if they get a NaN too.
+We first derived that layout from the last one, which [any fault undid](bugs/fault-while-a-skip-is-confirmed.md). It now follows from the layer alone.
+Stopping remains the default: a machine that is alone has no such check, and a run that has diverged would skip all its remaining steps and end with status 0.
+
 ## The all-reduce
 
 We had written that replicas compare every sum. An independent audit showed that they compare only copies: one worker adds up each slice, and sends it to the others. A machine that added wrongly in every step went unnoticed.

@@ -122,9 +122,14 @@ class Job:
     steps: int
     learning_rate: Callable[[int], float] | None = None
     lr_scheduler: Callable[[Optimizer], LRScheduler] | None = None
+    # `per_layer` admits optimizers that branch on values, and saves the stand-ins' time. It is off because whatever
+    # spans parameters then differs from a plain loop. Turn it on if your optimizer treats each parameter by itself
+    # (journal/sealed-update.md).
     per_layer: bool = False
     after_update: Callable[[int, list[tuple[str, nn.Parameter]]], object] | None = None
     clip_norm: float | None = None
+    # "skip" carries a run past a batch that overflows. It is off because it would also hide a run that has diverged,
+    # and a faulty machine that has no second one beside it. Turn it on if rare batches overflow (journal/evidence.md).
     on_nonfinite: Literal["stop", "skip"] = "stop"
     tied: Sequence[Sequence[tuple[int, str]]] = ()
     seed: int = 0

@@ -95,6 +95,9 @@ def add_host_flags(parser: Parser) -> None:
         "number of checkpoints to keep from now on",
         unset=f"as before, or {KEPT}",
     )
+    # --keep-every leaves old checkpoints to fork from, evaluate or export. It is off because the store then grows
+    # without a limit, and training waits for each of them. Turn it on for a long run that you may have to take back,
+    # as after a loss spike (journal/checkpoint-speed.md).
     permanent = "also save every Nth step, and keep those checkpoints for good; 0 for no more"
     option("--keep-every N", at_least(0), permanent, unset="as before, or 0")
     option("--max-restarts N", at_least(0), "how many times a dead worker is restarted", unset="no limit")

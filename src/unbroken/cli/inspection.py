@@ -51,6 +51,9 @@ def register(add_command: AddCommand) -> None:
     parser.add_argument("out", type=local_path, metavar="OUT", help="a folder on this machine")
     about = "write for from_pretrained or peft; a MODEL must have the run's configuration (default: off)"
     parser.add_argument("--huggingface", nargs="?", const="", metavar="MODEL", help=about)
+    # --changed-layers exports a model whose layers the job has patched. It is off because transformers would load it
+    # without the patches. Turn it on if they do not change the outputs, or if you apply them again
+    # (journal/bugs/fork-ignores-changed-code.md).
     parser.switch("--changed-layers", "with --huggingface: export although the job has changed the model's layers")
     parser.option("--step N", at_least(1), "the checkpoint to export", unset="the newest")
     parser.choice("--dtype", ("same", "float32", "bfloat16", "float16"), "the type of the floating-point weights")

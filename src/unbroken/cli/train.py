@@ -35,6 +35,8 @@ def register(add_command: AddCommand) -> None:
         parser.option("--init-from DIR[@STEP]", _checkpoint_of_a_run, about, unset="begin at step 0")
         parser.option("--skip-examples N", _count_of_examples, "move a fork's position in the data on", unset="none")
         parser.switch("--weights-only", "let a fork take only the weights, and begin at step 0")
+        # --changed-layers lets a fork change a setting such as dropout. It is off because an edit by mistake would give
+        # the parent's weights another meaning. Turn it on if you mean it (journal/bugs/fork-ignores-changed-code.md).
         parser.switch("--changed-layers", "let a fork's layers have other code or settings than its parent's")
     for parser in (run, join):
         flags.add_host_flags(parser)
