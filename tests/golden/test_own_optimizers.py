@@ -27,9 +27,11 @@ def test_a_late_effect_across_layers_is_refused_and_resumes_with_per_layer(tmp_p
     directory, (_, arguments, saved) = extracted(ARCHIVE, ACROSS, tmp_path), CASES[ACROSS]
     refused = train("run", ACROSS, directory, "--workers", 1, status=2)
     assert "`per_layer=True` in the Job, and resume" in refused.errors and not refused.all("step")
-    job = JOBS / "exact" / "held.py", *sets(**arguments, steps=saved + LATER_STEPS, per_layer=True)
-    resumed = unbroken("run", *job, "--dir", directory, "--arithmetic", "portable", "--json", "--workers", 1)
-    assert last_hashes(resumed) == json.loads((tmp_path / f"{ACROSS}.json").read_text())
+    unbroken("verify", directory)
+    line = JOBS / "exact" / "held.py", "--dir", directory, "--arithmetic", "portable", "--json", "--workers", 1
+    first, second = (unbroken("run", *line, *sets(**arguments, steps=saved + more, per_layer=True)) for more in (2, 7))
+    assert last_hashes(first) + last_hashes(second) == json.loads((tmp_path / f"{ACROSS}.json").read_text())
+    unbroken("verify", directory)
 
 
 def test_a_checkpoint_that_may_lack_state_is_refused_and_can_be_forked(tmp_path: Path) -> None:
