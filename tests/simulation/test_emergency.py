@@ -11,7 +11,7 @@ from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger import changes as c
 from unbroken.comm import messages as m
-from unbroken.comm.settings import Cadence
+from unbroken.comm.settings import KEPT, Cadence
 from unbroken.coordinator.effects import Send
 from unbroken.plan.layout import LayoutConfig
 
@@ -159,3 +159,20 @@ def test_one_host_that_leaves_a_live_run_writes_nothing(seed: int) -> None:
     (lone,) = min(script.dp_groups(), key=len)
     assert _stop(script, lone) == [] and lone.dismissed and not script.run.storage.files.list("saves")
     assert not script.events(events.Restored)
+
+
+def test_a_run_that_only_ever_saves_in_emergencies_does_not_fill_the_store(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for module in ("attempts", "retention"):
+        monkeypatch.setattr(f"unbroken.checkpoint.{module}.DOUBT_STEPS", 2)
+    script = _training(seed, (2,), 2)
+    for step in range(5, 29, 3):
+        script.until_event(events.Stepped, step=step)
+        _lose_the_coordinator(script)
+        steps = _stop(script, *script.run.hosts[-1].workers)
+        assert steps[-1] == step and len(steps) <= KEPT + 1
+        for host in (host for host in script.run.hosts if host.alive):
+            host.kill()
+        script.run.add_host(2)
+    assert steps[0] == 5  # No worker knows how far back a late spot check may reach.

@@ -28,7 +28,7 @@ from unbroken.checkpoint.manifest import LARGEST_MANIFEST, Manifest, attempt_of,
 from unbroken.checkpoint.retention import to_keep
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.comm.messages import SequenceNumber, timeline_of
-from unbroken.comm.settings import FEWEST_KEPT, KEPT
+from unbroken.comm.settings import DOUBT_STEPS, FEWEST_KEPT, KEPT
 from unbroken.errors import Damaged
 from unbroken.numerics.digests import digest
 
@@ -128,6 +128,14 @@ def clean_up(ledger: Ledger, current: SequenceNumber, retention: Retention = Ret
     _delete_unneeded(ledger, state, files)
 
 
+def clean_up_if_overfull(ledger: Ledger, current: SequenceNumber) -> None:
+    """For a worker, after two emergency checkpoints in a row. It knows no open spot checks, so it keeps the oldest."""
+    state = ledger.read()
+    steps = _prunable_steps(state)
+    if len(steps) > (state.keep.saves if state.keep else KEPT) + 1:
+        clean_up(ledger, current, Retention(open_checks=[steps[0] + DOUBT_STEPS]))
+
+
 def may_be_committed(state: LedgerState, step: int, seq: SequenceNumber) -> bool:
     """Once this is False for an attempt whose timeline has begun, it stays so."""
     is_current = timeline_of(seq.generation) == state.timeline
@@ -169,11 +177,15 @@ def _commit_again(ledger: Ledger, state: LedgerState, manifest: Manifest) -> Com
     return Committed(earlier, manifest.step)
 
 
+def _prunable_steps(state: LedgerState) -> list[int]:
+    return [save.step for save in state.checkpoints if not (save.is_first or save.is_permanent)]
+
+
 def _pruning(state: LedgerState, retention: Retention) -> list[c.Prune]:
     """Checkpoints that were set aside count towards `keep`. The newest stays until the run has saved as far."""
     keep = state.keep.saves if state.keep else retention.keep
     reserve = retention.reserve if keep > FEWEST_KEPT else 0
-    steps = [save.step for save in state.checkpoints if not (save.is_first or save.is_permanent)]
+    steps = _prunable_steps(state)
     aside = [save.step for save in state.set_aside if not save.is_permanent]
     kept_aside = aside[-max(1, keep - len(steps)) :]
     kept = to_keep(steps, max(1, keep - len(kept_aside)), retention.open_checks, reserve)

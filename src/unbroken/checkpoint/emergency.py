@@ -111,6 +111,7 @@ class EmergencyCheckpoints:
         pins.flush()
         log.flush()
         attempts.commit(self.ledger, manifest, seq, retention=None)
+        attempts.clean_up_if_overfull(self.ledger, seq)
 
 
 def new_prefix(state: LedgerState, step: int, seq: m.SequenceNumber) -> str:
