@@ -21,5 +21,6 @@ A worker whose pass is disputed never votes, so the step does not count. If no m
 
 **A wrong guess** was that the coordinator only had to refuse a layout on one machine. After a freeze and a kill, the run paused for good with a second machine at hand, since recovery kept choosing the one trusted survivor.
 It now leaves suspects out only if two machines remain, and plans anew if a repair would leave one.
+The first scripts in the simulation found [two more such faults](bugs/checks-all-pauses-for-good.md).
 
 **Not done.** Evaluations are still sampled. A finding still puts 100 steps in doubt, although those were all checked. The planner does not count the recordings' memory.

@@ -350,6 +350,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [The wait after five kills lasted six times an earlier pause](wait-after-kills-counts-a-pause.md) | fixed |
 | [Two passing ties pause a run in which every host is alive and sound](two-ties-pause-a-whole-cluster.md) | fixed |
 | [Two transient wrong sums in one step can fail a sound job](two-wrong-sums-fail-the-job.md) | fixed |
+| [With `--checks all`, a run stays paused after its second machine is back](checks-all-pauses-for-good.md) | fixed |
 | [With a garbling host, a short pause of a sound host ends the run](garbler-and-a-hiccup-end-the-run.md) | fixed |
 | [ZeroMQ could abort a worker that had closed a connection in mid-message](zeromq-aborts-after-a-hang-up.md) | fixed |
 | [`export` of a live run began again for ever if checkpoints were cleaned up faster than it read them](export-outpaced-by-the-run.md) | fixed |
@@ -459,6 +460,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [An object in a batch that notes its process was taken for other data](process-id-in-a-batch.md) | fixed |
 | [An older run that multiplied its injected mean loss by a fixed count is refused](mean-weighted-on-purpose-is-refused.md) | fixed |
 | [An optimizer that acted on the length of a saved deque was refused](saved-deque-refused.md) | fixed |
+| [Emergency checkpoints pile up](emergency-checkpoints-pile-up.md) | fixed |
 | [Errors and crashes in the job's code can go uncounted](failures-of-the-job-go-uncounted.md) | fixed |
 | [If only slow workers held a layer whose time was too long, the layout could change for ever](slow-workers-hide-a-wrong-layer-time.md) | fixed |
 | [In a few simulated runs, an eviction is needless or late](seeds-with-wrong-evictions.md) | fixed |

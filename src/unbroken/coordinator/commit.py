@@ -403,7 +403,10 @@ class CommitProtocol:
         is_enough = len(outsiders) <= len(members) and self.balancer.usable(staying)
         if state and is_enough and not self.recovery.wants_other_pairs(state.step + 1):
             return False
-        outsiders = outsiders if state else self.membership.live.keys() - members
+        return self._accept_newcomers(outsiders if state else self.membership.live.keys() - members)
+
+    def _accept_newcomers(self, outsiders: set[str]) -> bool:
+        """Adds the `outsiders` to the quiesce, and every worker that reports later. True if any is added now."""
         self.round.accepts_newcomers = True
         self.round.add(outsiders)
         self.out.send(outsiders, self.round.command)
@@ -490,7 +493,10 @@ class CommitProtocol:
         self.quiesce(writers)
 
     def _pause(self, state: m.StateHashes | None) -> None:
-        """There are too few workers for one pipeline."""
+        """There are too few workers for one pipeline, or too few machines to check each other."""
+        outsiders = self.membership.outsiders(self.round.members)
+        if not self.round.accepts_newcomers and self._accept_newcomers(outsiders):
+            return
         self.stop.lacks_a_layout()
         self._step_timer.reset()
         self.rendezvous.paused(state_is_held=state is not None)

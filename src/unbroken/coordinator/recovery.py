@@ -30,7 +30,7 @@ from unbroken.coordinator.restore import Restore
 from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog
 from unbroken.coordinator.ties import Culprits, Results, Risk, Ties, summarise
-from unbroken.coordinator.witnesses import add_witnesses, has_stage_on_one_machine
+from unbroken.coordinator.witnesses import add_witnesses, checks_all, has_stage_on_one_machine
 from unbroken.errors import JobFailed
 from unbroken.numerics.digests import Digests
 from unbroken.plan.costs import Costs
@@ -380,8 +380,7 @@ class Recovery:
         return len(set(map(m.machine_of, usable))) > 1 or (bool(usable) and not self.checks_all())
 
     def checks_all(self) -> bool:
-        """Whether some host was given `--checks all`."""
-        return any(report.peer.checks_all for report in self._membership.live.values())
+        return checks_all(self._membership.live)
 
     def out_of_reach(self, reported: Mapping[str, m.StateHashes]) -> set[str]:
         """The workers that are left out because their messages get lost, and so cannot hand their state over either."""

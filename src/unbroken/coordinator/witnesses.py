@@ -44,6 +44,11 @@ def add_witnesses(layout: Layout, costs: Costs, reports: Mapping[str, m.Report],
     return layout
 
 
+def checks_all(reports: Mapping[str, m.Report]) -> bool:
+    """Whether some host was given `--checks all`."""
+    return any(report.peer.checks_all for report in reports.values())
+
+
 def has_stage_on_one_machine(layout: Layout) -> bool:
     """Whether some stage has neither a replica nor a witness on a second machine."""
     return any(len(set(map(m.machine_of, group))) < 2 for group in layout.replica_groups)

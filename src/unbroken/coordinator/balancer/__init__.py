@@ -23,6 +23,7 @@ from unbroken.coordinator.balancer.layout_trial import LayoutTrial
 from unbroken.coordinator.balancer.speeds import SAMPLE_SECONDS, Speeds
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.membership import Membership
+from unbroken.coordinator.witnesses import checks_all
 from unbroken.plan.candidate import WorkerSpec
 from unbroken.plan.cost_model import REMOTE_BYTES_PER_SECOND
 from unbroken.plan.costs import Costs, quiesce_seconds
@@ -233,6 +234,9 @@ class Balancer:
             self._searched_at = self._capacities(self.layout)
         candidates = [self._candidate(worker, held[worker]) for worker in sorted(held)]
         plan = self.planner.plan(self.planner.usable(candidates), self.layout, keep_shape=not search)
+        if len(set(map(m.machine_of, plan.layout.workers))) == 1 and checks_all(self._membership.live):
+            self.proposal = self.layout if has_learners else None  # The second machine stays, however slow it is.
+            return self.layout
         seconds, placed = self.planner.predict(self.layout, candidates), set(plan.layout.workers)
         gain_beyond_size = seconds * min(len(members) / len(placed), 1) - plan.seconds
         # A repair may have left a group on one host.
