@@ -38,6 +38,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [checked-sums.md](checked-sums.md) | Each addition and rounding of the integer sum has a witness, most of them in every step. |
 | [step-costs.md](step-costs.md) | Spot checks within a budget of time, and what the integer sum, the hashes and Python cost a step. |
 | [checks-all.md](checks-all.md) | With `--checks all`, another machine repeats every pass before the vote. |
+| [cuda-probes.md](cuda-probes.md) | A throwaway port on a real GPU: which bits repeat, and what exactness costs. |
 | [evidence.md](evidence.md) | An update counts only with both replicas' hashes, and a run that finds a faulty machine goes back by itself. |
 | [repair.md](repair.md) | After a fault, only the lost micro-batches are recomputed, and new workers catch up in the background. |
 | [cost-of-a-fault.md](cost-of-a-fault.md) | With a large state, a fault costs most where its step starts over. A profile, with no change yet. |
