@@ -33,8 +33,9 @@ HOSTS = [0, 0, 1, 2, 0, 3, 3, 4, 5, 1, 6, 7, 0]
 
 
 @pytest.fixture
-def transports(request: pytest.FixtureRequest) -> Iterator[list[Transport]]:
+def transports(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> Iterator[list[Transport]]:
     """One for each entry of HOSTS. The folder is short, as the path of a Unix socket must be."""
+    monkeypatch.setattr("unbroken.plan.butterfly._MAX_SINGLE_ROW", len(HOSTS) - 1)  # So that they take two hops.
     job, layout_config, here = JobFile("", (), Arithmetic()), LayoutConfig(1, None, "auto"), "127.0.0.1"
     with TemporaryDirectory() as top:
         networks = []

@@ -17,8 +17,11 @@ _SEGMENT_ELEMENTS = 1 << 21
 """Fewer than twice this many accumulator elements are reduced at a time, which bounds the memory for messages."""
 _NEARBY_PIECE_ELEMENTS = 96 << 10
 """Within a host a slice has about this many, so that it fits into shared memory and is added up in the cache."""
+_NEARBY_PIECES = 8
+"""A segment has no more elements than this many such slices, or a worker's shared memory would overflow."""
+_MAX_SINGLE_ROW = 20
+"""Up to this many members all send to each other directly, so each slice can suit its member's speed."""
 _MAX_ROW_WIDTH = 12
-"""Up to this many members all send to each other directly, in one row."""
 _ROW_MULTIPLE = 4
 """The number of rows is a multiple of this, so that it seldom changes: a change gives every member new peers."""
 
@@ -87,7 +90,8 @@ def slice_weights(members: Sequence[str], quotas: Sequence[int]) -> dict[str, in
 def segments(elements: int, nearby: int = 0) -> list[range]:
     """Divides a bucket into equal ranges, which are all-reduced in turn. `nearby` members are all on one host."""
     if nearby > 1:
-        count = max(math.ceil(elements / (nearby // _rows(nearby) * _NEARBY_PIECE_ELEMENTS)), 1)
+        slices = min(nearby // _rows(nearby), _NEARBY_PIECES)
+        count = max(math.ceil(elements / (slices * _NEARBY_PIECE_ELEMENTS)), 1)
     else:
         count = max(elements // _SEGMENT_ELEMENTS, 1)
     return [range(elements * number // count, elements * (number + 1) // count) for number in range(count)]
@@ -107,4 +111,4 @@ def _messages(members: int) -> int:
 
 
 def _rows(members: int) -> int:
-    return 1 if members <= _MAX_ROW_WIDTH else _ROW_MULTIPLE * math.ceil(members / _MAX_ROW_WIDTH / _ROW_MULTIPLE)
+    return 1 if members <= _MAX_SINGLE_ROW else _ROW_MULTIPLE * math.ceil(members / _MAX_ROW_WIDTH / _ROW_MULTIPLE)
