@@ -100,6 +100,7 @@ class AllReduce:
                 else:
                     torch.add(sums, received.to(sums.device), out=out)
                 sums, is_copy = out, True
+                del received  # Frees its room in shared memory.
         (totals := bucket.totals[offset : offset + len(sums)]).copy_(sums)
         # All-gather, along the same hops in reverse.
         for depth, hop in reversed(list(enumerate(route))):
@@ -135,9 +136,10 @@ class AllReduce:
 
     def _receive(self, key: Key) -> Generator[Key, None, torch.Tensor]:
         """Waits for a slice, and returns it in host memory. It is bit-packed if its type is uint8."""
-        yield key
+        if key not in self._transport:
+            yield key
         message = self._transport.take(self._generation, key, _HOST)
         if (amaxes := _AMAXES.decode(message.note)) != self._amaxes:
-            self._amaxes = [max(pair) for pair in zip(self._amaxes, amaxes, strict=True)]
+            self._amaxes = list(map(max, zip(self._amaxes, amaxes, strict=True)))
         assert message.tensors[0] is not None
         return message.tensors[0]

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator, Sequence
+from functools import cache, lru_cache
 from typing import Any
 
 import msgspec
@@ -64,23 +65,36 @@ def allocate(forms: Forms, device: torch.device) -> Tensors:
 
 
 def unpack(forms: Forms, frames: Sequence[Any], device: torch.device) -> Tensors:
-    if sum(_checked_bytes(form) for form in forms if form) != sum(map(len, frames)):
+    if _checked_bytes(forms) != sum(map(len, frames)):
         raise Malformed("the frames are not as long as the tensors")
     remaining, move = iter(frames), get_device(device).from_host
+    tensors = []
     try:
-        return tuple([move(_tensor(f, remaining)).requires_grad_(f.requires_grad) if f else None for f in forms])
+        for form in forms:
+            tensor = move(_tensor(form, remaining)) if form else None
+            tensors.append(tensor.requires_grad_() if form and tensor is not None and form.requires_grad else tensor)
     except (RuntimeError, ValueError, TypeError, StopIteration) as error:
         raise Malformed(str(error)) from None
+    return tuple(tensors)
 
 
-def _checked_bytes(form: Form) -> int:
-    """The total length of the tensor's frames."""
-    itemsize = _checked_dtype(form).itemsize
-    return form.packed or math.prod(form.shape) * itemsize
+@lru_cache(maxsize=256)
+def _checked_bytes(forms: Forms) -> int:
+    """The total length of the tensors' frames. The same forms come again and again."""
+    total = 0
+    for form in filter(None, forms):
+        itemsize = _checked_dtype(form).itemsize
+        total += form.packed or math.prod(form.shape) * itemsize
+    return total
 
 
 def _form_of(block: torch.Tensor, requires_grad: bool, packed: int = 0) -> Form:
-    return Form(str(block.dtype).removeprefix("torch."), tuple(block.shape), block.stride(), requires_grad, packed)
+    return Form(_name_of(block.dtype), tuple(block.shape), block.stride(), requires_grad, packed)
+
+
+@cache
+def _name_of(dtype: torch.dtype) -> str:
+    return str(dtype).removeprefix("torch.")
 
 
 def _tensor(form: Form, frames: Iterator[Any]) -> torch.Tensor:
@@ -98,7 +112,7 @@ def _tensor(form: Form, frames: Iterator[Any]) -> torch.Tensor:
     if size == len(frame) > 0 and not memoryview(frame).readonly:
         tensor = torch.frombuffer(frame, dtype=dtype)
         if tensor.data_ptr() % dtype.itemsize == 0:
-            return tensor.as_strided(form.shape, form.strides)
+            return tensor if form.strides == (1,) else tensor.as_strided(form.shape, form.strides)
     tensor = torch.empty_strided(form.shape, form.strides, dtype=dtype)
     memory, filled = memory_of(tensor), 0
     while filled < size:

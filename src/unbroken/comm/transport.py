@@ -236,6 +236,8 @@ class Transport:
             if unshared := [piece for piece in pieces if not self._connections.share(peer, piece, lend=brief)]:
                 self._connections.send(peer, *unshared)
             self._last_sent[peer] = self._now
+            if brief and self._shared:
+                self._shared.release()
         return None
 
     def __contains__(self, key: object) -> bool:
