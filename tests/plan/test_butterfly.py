@@ -37,7 +37,7 @@ def test_a_dp_group_of_64_takes_two_hops_each_way_and_14_peers() -> None:
         assert len(way[-1].kept) == 100
 
 
-@pytest.mark.parametrize(("before", "after"), [(64, 63), (64, 56), (125, 109)])
+@pytest.mark.parametrize(("before", "after"), [(64, 63), (64, 56), (125, 109), (250, 218)])
 def test_a_dp_group_that_shrinks_keeps_its_rows(before: int, after: int) -> None:
     def row(count: int) -> set[str]:
         return {piece.peer for piece in hops([f"w{i}" for i in range(count)], "w0", range(0))[0].takes}

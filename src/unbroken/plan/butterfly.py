@@ -24,6 +24,8 @@ _MAX_SINGLE_ROW = 20
 _MAX_ROW_WIDTH = 12
 _ROW_MULTIPLE = 4
 """The number of rows is a multiple of this, so that it seldom changes: a change gives every member new peers."""
+_STEADY_ROWS = 16
+"""This many rows grow wider before more are added, so a group of 250 keeps its peers when it loses an eighth."""
 
 
 class Piece(NamedTuple):
@@ -111,4 +113,8 @@ def _messages(members: int) -> int:
 
 
 def _rows(members: int) -> int:
-    return 1 if members <= _MAX_SINGLE_ROW else _ROW_MULTIPLE * math.ceil(members / _MAX_ROW_WIDTH / _ROW_MULTIPLE)
+    if members <= _MAX_SINGLE_ROW:
+        return 1
+    if _STEADY_ROWS * _MAX_ROW_WIDTH < members <= _STEADY_ROWS * _MAX_SINGLE_ROW:
+        return _STEADY_ROWS
+    return _ROW_MULTIPLE * math.ceil(members / _MAX_ROW_WIDTH / _ROW_MULTIPLE)
