@@ -74,7 +74,7 @@ class EmergencyWriter:
         self._held: HeldState | None = None
         """Set while the thread has something to do."""
         self._must_write = self._is_running = False
-        self._asked_at = -math.inf
+        self._asked_at, self._asked_up_to = -math.inf, 0
         self._effort: _Effort | None = None
         self._progress: m.EmergencyProgress | None = None
 
@@ -82,10 +82,13 @@ class EmergencyWriter:
         """The coordinator repeats its request for as long as it wants the checkpoint."""
         protocol.remember(request.history)
         self._asked_at = self._system.monotonic()
+        # If the run trains on, this request must not leave a part of each later step in the store.
+        self._asked_up_to = self._trainer.replica.state_hashes.step + 1
 
     def tend(self, protocol: WorkerProtocol, silence: float) -> None:
         """Call this often, with the seconds since the coordinator was last heard."""
         is_asked = self._system.monotonic() - self._asked_at < self._deadline
+        is_asked &= self._trainer.replica.state_hashes.step <= self._asked_up_to
         self._must_write = is_asked or (protocol.leaving and self._is_lost(silence))
         must_look = self._must_write or silence > self._deadline
         held = protocol.held(self._trainer.replica.state_hashes) if must_look else None

@@ -23,10 +23,12 @@ class CapacityCheck:
         """That attempt's writers, which must have stopped their uploads for earlier attempts."""
         self._late: set[str] = set()
         """The files that silent writers, lost writers and rivals have stored since. Nobody can wait for those."""
+        self._urgent: set[str] = set()
+        """The files of emergency checkpoints since. Those wait for no clean-up, so together they get one more place."""
 
     def asked(self, leader: "Leader", seq: SequenceNumber) -> None:
         if seq > self._seq:
-            self._seq, self._late, live = seq, set(), leader.machine.membership.live
+            self._seq, self._late, self._urgent, live = seq, set(), set(), leader.machine.membership.live
             self._run.storage.faults.was_stale = False
             writings = {worker: live[worker].writing for worker in leader.machine.checkpointing.checkpoint.writers}
             self._awaited = {worker for worker, writing in writings.items() if not (writing and writing.silent)}
@@ -36,8 +38,9 @@ class CapacityCheck:
         if not path.startswith("saves/") or path not in files.data or self._run.checks.damaged:
             return
         if "-emergency-" in path or (path.endswith("manifest.json") and self._is_from_a_worker()):
-            self._late.add(path)  # An emergency checkpoint waits for no room. The next clean-up must still remove it.
+            self._urgent.add(path)
             paths["emergency checkpoint written"] += path.endswith("manifest.json")
+            self._check_room(KEPT + 2, self._late)
             return
         _, seq = attempt_of(path) or (0, None)
         if seq and seq > self._seq:
@@ -47,16 +50,21 @@ class CapacityCheck:
             paths["shard landed late"] += bool(seq)
             if seq and self._run.storage.client.name in self._awaited:
                 raise Violation("capacity", f"{path} landed after its writer was taken to have stopped")
-        elif len(folders := self._folders_with_shards()) > KEPT + 1:
-            paths["saved in a store that cannot be cleaned up"] += 1
+        else:
+            self._check_room(KEPT + 1, self._late | self._urgent)
+            self._check_room(KEPT + 2, self._late)
+
+    def _check_room(self, limit: int, exempt: set[str]) -> None:
+        if len(folders := self._folders_with_shards(exempt)) > limit:
+            self._run.world.paths["saved in a store that cannot be cleaned up"] += 1
             # Nobody can delete what a listing for this attempt's clean-up has left out.
-            if seq not in self.refused and not self._run.storage.faults.was_stale:
+            if self._seq not in self.refused and not self._run.storage.faults.was_stale:
                 raise Violation("capacity", f"the store holds {', '.join(sorted(folders))}")
 
     def _is_from_a_worker(self) -> bool:
         return self._run.storage.client.name in self._run.workers
 
-    def _folders_with_shards(self) -> set[str]:
+    def _folders_with_shards(self, exempt: set[str]) -> set[str]:
         """The manifest of a commit that was cut short stays by itself, until the run has saved that step."""
-        paths = set(self._run.storage.files.list("saves")) - self._late
+        paths = set(self._run.storage.files.list("saves")) - exempt
         return {path.split("/")[1] for path in paths if not path.endswith("/manifest.json")}
