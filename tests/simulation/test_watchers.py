@@ -316,3 +316,21 @@ def test_a_new_watcher_gives_the_hosts_time_to_learn_of_it(seed: int, monkeypatc
     script.leader.kill()
     script.wait(4 * DEADLINE)
     assert not script.evicted()
+
+
+def test_a_host_that_stalls_twice_around_a_failover_is_not_taken_for_a_cut(seed: int) -> None:
+    """Seed 2553. In between its workers report, but no ping is due."""
+    script = training(seed, (2, 1))
+    script.declare("freeze_host")
+    first, transport = script.run.hosts[0], script.run.workers["h1-0-0"].transport
+    for process in (first, *first.workers, script.leader):
+        process.freeze()
+        script.world.after(0.6 * DEADLINE, None, process.thaw)
+    script.until(lambda: first.running)
+    last_heard = dict(transport._heard)
+    script.until_event(events.LaidOut)
+    for process in (first, *first.workers):
+        process.freeze()
+    transport._heard = last_heard
+    script.wait(2 * DEADLINE)
+    assert script.evicted() == {"h0-0-0", "h0-1-0"}

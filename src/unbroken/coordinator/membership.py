@@ -449,8 +449,9 @@ class Membership:
         # A worker that has stalled again is not cut off. So a complaint starts anew while either end is late.
         aging = {pair: since for pair, since in self._cuts.items() if not any(map(self._is_late, pair))}
         self._cuts = {pair: aging.get(pair, self.now) for pair in sorted(pairs)}
-        stutterers, lasting = self._note_restarts(), self._lasting_cuts(workers)
-        ends = self._ends_to_evict(set(filter(self._may_charge, lasting)), stutterers, rank)
+        stutterers = self._note_restarts()
+        lasting = {pair: since for pair, since in self._lasting_cuts(workers).items() if self._may_charge(pair)}
+        ends = self._ends_to_evict(set(lasting), stutterers, rank)
         self._cut_charges = {}
         for worker, eviction in ends.items():
             since, (a, b) = min((since, pair) for pair, since in lasting.items() if worker in pair)
