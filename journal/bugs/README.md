@@ -374,6 +374,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A coordinator that was cut off reported the healthy workers as evicted](cut-off-coordinator-evicts-the-healthy.md) | fixed |
 | [A coordinator that was paused again and again kept its leadership, and evicted late](starved-coordinator-evicts-late.md) | fixed |
 | [A cut between two workers is overlooked after a layout that never stood](cut-forgotten-after-an-unfinished-layout.md) | fixed |
+| [A cut between workers was ended late if the coordinator died during a new layout](new-layout-withdraws-a-charge.md) | fixed |
 | [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | fixed |
 | [A data set that kept a file open was refused](open-file-refused.md) | fixed |
 | [A dead worker is reported twice if the coordinator dies just after the first report](dead-worker-reported-twice.md) | fixed |

@@ -320,7 +320,8 @@ def test_a_new_watcher_gives_the_hosts_time_to_learn_of_it(seed: int, monkeypatc
 
 def test_a_host_that_stalls_twice_around_a_failover_is_not_taken_for_a_cut(seed: int) -> None:
     """Seed 2553. In between its workers report, but no ping is due."""
-    script = training(seed, (2, 1))
+    script = Script(scenario((2, 1), Shape(4, False, 6), LayoutConfig(3, 3), steps=200), seed)
+    script.until_event(events.Saved)
     script.declare("freeze_host")
     first, transport = script.run.hosts[0], script.run.workers["h1-0-0"].transport
     for process in (first, *first.workers, script.leader):
@@ -334,3 +335,17 @@ def test_a_host_that_stalls_twice_around_a_failover_is_not_taken_for_a_cut(seed:
     transport._heard = last_heard
     script.wait(2 * DEADLINE)
     assert script.evicted() == {"h0-0-0", "h0-1-0"}
+
+
+def test_a_charge_for_a_cut_outlasts_a_new_layout_in_which_the_coordinator_dies(seed: int) -> None:
+    """Seed 43000000323."""
+    script = training(seed, (0, 1, 1, 1, 1))
+    script.declare("cut_pair", "kill_worker", "kill_coordinator")
+    script.cut(["h2-0-0"], ["h1-0-0", "h3-0-0"])
+    script.wait(0.62 * DEADLINE)
+    script.run.workers["h4-0-0"].kill()
+    script.until_command(m.Assign)
+    script.leader.machine._checked_at = 0  # So it looks at the cuts before any worker has that command.
+    script.leader._enter(lambda: None)
+    script.leader.kill()
+    script.until(lambda: "h2-0-0" in script.evicted(), within=0.38 * DEADLINE)

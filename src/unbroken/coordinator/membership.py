@@ -133,6 +133,8 @@ class Membership:
         """For each complaint that still stands, how often a stall has restarted it."""
         self._inherited_charges: dict[str, Charge] = {}
         self._cut_charges: dict[str, Charge] = {}
+        self._charged_ends: set[str] = set()
+        """Both ends of each cut that those charges are about."""
         self.recalled: set[str] = set()
         """The evicted workers whose state a quiesce waits for. They return despite a backoff or a cut."""
         self.recalls = Counter[str]()
@@ -450,7 +452,10 @@ class Membership:
         aging = {pair: since for pair, since in self._cuts.items() if not any(map(self._is_late, pair))}
         self._cuts = {pair: aging.get(pair, self.now) for pair in sorted(pairs)}
         stutterers = self._note_restarts()
-        lasting = {pair: since for pair, since in self._lasting_cuts(workers).items() if self._may_charge(pair)}
+        # A charge must not lapse while its ends are on their way into a new layout, in case a failover comes then.
+        lasting = self._lasting_cuts({*workers, *(self._charged_ends & self.live.keys())})
+        lasting = {pair: since for pair, since in lasting.items() if self._may_charge(pair)}
+        self._charged_ends = {end for pair in lasting for end in pair}
         ends = self._ends_to_evict(set(lasting), stutterers, rank)
         self._cut_charges = {}
         for worker, eviction in ends.items():
