@@ -1,5 +1,6 @@
 """A network that loses, delays, repeats and reorders messages, and can be cut in one direction."""
 
+import math
 from collections.abc import Callable
 from copy import copy
 from dataclasses import dataclass
@@ -8,6 +9,7 @@ from typing import Any
 from tests.simulation.world import DEADLINE, Process, World
 
 _LATENCY = 0.004
+_PATH_LASTS = 30.0
 
 
 @dataclass(frozen=True, eq=False)
@@ -27,6 +29,9 @@ class Network:
         """The fractions of all messages that are lost, delayed and delivered twice."""
         self.delays: dict[str, float] = {}
         """For scripts: the seconds that the messages of these processes take."""
+        self.opening_seconds = 0.0
+        """For scripts with relays: how long a first packet takes between two hosts that have not talked of late."""
+        self._used_at: dict[frozenset[str], float] = {}
         self._world, self._aside = world, copy(world.random)
 
     def reaches(self, source: Process, target: Process) -> bool:
@@ -39,6 +44,15 @@ class Network:
 
     def connects(self, one: Process, other: Process) -> bool:
         return not self.cuts or (self.reaches(one, other) and self.reaches(other, one))
+
+    def use_path(self, one: Process, other: Process) -> bool:
+        """Returns whether the path between their hosts is open yet."""
+        if not self.opening_seconds or one.host == other.host:
+            return True
+        path, now = frozenset((one.host, other.host)), self._world.now
+        is_idle = now - self._used_at.get(path, -math.inf) > _PATH_LASTS
+        self._used_at[path] = now + self.opening_seconds if is_idle else max(self._used_at[path], now)
+        return self._used_at[path] <= now
 
     def send(self, source: Process, target: Process, deliver: Callable[..., None], *message: Any) -> None:
         world = self._world

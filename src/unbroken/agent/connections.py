@@ -9,7 +9,7 @@ import zmq
 from unbroken.agent.relay import RelayProcess
 from unbroken.agent.roll_calls import RollCalls
 from unbroken.agent.routes import RouteSelector
-from unbroken.agent.watcher import Watcher
+from unbroken.agent.watcher import RUNNING, Watcher
 from unbroken.comm import messages as m
 from unbroken.comm.listener import Listener, open_listener
 from unbroken.comm.settings import Settings
@@ -19,6 +19,8 @@ _HEAD_START = 0.12
 """If the second relay reports a new coordinator, the current one is suspected sooner, by this share of the deadline."""
 _UNRELAYED = 0.4
 """After this share of the deadline with neither an answer nor a roll call from a relay, a host dials the watchers."""
+_IN_FULL = 0.25
+"""After this share of the deadline, the next heartbeat is a full one. The coordinator gives a host up after 0.4."""
 
 
 class AgentConnections:
@@ -47,6 +49,8 @@ class AgentConnections:
         self._relay: RelayProcess | None = None
         self._roll_calls = RollCalls(self.watcher, network, self.poller, *listen(network), settings.deadline)
         self._called_at = -math.inf  # When a relay last passed on a roll call.
+        self._gist: object = None  # What the last full heartbeat said, and where it went.
+        self._sent_in_full_at = 0.0
         self._overdue = False
         self._answered = 0.0
         """When the current route last answered a heartbeat. Events do not count: they prove only the way down."""
@@ -87,16 +91,29 @@ class AgentConnections:
         stays_direct = selector.known.edition and not selector.relays
         heartbeat = watcher.add_to(heartbeat, self._roll_calls.address if stays_direct else "", is_lost)
         targets = {self.coordinator, selector.address, *selector.to_try(now, now - self._answered)}
-        for address in sorted(targets & self._lines.keys()):
-            self._lines[address].send(heartbeat)
+        addresses = sorted(targets & self._lines.keys())
+        message = self._shorten(heartbeat, addresses, now)
+        for address in addresses:
+            self._lines[address].send(message)
 
-    def receive(self, now: float) -> Iterator[tuple[str, m.EventBatch | m.Refusal]]:
+    def _shorten(self, heartbeat: m.HostHeartbeat, addresses: list[str], now: float) -> m.ToCoordinator:
+        """A relay passes short heartbeats on as one list, which costs the coordinator almost nothing."""
+        pulse, deadline = heartbeat.pulse, self._settings.deadline
+        gist = addresses, list(pulse.silences), msgspec.structs.replace(heartbeat, sent=0.0, pulse=m.Pulse())
+        is_calm = pulse.following and max(pulse.silences.values(), default=0.0) < RUNNING * deadline
+        is_repeat = gist == self._gist and now - self._sent_in_full_at < _IN_FULL * deadline
+        if is_calm and is_repeat and not self.is_direct and addresses == [self._selector.address]:
+            return m.ShortHostHeartbeat(pulse)
+        self._gist, self._sent_in_full_at = gist, now
+        return heartbeat
+
+    def receive(self, now: float) -> Iterator[tuple[str, m.EventBatch | m.Ping | m.Refusal]]:
         if self._relay:
             self._tend_relay(self._relay, now)
         for address, connection in list(self._lines.items()):
             for message in connection.receive() if address in self._lines else ():
                 if isinstance(message, m.Resend):
-                    self.heartbeat_due = True
+                    self.heartbeat_due, self._gist = True, None
                     if address in self._selector.relays and self.route and address != self.route.address:
                         self._answered = min(self._answered, now - _HEAD_START * self._settings.deadline)
                 elif isinstance(message, m.RollCall):  # The relay has answered it.

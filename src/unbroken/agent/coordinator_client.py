@@ -183,10 +183,14 @@ class CoordinatorClient:
 
         self._inbox.post(follow)
 
-    def _take(self, address: str, message: m.EventBatch | m.Refusal) -> tuple[Event, ...]:
+    def _take(self, address: str, message: m.EventBatch | m.Ping | m.Refusal) -> tuple[Event, ...]:
         """Returns a batch's unseen events. A batch that does not follow on from the last one is ignored."""
         if isinstance(message, m.Refusal):
             raise Refused(message.message)
+        if isinstance(message, m.Ping):  # It answers a short heartbeat, and is as good as an empty batch.
+            if message.stamp is None or message.stamp.generation != self.seen.generation:
+                return ()
+            message = m.EventBatch(self.seen, (), catching_up=True, hosts=self.hosts, time=message.stamp.time)
         if not self.connections.answered(address, message, self._now):
             return ()
         self._watcher.hear_coordinator(message)

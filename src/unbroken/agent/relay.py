@@ -170,7 +170,7 @@ class Relay:
         for client, data in self._listener.receive(_BATCH):
             if message := self._codec.decode(data):
                 self._bundler.take(client, message, self._now)  # It may date from the last pass.
-            if isinstance(message, m.HostHeartbeat):
+            if isinstance(message, m.HostHeartbeat | m.ShortHostHeartbeat):
                 self._pulses[client] = message.pulse, self._now
         for client in self._listener.closed(now, _RESEND):
             self._bundler.close(client, now)

@@ -95,7 +95,7 @@ class Supervisor:
         self._ended: events.Finished | events.Failed | None = None
         self._error: UnbrokenError | None = None
         """Why this host stops of its own accord."""
-        self._heartbeat_at = 0.0
+        self._heartbeat_at = self._heartbeat_sent_at = 0.0
         self._incidents: dict[Incident, float] = {}
         """The recent ones, with their times."""
         self._step = 0
@@ -288,11 +288,12 @@ class Supervisor:
 
     def _tick_seconds(self) -> float:
         """Ticks are short while workers need rotating or restarting, or while a heartbeat is unanswered."""
-        tick, until_heartbeat = min(self._deadline / _TICKS, 0.05), self._heartbeat_at - self._clock.now
-        answered = self.client.silence <= self.client.heartbeat_seconds - until_heartbeat
+        tick, now = min(self._deadline / _TICKS, 0.05), self._clock.now
+        answered = self.client.silence <= now - self._heartbeat_sent_at
         idle = answered and len(self.workers.children) == self.candidacy.settings.workers <= 1
         idle = idle and not self.client.connections.watcher.is_urgent
-        return max(min(_IDLE_TICK_FACTOR * tick, until_heartbeat), tick) if idle else tick
+        tick_at = self._clock.next_beat(_IDLE_TICK_FACTOR * tick if idle else tick)
+        return self._clock.seconds_until(min(tick_at, self._heartbeat_at))
 
     def _handle_event(self, event: events.Event) -> None:
         if isinstance(event, events.Paused | events.LaidOut):
@@ -315,7 +316,7 @@ class Supervisor:
             self._ended, self._heartbeat_at, self.client.may_stand = event, 0.0, False
 
     def _send_heartbeat(self, now: float, incidents: list[Incident]) -> None:
-        self._heartbeat_at = now + self.client.heartbeat_seconds
+        self._heartbeat_at, self._heartbeat_sent_at = self._clock.next_beat(self.client.heartbeat_seconds), now
         recent = {one: time for one, time in self._incidents.items() if now - time < _REPEAT_DEADLINES * self._deadline}
         self._incidents = recent | dict.fromkeys(incidents, now)
         heartbeat = HostHeartbeat(

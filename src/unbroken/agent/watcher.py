@@ -33,7 +33,7 @@ _OVERDUE = UNSEEN - 0.02
 _NEAR = _OVERDUE - _CALL_INTERVAL
 _MISSING = 0.3
 """A roll call asks the other hosts for their sightings of the workers that have not been seen for so long."""
-_RUNNING = 0.15
+RUNNING = 0.15
 """A host vouches for a worker that has run so recently."""
 _ANSWER_LASTS = 0.25
 _PROBATION = 0.6
@@ -263,7 +263,7 @@ class Watcher:
 
     def _take_pulse(self, pulse: m.Pulse, time: float) -> None:
         for worker, silence in pulse.silences.items():
-            if silence < _RUNNING * self._deadline:
+            if silence < RUNNING * self._deadline:
                 self.table.see(worker, time - pulse.age - silence)
         own = self._coordinator.generation if self.now - self._heard_at < _MISSING * self._deadline else 0
         if pulse.following not in (0, own):  # That coordinator may be seeing the workers that this watcher misses.

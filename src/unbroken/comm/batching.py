@@ -27,6 +27,8 @@ class UpstreamBatch(msgspec.Struct, frozen=True, tag=True):
     """The time of sending by the coordinator's clock, once the relay has learnt that from a `DownstreamBatch`."""
     layouts: tuple[tuple[Layout, tuple[int, ...]], ...] = ()
     """Each was taken out of the inventories at those places in `messages`. After a failover, they all have one."""
+    heartbeats: tuple[tuple[bytes, m.Heartbeat | None], ...] = ()
+    """The connections whose last message had nothing new, which one `Ping` answers. None stands for an agent's."""
 
     def with_shared_layouts(self) -> "UpstreamBatch":
         messages, places = list(self.messages), defaultdict(list)
@@ -78,6 +80,7 @@ class Bundler:
         """The longest that a message waits, in seconds."""
         self._messages: list[tuple[RoutingId, m.ToCoordinator]] = []
         self._disconnects: list[tuple[RoutingId, m.ToCoordinator]] = []
+        self._heartbeats: dict[RoutingId, m.Heartbeat | None] = {}
         self._closed: list[RoutingId] = []
         self._seq: m.SequenceNumber | None = None
         self._awaited: set[RoutingId] = set()
@@ -97,7 +100,16 @@ class Bundler:
                 self._awaited.update(message.routes)
 
     def take(self, route: RoutingId, message: m.ToCoordinator, now: float) -> None:
-        (self._disconnects if isinstance(message, m.Disconnect) else self._messages).append((route, message))
+        self._heartbeats.pop(route, None)
+        match message:
+            case m.Heartbeat():
+                self._heartbeats[route] = message
+            case m.ShortHostHeartbeat():
+                self._heartbeats[route] = None
+            case m.Disconnect():
+                self._disconnects.append((route, message))
+            case _:
+                self._messages.append((route, message))
         urgent = (isinstance(message, m.Report) and self._is_urgent(route, message)) or route not in self._known
         self._known.add(route)
         self._send_by(now if urgent else now + self.hold)
@@ -116,13 +128,15 @@ class Bundler:
     def forget_reports(self) -> None:
         """Call it after the relay was frozen. Old reports would make a worker look alive that has stalled since."""
         self._messages.clear()
+        self._heartbeats.clear()
 
     def bundle(self, now: float) -> UpstreamBatch | None:
         if now < self.due:
             return None
         sent = None if self._offset is None else now + self._offset
-        bundle = UpstreamBatch((*self._messages, *self._disconnects), tuple(self._closed), sent)
-        self._messages, self._disconnects, self._closed = [], [], []
+        messages, heartbeats = (*self._messages, *self._disconnects), tuple(self._heartbeats.items())
+        bundle = UpstreamBatch(messages, tuple(self._closed), sent, heartbeats=heartbeats)
+        self._messages, self._disconnects, self._heartbeats, self._closed = [], [], {}, []
         self._sent, self.due = now, math.inf
         return bundle.with_shared_layouts()
 
@@ -153,6 +167,10 @@ class Packer:
             self._messages.append((data, seq, []))
         self._messages[place][2].append(route)
         self._last[route] = place
+
+    def add_for_all(self, routes: list[RoutingId], data: bytes) -> None:
+        """For a message that later ones may overtake."""
+        self._messages.append((data, None, routes))
 
     def parcels(self, hold: float, now: float) -> list[DownstreamBatch]:
         groups: list[list[Envelope]] = []

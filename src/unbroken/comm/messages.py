@@ -905,6 +905,12 @@ class RouteTable(msgspec.Struct, frozen=True):
     relays: tuple[str, ...] = ()
 
 
+class ShortHostHeartbeat(_Message, frozen=True):
+    """A `HostHeartbeat` that has nothing new. It goes only to a relay, and the coordinator answers it with a `Ping`."""
+
+    pulse: Pulse
+
+
 class EventBatch(_Message, frozen=True, omit_defaults=True):
     """Events for an agent to display. With none, it is the coordinator's heartbeat."""
 
@@ -945,7 +951,7 @@ class Proof(_Message, frozen=True):
     """None while no member has been able to look."""
 
 
-ToCoordinator = Report | Heartbeat | Disconnect | HostHeartbeat | StoreReply | ProofRequest
+ToCoordinator = Report | Heartbeat | Disconnect | HostHeartbeat | ShortHostHeartbeat | StoreReply | ProofRequest
 _AboutTheStore = Permit | CopyShards | Written | EmergencySave | TryStore | StoreRequest
 ToWorker = Quiesce | Assign | Work | Learn | Agreed | Probe | _AboutTheStore | Ping | Resend | Shutdown
-ToHost = EventBatch | Refusal | Resend | RollCall
+ToHost = EventBatch | Ping | Refusal | Resend | RollCall

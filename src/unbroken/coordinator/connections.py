@@ -5,13 +5,24 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 import msgspec
+from msgspec.structs import replace
 
 from unbroken.comm import messages as m
 from unbroken.comm.batching import Packer, UpstreamBatch
 from unbroken.comm.listener import Listener, RoutingId
 from unbroken.comm.sockets import Codec, encode, pack
 
-Incoming = m.Report | m.Disconnect | m.HostHeartbeat | m.StoreReply | m.ProofRequest
+
+class Heartbeats(msgspec.Struct, frozen=True):
+    """Those of one relay's batch. They are most of a large run's messages, and are handled together."""
+
+    reports: list[tuple[RoutingId, m.Report]]
+    """The workers' routes, and the reports that their heartbeats repeat."""
+    senders: list[RoutingId]
+    """The relay's own routes to those workers, and to the agents."""
+
+
+Incoming = m.Report | Heartbeats | m.Disconnect | m.HostHeartbeat | m.StoreReply | m.ProofRequest
 
 _AWAITED = m.Quiesce, m.Assign, m.Work
 _DELAYED = 0.1
@@ -55,6 +66,9 @@ class Connections:
         elif route in self.listener:  # Otherwise its relay has died, and it must not be taken for closed.
             self.listener.send(route, data)
 
+    def answer(self, relay: RoutingId, heartbeats: Heartbeats, ping: m.Ping) -> None:
+        self._packers[relay].add_for_all(heartbeats.senders, encode(ping))
+
     def flush(self, hold: float, now: float) -> None:
         while self._packers:
             relay, packer = self._packers.popitem()
@@ -77,10 +91,25 @@ class Connections:
             self._relayed[route := relay + last_hop] = relay, last_hop
             incoming = self._expand(route, message)
             if age and isinstance(incoming, m.Report):  # Its worker may have stalled since.
-                incoming = msgspec.structs.replace(incoming, coordinator_silence=incoming.coordinator_silence + age)
+                incoming = replace(incoming, coordinator_silence=incoming.coordinator_silence + age)
             if incoming:
                 yield route, incoming
+        if batch.heartbeats:
+            yield relay, self._unpack_heartbeats(relay, batch, age)
         self._closed += [relay + route for route in batch.closed]
+
+    def _unpack_heartbeats(self, relay: RoutingId, batch: UpstreamBatch, age: float) -> Heartbeats:
+        heartbeats = Heartbeats([], [])
+        for last_hop, heartbeat in batch.heartbeats:
+            if (route := relay + last_hop) not in self._relayed:
+                self._relayed[route] = relay, last_hop
+                self.send(route, m.Resend())
+            elif heartbeat is None:
+                heartbeats.senders.append(last_hop)
+            elif report := self._repeated_report(route, heartbeat, age):
+                heartbeats.reports.append((route, report))
+                heartbeats.senders.append(last_hop)
+        return heartbeats
 
     def _age(self, batch: UpstreamBatch) -> float:
         """Seconds by which a batch was delayed. The coordinator's own backlog is not counted against it."""
@@ -90,13 +119,17 @@ class Connections:
         return age if (age := self._newest - batch.sent) > _DELAYED * self._deadline else 0
 
     def _expand(self, route: RoutingId, message: object) -> Incoming | None:
-        """Turns a `Heartbeat` back into the report that it repeats."""
         if isinstance(message, m.Heartbeat):
-            if (report := self._reports.get(route)) and report.serial == message.like:
-                return msgspec.structs.replace(
-                    report, serial=message.serial, coordinator_silence=message.coordinator_silence, stamp=message.stamp
-                )
-            self.send(route, m.Resend())
+            return self._repeated_report(route, message)
         if isinstance(message, m.Report):
             self._reports[route] = message
         return message if isinstance(message, Incoming) else None
+
+    def _repeated_report(self, route: RoutingId, heartbeat: m.Heartbeat, age: float = 0.0) -> m.Report | None:
+        """Turns a `Heartbeat` back into the report that it repeats, or else asks for that report."""
+        report = self._reports.get(route)
+        if report is None or report.serial != heartbeat.like:
+            self.send(route, m.Resend())
+            return None
+        silence = heartbeat.coordinator_silence + age
+        return replace(report, serial=heartbeat.serial, coordinator_silence=silence, stamp=heartbeat.stamp)

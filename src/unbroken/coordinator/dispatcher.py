@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.listener import Listener, RoutingId
-from unbroken.coordinator.connections import Connections
+from unbroken.coordinator.connections import Connections, Heartbeats
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.election import Candidacy
 from unbroken.coordinator.lease import Lease
@@ -49,7 +49,12 @@ class Dispatcher:
         for route, message in messages:
             match message:
                 case m.Report():
-                    self._take_report(route, message, now, ping)
+                    if self._take_report(route, message, now) and self._needs_ping(message):
+                        self._connections.send(route, ping)
+                case Heartbeats():
+                    for worker_route, report in message.reports:
+                        self._take_report(worker_route, report, now)
+                    self._connections.answer(route, message, ping)
                 case m.HostHeartbeat():
                     self._take_heartbeat(route, message)
                 case m.StoreReply():
@@ -119,22 +124,28 @@ class Dispatcher:
         self.tell_hosts(now, at_once)
         self._connections.flush(timings.hold(self._coordinator.config.deadline, self._membership.world_size), now)
 
-    def _take_report(self, route: RoutingId, report: m.Report, now: float, ping: m.Ping) -> None:
+    def _take_report(self, route: RoutingId, report: m.Report, now: float) -> bool:
+        """Returns False for a report that was delayed in a relay which the worker has since left."""
         worker = report.peer.id
         if report.serial <= self._serials.get(worker, 0):
-            return  # It was delayed in a relay that the worker has since left.
+            return False
         if self._routes.get(worker, route) != route:
             self._forget_route(worker)
         self._routes[worker], self._serials[worker], self._heard_at[route] = route, report.serial, now
-        coordinator, deadline = self._coordinator, self._coordinator.config.deadline
-        if report.stamp and report.stamp.generation != coordinator.config.generation:
+        generation = self._coordinator.config.generation
+        if report.stamp and report.stamp.generation != generation:
             report = replace(report, stamp=None)
-        if self._predecessor < report.seq.generation < coordinator.config.generation:
+        if self._predecessor < report.seq.generation < generation:
             self._lease.predecessor = self._predecessor = report.seq.generation
-        coordinator.hear(report)
-        is_deaf, stamp = report.coordinator_silence > _MAX_DEAF * deadline, report.stamp
-        if is_deaf or stamp is None or self._membership.elapsed - stamp.time > _MAX_STAMP_AGE * deadline:
-            self._connections.send(route, ping)
+        self._coordinator.hear(report)
+        return True
+
+    def _needs_ping(self, report: m.Report) -> bool:
+        config, stamp = self._coordinator.config, report.stamp
+        if stamp is None or stamp.generation != config.generation:
+            return True
+        is_old = self._membership.elapsed - stamp.time > _MAX_STAMP_AGE * config.deadline
+        return is_old or report.coordinator_silence > _MAX_DEAF * config.deadline
 
     def _forget_route(self, worker: str) -> None:
         route = self._routes.pop(worker)

@@ -14,6 +14,8 @@ from unbroken.coordinator.sightings import TURNS
 # Durations, as multiples of --deadline.
 _SILENT = 0.4
 """A watcher that is silent for so long is replaced."""
+_REVIEW = 0.1
+"""Between two reviews of a large run's hosts."""
 _REFRESH = 10
 """Between two tables for a host that is no watcher, if no worker comes or goes."""
 
@@ -33,7 +35,7 @@ class Watchers:
         self._own_host, self._deadline, self._membership, self._mandate = own_host, deadline, membership, mandate
         self._hosts: dict[str, _Host] = {}
         self._appointed: dict[str, str] = {}
-        self._has_inherited = False
+        self._has_inherited, self._reviewed_at = False, -math.inf
         self._broadcast: object = None
 
     def hear(self, heartbeat: m.HostHeartbeat) -> None:
@@ -49,6 +51,9 @@ class Watchers:
                 self._hosts.setdefault(name, _Host(address, heard_at=self._deadline))
 
     def review(self) -> None:
+        if self._membership.is_large_run and self._membership.now - self._reviewed_at < _REVIEW * self._deadline:
+            return
+        self._reviewed_at = self._membership.now
         long_ago = self._membership.now - _SILENT * self._deadline
         for name in [name for name, host in self._hosts.items() if host.heard_at <= long_ago]:
             del self._hosts[name]
@@ -59,10 +64,7 @@ class Watchers:
             is_own = name == self._own_host and not self._misses_workers  # A successor would be on probation.
             return is_own, is_busy, name not in self._appointed, zlib.crc32(name.encode())
 
-        able = [name for name in self._appointed if name in self._hosts and self._hosts[name].address]
-        if len(able) < len(TURNS) or self._own_host in able:
-            able = [name for name, host in self._hosts.items() if host.address]
-        able.sort(key=rank)
+        able = sorted([name for name, host in self._hosts.items() if host.address], key=rank)
         self._appointed = {name: self._hosts[name].address for name in able[: len(TURNS)]}
 
     def news(self) -> m.Watch | None:

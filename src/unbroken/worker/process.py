@@ -231,8 +231,8 @@ class _NetworkThread:
         while True:
             is_late = self._timer.in_long_call or self._stall_timer.is_suspicious
             tick = self._shortest_timeout / (_TICKS_IN_LONG_CALL if is_late else _TICKS)
-            wake = min(_next_multiple(tick, clock.now), heartbeat_due, ping_due)
-            ready = dict(self._poller.poll(math.ceil(1000 * (wake - clock.now))))
+            wake = min(clock.next_beat(tick), heartbeat_due, ping_due)
+            ready = dict(self._poller.poll(math.ceil(1000 * clock.seconds_until(wake))))
             now = clock.advance(time.monotonic())
             transport.receive(now)
             has_news = self._handle_local_events(ready) | self._handle_commands(now)
@@ -243,10 +243,10 @@ class _NetworkThread:
                 self._exit()
             if now >= ping_due:
                 self._update_timeout_scale()
-                ping_due = _next_multiple(transport.ping_seconds, now)
-                transport.ping(_next_multiple(PING_BURSTS * self._deadline, now) - now)
+                ping_due = clock.next_beat(transport.ping_seconds)
+                transport.ping(clock.next_beat(PING_BURSTS * self._deadline) - now)
             if now >= heartbeat_due:
-                heartbeat_due = _next_multiple(timings.heartbeat(self._deadline, self._world_size()), now)
+                heartbeat_due = clock.next_beat(timings.heartbeat(self._deadline, self._world_size()))
                 has_news = True
             if coordinator.connection and (has_news or coordinator.report_requested or health != reported):
                 silence = now - coordinator.last_heard
@@ -347,8 +347,3 @@ def _machine_id() -> str:
     with suppress(OSError):
         return Path("/proc/sys/kernel/random/boot_id").read_text()[:8]
     return ""
-
-
-def _next_multiple(period: float, now: float) -> float:
-    """Ticks, heartbeats and pings are due at multiples of their periods, so that one wake-up serves all three."""
-    return now + period - now % period

@@ -87,6 +87,7 @@ class _Pipe:
                 if target.powered:
                     self._world.after(self._world.about(_RETRY), None, self._move)
                 return
+        network.use_path(source.owner, target.owner)
         waiting, self.waiting = self.waiting, []
         for data in waiting:
             self._deliver(data)
@@ -152,7 +153,8 @@ class Connection:
         router = run.listeners[self.address]
         if self._closed or not router.sockets.owner.alive:
             return
-        if not run.network.connects(owner, router.sockets.owner):
+        target = router.sockets.owner
+        if not (run.network.connects(owner, target) and run.network.use_path(owner, target)):
             run.world.after(run.world.about(_RETRY), owner, self._dial)
             return
         if not router.sockets.owner.running:
