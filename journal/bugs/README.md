@@ -370,11 +370,13 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A Hugging Face model from scratch left its activation's parameters uninitialised](activation-left-uninitialised.md) | fixed |
 | [A bit flip during a pause also got the workers that were given the state evicted as corrupt](flip-in-a-pause-blames-the-receiver.md) | fixed |
 | [A compiled layer that kept coming to a worker used up the compiler's variants, and stopped a sound run](rebuilt-layers-use-up-variants.md) | fixed |
+| [A coordinator that could only send dismissed the watchers](deaf-coordinator-dismisses-the-watchers.md) | fixed |
 | [A coordinator that has just been cut off reports an eviction, and its successor repeats it](cut-off-coordinator-s-eviction-is-repeated.md) | fixed |
 | [A coordinator that was cut off reported the healthy workers as evicted](cut-off-coordinator-evicts-the-healthy.md) | fixed |
 | [A coordinator that was paused again and again kept its leadership, and evicted late](starved-coordinator-evicts-late.md) | fixed |
 | [A cut between two workers is overlooked after a layout that never stood](cut-forgotten-after-an-unfinished-layout.md) | fixed |
 | [A cut between workers was ended late if the coordinator died during a new layout](new-layout-withdraws-a-charge.md) | fixed |
+| [A cut-off coordinator reported the others as evicted after the run had finished](old-coordinator-evicts-after-the-end.md) | fixed |
 | [A cut-off coordinator that misses its rival in the store reports healthy workers](store-hides-a-rival.md) | fixed |
 | [A data set that kept a file open was refused](open-file-refused.md) | fixed |
 | [A dead worker is reported twice if the coordinator dies just after the first report](dead-worker-reported-twice.md) | fixed |

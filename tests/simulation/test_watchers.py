@@ -349,3 +349,28 @@ def test_a_charge_for_a_cut_outlasts_a_new_layout_in_which_the_coordinator_dies(
     script.leader._enter(lambda: None)
     script.leader.kill()
     script.until(lambda: "h2-0-0" in script.evicted(), within=0.38 * DEADLINE)
+
+
+def test_a_coordinator_that_hears_nobody_dismisses_no_watcher(seed: int) -> None:
+    """Over TCP, its messages still get out."""
+    script = training(seed, (1, 1, 1, 1, 1))
+    script.declare("cut_host")
+    watchers = dict(script.run.hosts[0].watcher.watchers)
+    script.cut(["h1", "h2", "h3", "h4", "etcd"], ["h0"], both_ways=False)
+    script.wait(DEADLINE)
+    assert script.run.hosts[0].watcher.watchers == watchers
+
+
+@pytest.mark.parametrize("stages", [1, 2], ids=["training", "paused"])
+def test_a_cut_off_coordinator_reports_nobody_if_it_is_back_after_the_run_s_end(stages: int, seed: int) -> None:
+    script = Script(scenario((1, 1, 1, 1), Shape(4, False, 6), LayoutConfig(stages, stages), steps=8), seed)
+    script.until_event(events.Saved)
+    script.declare("cut_host")
+    heal = script.cut(["h0"], ["h1", "h2", "h3", "etcd", "store"])
+    script.finish()
+    script.leader.lease.give_up()
+    for host in script.run.hosts[1:]:
+        host.kill()
+    heal()
+    script.wait(2 * DEADLINE)
+    assert script.evicted() == {"h0-0-0"}

@@ -60,6 +60,7 @@ _LATE_TICK = 0.06
 """A longer gap between two ticks means that the coordinator itself was delayed."""
 _MAX_BUSY = 0.3
 """At most this much of one computation counts as elapsed time. With more, unread reports would appear late."""
+_WITHHELD_POLL_INTERVAL = 0.2
 _PAUSED_POLL_INTERVAL = 4
 """How often a paused coordinator asks the store whether a rival has finished the run and exited."""
 
@@ -190,7 +191,9 @@ class Coordinator:
         self.ending.fail_if_overdue()
         if isinstance(self.command, m.Work) and self.command.compute and now >= self._plan_at:
             self._plan_ahead()
-        if self.commit.paused:
+        if membership.evictions.withheld:  # Those workers may have finished the run under a rival, and exited.
+            self.recovery.restore.poll(now, _WITHHELD_POLL_INTERVAL * deadline)
+        elif self.commit.paused:
             self.recovery.restore.poll(now, _PAUSED_POLL_INTERVAL * deadline)
         self._find_writers()
         if seq := self.checkpointing.try_if_due():

@@ -55,7 +55,9 @@ class Watchers:
             return
         self._reviewed_at = self._membership.now
         long_ago = self._membership.now - _SILENT * self._deadline
-        for name in [name for name, host in self._hosts.items() if host.heard_at <= long_ago]:
+        silent = [name for name, host in self._hosts.items() if host.heard_at <= long_ago]
+        # If this coordinator is the one that hears nothing, the silent watchers must evict its host's workers.
+        for name in () if self._mandate.lacks_majority else silent:
             del self._hosts[name]
 
         def rank(name: str) -> tuple[bool, bool, bool, int]:
