@@ -22,9 +22,9 @@ from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
 from unbroken.agent.spot_checks.marking import Marker
 from unbroken.agent.worker_processes import WorkerProcesses
 from unbroken.comm.messages import HostChecks, HostHeartbeat, Incident
+from unbroken.comm.metronome import Metronome
 from unbroken.comm.settings import CHECK_SECONDS, DOUBT_STEPS
 from unbroken.comm.system import STOP_SIGNALS
-from unbroken.comm.timings import Stopwatch
 from unbroken.coordinator.election import Candidacy
 from unbroken.errors import JobFailed, MustStartAgain, UnbrokenError, WentBack, error_for
 
@@ -91,7 +91,7 @@ class Supervisor:
 
     def __post_init__(self) -> None:
         self._deadline = self.candidacy.settings.deadline
-        self._clock = Stopwatch(self._deadline)
+        self._clock = Metronome(self._deadline)
         self._ended: events.Finished | events.Failed | None = None
         self._error: UnbrokenError | None = None
         """Why this host stops of its own accord."""
@@ -231,7 +231,7 @@ class Supervisor:
 
     def _tick(self) -> None:
         ready = dict(self.client.connections.poller.poll(math.ceil(1000 * self._tick_seconds())))
-        now = self._clock.advance(time.monotonic())
+        now = self._clock.read()
         if self.etcd is not None:
             self.etcd.revive()
             # While the run has a coordinator, it trains without etcd.

@@ -1,7 +1,5 @@
 """Heartbeat periods and timeouts, as functions of the deadline and the run's size, and the clock that times them."""
 
-import time
-
 FIRST_CALL = 24
 """A layer's builder, or a first call that may compile, can take this many call timeouts."""
 DISCOVERY_SECONDS = 0.7
@@ -51,18 +49,3 @@ class Stopwatch:
             self.now += min(max(reading - self._last, 0.0), self._max_advance + busy)
         self._last = reading
         return self.now
-
-    def next_beat(self, period: float) -> float:
-        """When the wall clock next shows a multiple of `period`. The readings must be of `time.monotonic`.
-
-        All periodic messages are sent then, since a burst costs little more than one message. A relay or the
-        coordinator also hears all hosts together. Only that saving depends on the clocks: see journal/heartbeats.md.
-        """
-        early = period / 50  # A caller that has woken just before its beat must not send twice.
-        return self.now + early + period - (time.time() - self._since_reading() + early) % period
-
-    def seconds_until(self, due: float) -> float:
-        return max(due - self.now - self._since_reading(), 0.0)
-
-    def _since_reading(self) -> float:
-        return 0.0 if self._last is None else time.monotonic() - self._last

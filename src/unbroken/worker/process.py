@@ -11,7 +11,6 @@ import signal
 import socket
 import sys
 import threading
-import time
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -29,11 +28,11 @@ from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.backend import ZeroMQBackend
 from unbroken.comm.distributed.backend import TorchBackend
+from unbroken.comm.metronome import Metronome
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.sockets import Connection, Keys, Network
 from unbroken.comm.spot_checks import SpotCheckResult
 from unbroken.comm.system import Inbox, do_nothing, hurry_sockets
-from unbroken.comm.timings import Stopwatch
 from unbroken.comm.transport import PING_BURSTS, Transport
 from unbroken.data.watch import DataWatch
 from unbroken.device.interface import default_device
@@ -227,13 +226,13 @@ class _NetworkThread:
 
     def run(self) -> NoReturn:
         transport, coordinator = self._transport, self._coordinator
-        clock, heartbeat_due, ping_due, reported = Stopwatch(self._deadline), 0.0, 0.0, None
+        clock, heartbeat_due, ping_due, reported = Metronome(self._deadline), 0.0, 0.0, None
         while True:
             is_late = self._timer.in_long_call or self._stall_timer.is_suspicious
             tick = self._shortest_timeout / (_TICKS_IN_LONG_CALL if is_late else _TICKS)
             wake = min(clock.next_beat(tick), heartbeat_due, ping_due)
             ready = dict(self._poller.poll(math.ceil(1000 * clock.seconds_until(wake))))
-            now = clock.advance(time.monotonic())
+            now = clock.read()
             transport.receive(now)
             has_news = self._handle_local_events(ready) | self._handle_commands(now)
             health = transport.unreachable(), transport.reached(), self._hung_call(now), transport.lost_from
