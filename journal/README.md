@@ -96,7 +96,8 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [gemm.md](gemm.md) | Our own GEMM kernel, for the AMD processors on which PyTorch's is slow. |
 | [waiting-for-the-slowest.md](waiting-for-the-slowest.md) | Layouts for a large head, the all-reduce within a host, and balancing that did not pay. |
 | [one-machine.md](one-machine.md) | Shared memory, pings, schedules and the end of a step, with twelve workers on one machine. |
-| [checks-side-by-side.md](checks-side-by-side.md) | The preflight on all cores, early loads of the job, remembered checks, and `plan` for large models. |
+| [checks-side-by-side.md](checks-side-by-side.md) | The preflight on all cores, early loads of the job, and `plan` for large models. |
+| [shared-verdicts.md](shared-verdicts.md) | Later hosts take over the preflight's verdict, and import transformers once. |
 | [starting.md](starting.md) | Shortening the time from the command to the first layout. |
 | [like-for-like.md](like-for-like.md) | Our published figures were unfair: the baselines lacked our GEMM, and torchft had lost some of its replica groups. |
 

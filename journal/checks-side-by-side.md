@@ -26,8 +26,7 @@ These two took `started` from 39.5 to 9.3 s, and from 19.3 to 11.7 s on llama-12
 **Early loads.** If the job takes over 0.5 s to load, the workers and the check of the data load it beside the preflight. They begin after the first load has ended, which may fill a cache. A load that fails is repeated in a new process, which reports it.
 The check of the data then ended 0.4 s after the preflight, and not 1.5 to 1.7.
 
-**A host remembers what has passed.** The key has the flags, the machine, the environment, and the version of every module, file and listed folder that the job looked at from Python, in the checks too. A new survey must then find the same definitions and outputs.
-On two busy cores, SmolLM2 resumed to `started` in 7.9 s, where its first start took 17.4 (one run). The kernels, the examples and the rates are hashed anew each time. A layer's backward pass and update are not, so on a machine that has since gone wrong only there, the spot checks must find it.
+**A host remembered what had passed,** in a note on its own disk. That did nothing for a new host, and [a verdict in the store](shared-verdicts.md) has replaced it.
 
 **`plan` of a large model** times one layer of each kind, and says that it leaves the checks to the run. A Llama of 7B parameters with 2,048 tokens took 43 s on one busy core. The full probe of a block has 19 forward and 9 backward passes, so no number of cores would bring that under a minute.
 
@@ -35,8 +34,6 @@ On two busy cores, SmolLM2 resumed to `started` in 7.9 s, where its first start 
 
 | option | why not |
 |---|---|
-| Importing the job's libraries in the fork server | A job may set variables or patch before an import, and an import may draw random numbers. |
-| Remembering in the store, so that hosts share the checks | A verdict depends on a host's environment and files, which differ. Not built. |
 | Training while the checks run | A refusal must come before `started`. |
 | Deleting checks that the spot checks repeat | Each refuses before step 1 what those find late or never. None was deleted. |
 

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** It now also has a library's configuration, and the numbers that the job's optimizer code reads from attributes and closures.
 Any other changed `--set` at first got only a warning, since it may move a folder, add epochs or mend a crash. But a new weight for a rare class passed too.
-So each start now records a hash of what the layers, the loss, `collate` and `optimizer` hold, and a changed argument is refused if one of those differs, unless the run has just failed. An older run has no such hashes, and refuses any changed number that does not move `steps`.
+So the run now [pins every argument](../edited-resumes.md#pinning-what-the-user-wrote).
 
 **Test.** `test_a_resume_notices_a_setting_that_acts_only_later` in `tests/forks/test_recipes.py`.
