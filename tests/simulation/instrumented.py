@@ -208,7 +208,7 @@ class _Stage(StageRuntime):
             raise
         if left := [key for key in worker.transport.messages if isinstance(key[0], int) and key[0] <= seq.number]:
             raise Violation("memory", f"{self.worker} never took the messages {left}")
-        return times._replace(all_reduce=0.0)  # That time comes from the trace, which reads the real clock.
+        return times._replace(all_reduce=0.0)  # That time comes from the real clock.
 
     def all_reduce_starts(self) -> None:
         if self._repairing and self._scheduler.finished:

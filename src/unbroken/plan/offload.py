@@ -4,9 +4,10 @@ The unit is one micro-batch in one model chunk, once both its input and its outp
 discards its own forward pass, as if that had been lost, and the peer runs both passes, as in a repair. The result goes
 back through the sender, so no other worker needs to know. journal/offloading.md has the designs that lost to this one.
 
-Load reports cost processor time, so a worker sends none until its step is taking longer than usual. It then asks its
+Load reports cost processor time, so a worker sends none until its step is taking longer than usual. It then asks some
 peers for help. A peer that is ahead offers to take some chunks' micro-batches. The peer's gradient sums for those
-chunks are final only when the worker that asked has said that no more micro-batches will come.
+chunks are final only when the worker that asked has said that no more micro-batches will come. Each assumes that the
+other works as steadily as itself, so a worker reports again only when that has become wrong.
 """
 
 import math
@@ -21,19 +22,19 @@ from unbroken.plan.schedule import TRAITS, Pass, PassKind
 from unbroken.plan.scheduler import PassScheduler
 from unbroken.preflight.profile import JobProfile
 
-_MIN_IMBALANCE = 1.15
+_MIN_IMBALANCE = 1.3
 """A sender must have this many times its peer's work left, since a forward pass is wasted and speeds do not last."""
 _MIN_SECONDS = 0.02
 """A smaller gain is not worth a message."""
-_RESERVED_PASSES = 1
-"""How many of its most urgent offloadable passes a sender keeps for itself."""
-_REPORT_SHARE_OF_STEP, _REPORT_SHARE_OF_REST = 0.125, 0.2
-"""A helper reports again when its remaining work has fallen by this share of the step's work, or of what remains."""
-_LATE_FACTOR, _MIN_PROGRESS = 1.03, 0.4
+_TOLERANCE = 0.25
+"""A helper reports again when its last report is off by this share of its work left. A worker that asks, by twice."""
+_LATE_FACTOR, _MIN_PROGRESS = 1.03, 0.1
 """A worker asks for help if its passes will take this many times their usual time, once this share of them is done."""
-_MAX_PEERS_ASKED = 7
-_AVERAGING_SHARE = 0.4
+_PEERS_ASKED_AT_ONCE = 8
+_AVERAGING_SHARE = 0.5
 """A worker's speed is averaged over this share of a step's work. With less, work goes to whoever was just lucky."""
+_RECENT_WEIGHT, _LAST_STEP_WEIGHT = 0.7, 0.35
+"""The weight of that average against the worker's usual speed, and the weight of each new step in its usual speed."""
 
 
 class LoadReport(msgspec.Struct, frozen=True, array_like=True):
@@ -72,15 +73,16 @@ class SpeedEstimator:
                 costs = [(x.forward, x.backward, x.deferrable) for x in profile.layers[chunk.start : chunk.stop]]
                 self._work[index] = tuple(map(math.fsum, zip(*costs, strict=True)))
         self.micro_batch_work = sum(map(self.chunk_work, self._work)) or 1e-9
+        self.mean_chunk_work = self.micro_batch_work / len(self._work)
         forward_share = sum(work[PassKind.FORWARD] for work in self._work.values()) / self.micro_batch_work
         # GPipe runs all forward passes first, and a micro-batch that has reached the loss cannot be offloaded.
         self.min_progress = _MIN_PROGRESS * (forward_share if TRAITS[layout.schedule].forwards_first else 1)
         """The share of a step's work that the worker does before it may ask for help."""
         replicas = len(layout.dp_groups[stage])
         self._horizon = _AVERAGING_SHARE * self.micro_batch_work * profile.order.micro_batches / replicas
-        self._recent_seconds = self._recent_work = 0.0
+        self._recent_seconds = self._recent_work = self._usual_slowdown = 0.0
         self.slowdown = 0.0
-        """Real seconds for each second of work. 0 before the first pass."""
+        """The real seconds to expect for each second of work. 0 before the first pass."""
         self.usual_seconds = 0.0
         """What the passes of a step have taken lately. Quotas make this about the same for all peer replicas."""
 
@@ -98,8 +100,13 @@ class SpeedEstimator:
         decay = math.exp(-work / self._horizon)
         self._recent_seconds = self._recent_seconds * decay + seconds
         self._recent_work = self._recent_work * decay + work
-        self.slowdown = self._recent_seconds / self._recent_work if self._recent_work else 0.0
+        recent = self._recent_seconds / self._recent_work if self._recent_work else 0.0
+        self.slowdown = _RECENT_WEIGHT * recent + (1 - _RECENT_WEIGHT) * (self._usual_slowdown or recent)
         return work
+
+    def record_step(self, slowdown: float) -> None:
+        before = self._usual_slowdown or slowdown
+        self._usual_slowdown = before + _LAST_STEP_WEIGHT * (slowdown - before)
 
 
 _NO_REPORT = LoadReport(0, math.inf, None, 0, frozenset(), (), frozenset())
@@ -110,9 +117,12 @@ class _Peer:
     """What a worker knows about one peer replica in this step."""
 
     heard: LoadReport = _NO_REPORT
-    """The peer's last report. The time since is not subtracted, as the peer may have spent it waiting."""
     sent: LoadReport = _NO_REPORT
-    """This worker's last report to the peer."""
+    """The peer's last report, and this worker's last report to the peer."""
+    heard_at: float = 0.0
+    sent_at: float = 0.0
+    """For how many seconds this worker's passes had run at those reports."""
+    is_asked: bool = False
     # The micro-batches offloaded to the peer: their number, and those that no report has announced yet.
     offloads: int = 0
     unreported: tuple[tuple[int, int], ...] = ()
@@ -132,73 +142,78 @@ class Offloader:
         """For each (chunk, micro-batch) offloaded to this worker, the peer that it came from."""
         self._seq, self._scheduler, self._speed, self._capacity = seq, scheduler, speed, capacity
         self._peers = {name: _Peer() for name in peers}
-        self._asked: Sequence[str] = ()
+        first = seq * _PEERS_ASKED_AT_ONCE % max(len(peers), 1)
+        self._not_asked = [*peers[first:], *peers[:first]]
         self._involved: dict[str, _Peer] = {}
         """The peers that this worker has asked for help, or that have asked it."""
         self._final_chunks: set[int] = set()
-        self._quota_work = speed.work_left(scheduler)
+        self._quota_work = self._work_left = speed.work_left(scheduler)
         self._work_done = self._seconds = 0.0
 
-    def record(self, pass_: Pass, split: bool, seconds: float) -> None:
+    def record(self, pass_: Pass, split: bool, seconds: float, arrived: Container[Pass]) -> None:
         """Notes a finished pass, and picks peers to ask for help if the step is running late."""
-        speed = self._speed
-        self._work_done += speed.record(pass_, split, seconds)
+        work = self._speed.record(pass_, split, seconds)
+        self._work_done, self._work_left = self._work_done + work, self._work_left - work
         self._seconds += seconds
-        if self._asked or not self._peers or self._work_done < speed.min_progress * self._quota_work:
-            return
-        left = self._seconds_left()
-        if self._seconds + left > _LATE_FACTOR * speed.usual_seconds + _MIN_SECONDS and left > 2 * _MIN_SECONDS:
-            names = list(self._peers)
-            start = (self._seq * _MAX_PEERS_ASKED + pass_.micro_batch) % len(names)
-            self._asked = [*names[start:], *names[:start]][:_MAX_PEERS_ASKED]
-            self._involved |= {name: self._peers[name] for name in self._asked}
+        if self._not_asked and self._needs_more_help() and self._scheduler.offloadable(arrived):
+            for name in self._not_asked[:_PEERS_ASKED_AT_ONCE]:
+                peer = self._involved[name] = self._peers[name]
+                peer.is_asked = True
+            del self._not_asked[:_PEERS_ASKED_AT_ONCE]
 
-    def reports_to_send(self) -> dict[str, LoadReport]:
-        """The load reports that are due now, by peer."""
+    def reports_to_send(self, is_last: bool = False) -> dict[str, LoadReport]:
+        """The load reports that are due now, by peer.
+
+        A request is withdrawn only from peers that answer it, unless this `is_last` and no answer will be read.
+        """
         if not self._involved:
             return {}
         left, micro_batch_seconds = self._seconds_left(), self._speed.slowdown * self._speed.micro_batch_work or None
+        tolerance = max(_TOLERANCE * left, self._chunk_seconds(), _MIN_SECONDS)
         backlog, reports = self._scheduler.chunks_with_backlog(), {}
         for name, peer in self._involved.items():
-            request = backlog if name in self._asked else frozenset()
-            offering = self._should_offer(peer, left)
-            if offering or peer.unreported or request != peer.sent.requested:
+            request = backlog if peer.is_asked else _NO_REPORT.requested
+            offering = self._should_offer(peer, left, tolerance)
+            requesting = peer.sent.requested if is_last else self._should_request(peer, request, left - 2 * tolerance)
+            if offering or requesting or peer.unreported:
                 offer = peer.sent.offered | (peer.heard.requested - self._final_chunks if offering else frozenset())
                 peer.sent = LoadReport(
                     self._seq, left, micro_batch_seconds, self._capacity, request, peer.unreported, offer
                 )
-                reports[name], peer.unreported = peer.sent, ()
+                reports[name], peer.unreported, peer.sent_at = peer.sent, (), self._seconds
         return reports
 
     def receive(self, name: str, report: LoadReport) -> None:
         """Takes in a peer's load report, and schedules the micro-batches that come with it."""
         if report.seq == self._seq:
             peer = self._involved[name] = self._peers[name]
-            peer.heard = report
+            peer.heard, peer.heard_at = report, self._seconds
             for chunk, micro_batch in report.offloaded:
                 self.senders[chunk, micro_batch] = name
                 self._scheduler.add_offloaded(chunk, micro_batch)
+                self._work_left += self._speed.chunk_work(chunk)
 
     def choose(self, arrived: Container[Pass]) -> tuple[str, Pass] | None:
         """A peer, and the next pass of a micro-batch that is worth offloading to it."""
-        willing = {name: peer for name, peer in self._involved.items() if peer.is_willing()}
-        if not willing:
+        if not (self._involved and (leads := self._leads())):
             return None
-        left = self._seconds_left()
-        if all(_MIN_IMBALANCE * peer.heard.seconds_left >= left for peer in willing.values()):
-            return None
-        for pass_ in reversed(self._scheduler.offloadable(arrived)[_RESERVED_PASSES:]):
-            if takers := [name for name, p in willing.items() if pass_.chunk in p.heard.offered & p.sent.requested]:
-                seconds, name = min((self._seconds_left_with(name, pass_), name) for name in takers)
-                margin = max(self._speed.slowdown * self._speed.chunk_work(pass_.chunk) / 2, _MIN_SECONDS)
-                return (name, pass_) if _MIN_IMBALANCE * seconds + margin < left else None
+        for pass_ in reversed(self._scheduler.offloadable(arrived)):
+            gains = [
+                (lead - self._seconds_on(name, pass_), name)
+                for name, lead in leads.items()
+                if pass_.chunk in self._peers[name].heard.offered & self._peers[name].sent.requested
+            ]
+            if gains:
+                gain, name = max(gains)
+                return (name, pass_) if gain > 0 else None
         return None
 
     def offload(self, name: str, pass_: Pass) -> None:
         """Gives a micro-batch to a peer, which learns of that from the next load report."""
         self._scheduler.remove(pass_)
-        peer = self._peers[name]
-        peer.heard = msgspec.structs.replace(peer.heard, seconds_left=self._seconds_left_with(name, pass_))
+        self._work_left, peer = self._speed.work_left(self._scheduler), self._peers[name]
+        peer_left = self._left_by_now(peer.heard, peer.heard_at) + self._seconds_on(name, pass_)
+        peer.heard, peer.heard_at = msgspec.structs.replace(peer.heard, seconds_left=peer_left), self._seconds
         peer.offloads += 1
         peer.unreported += ((pass_.chunk, pass_.micro_batch),)
 
@@ -216,6 +231,8 @@ class Offloader:
     def finish(self) -> float:
         """Ends the step. Returns the seconds that the worker's own quota took, or would have without offloading."""
         busy = self._seconds * self._quota_work / self._work_done if self._work_done else self._seconds
+        if self._work_done:
+            self._speed.record_step(self._seconds / self._work_done)
         before = self._speed.usual_seconds
         usual = (before + busy) / 2 if before else busy
         # The usual time of a worker that needed help does not rise, so it asks early in the next step too.
@@ -223,22 +240,50 @@ class Offloader:
         self._speed.usual_seconds = min(usual, before or self._seconds) if needed_help else usual
         return busy
 
-    def _should_offer(self, peer: _Peer, left: float) -> bool:
-        """Whether a peer that has asked for help should get an offer, or a newer figure for the seconds `left`."""
-        slowdown = self._speed.slowdown
-        if not (self._capacity and slowdown and peer.heard.requested - self._final_chunks):
+    def _needs_more_help(self) -> bool:
+        speed, left = self._speed, self._seconds_left()
+        if self._work_done < speed.min_progress * self._quota_work or left <= 2 * _MIN_SECONDS:
             return False
-        micro_batch_seconds = slowdown * self._speed.micro_batch_work
-        if not peer.sent.offered:
-            return _MIN_IMBALANCE * left + micro_batch_seconds < peer.heard.seconds_left
-        progress = peer.sent.seconds_left - left
-        threshold = min(_REPORT_SHARE_OF_STEP * self._quota_work * slowdown, _REPORT_SHARE_OF_REST * left)
-        return progress < -_MIN_SECONDS or progress > max(threshold, _MIN_SECONDS, micro_batch_seconds / 2)
+        is_late = self._seconds + left > _LATE_FACTOR * speed.usual_seconds + _MIN_SECONDS
+        return is_late and max(self._leads().values(), default=0.0) <= self._chunk_seconds()
+
+    def _should_request(self, peer: _Peer, request: frozenset[int], least_left: float) -> bool:
+        """Whether the peer must hear of this `request`: it is new, or frees a sum, or has become far more urgent."""
+        if request != peer.sent.requested and (
+            request - peer.sent.requested or (peer.sent.requested - request) & peer.heard.offered
+        ):
+            return True
+        return bool(request) and not peer.heard.offered and self._left_by_now(peer.sent, peer.sent_at) < least_left
+
+    def _should_offer(self, peer: _Peer, left: float, tolerance: float) -> bool:
+        """Whether a peer that has asked for help should get an offer, or a newer figure for the seconds `left`."""
+        if not (self._capacity and self._speed.slowdown) or peer.heard.requested <= self._final_chunks:
+            return False
+        if peer.sent.offered:
+            return abs(left - self._left_by_now(peer.sent, peer.sent_at)) > tolerance
+        return _lead(left, self._left_by_now(peer.heard, peer.heard_at)) > self._chunk_seconds()
+
+    def _leads(self) -> dict[str, float]:
+        """For each peer that has offered help and is ahead, the seconds of work that it could usefully take."""
+        left = self._seconds_left()
+        willing = ((name, peer) for name, peer in self._involved.items() if peer.is_willing())
+        leads = ((name, _lead(self._left_by_now(peer.heard, peer.heard_at), left)) for name, peer in willing)
+        return {name: lead for name, lead in leads if lead > 0}
 
     def _seconds_left(self) -> float:
-        return self._speed.slowdown * self._speed.work_left(self._scheduler)
+        return self._speed.slowdown * max(self._work_left, 0.0)
 
-    def _seconds_left_with(self, name: str, pass_: Pass) -> float:
-        """What a peer would have left to do if it took this micro-batch."""
-        report, work = self._peers[name].heard, self._speed.chunk_work(pass_.chunk)
-        return report.seconds_left + (report.micro_batch_seconds or 0.0) * work / self._speed.micro_batch_work
+    def _left_by_now(self, report: LoadReport, reported_at: float) -> float:
+        return max(report.seconds_left - (self._seconds - reported_at), 0.0)
+
+    def _chunk_seconds(self) -> float:
+        return self._speed.slowdown * self._speed.mean_chunk_work
+
+    def _seconds_on(self, name: str, pass_: Pass) -> float:
+        """What a peer would need for both passes of this micro-batch."""
+        share = self._speed.chunk_work(pass_.chunk) / self._speed.micro_batch_work
+        return share * (self._peers[name].heard.micro_batch_seconds or 0.0)
+
+
+def _lead(helper_seconds_left: float, sender_seconds_left: float) -> float:
+    return sender_seconds_left - _MIN_IMBALANCE * helper_seconds_left - _MIN_SECONDS

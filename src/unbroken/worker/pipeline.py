@@ -77,6 +77,9 @@ class StageRuntime:
         self._pace = SpeedEstimator(profile, layout, self.index)
         self._pass_seconds = self._queued_seconds = 0.0
         """The time of this step's passes, and the part of it in which they waited for a core."""
+        self._preempted_so_far: float | None = None
+        """The device's reading after the last pass, if the worker has done nothing since."""
+        self._traced_steps, self._is_traced, self._last_pass_at = settings.trace, False, 0.0
         if replica.attempt:  # The interrupted step's sums carry over.
             self._buckets = replica.attempt.step.buckets
         else:
@@ -153,6 +156,8 @@ class StageRuntime:
             self._transport, self._backend, seq, routes, repair, self._load_reports, offloads, device.torch_device
         )
         preempted, self._pass_seconds, self._queued_seconds = device.preempted_seconds(), 0.0, 0.0
+        self._preempted_so_far, self._last_pass_at = None, time.time()
+        self._is_traced = attempt.step.number in self._traced_steps
         for pass_, inputs in attempt.sent.items():  # Empty, unless this is a repair.
             if repair and not repair.is_done(pass_):  # The worker that received these inputs was lost.
                 router.send(pass_, inputs)
@@ -163,7 +168,9 @@ class StageRuntime:
             if unfinished := router.unfinished_offload(attempt.done):
                 attempt.run(*unfinished, None)
             raise
-        preempted, waited = device.preempted_seconds() - preempted, self._trace.since_last("compute")
+        if not all(all_reduce.peers() for all_reduce in self._all_reduces):
+            router.withdraw_requests()  # With nothing to sum, this worker has not waited for its peers.
+        preempted, waited = device.preempted_seconds() - preempted, time.time() - self._last_pass_at
         busy, queued = offloads.finish(), min(self._queued_seconds / (self._pass_seconds or 1.0), 1.0)
         return StepTimes(busy, attempt.step.layer_seconds(), preempted, waited, busy * queued)
 
@@ -198,6 +205,7 @@ class StageRuntime:
                 return router
             if ready_pass := scheduler.take(arrived=router, idle=False):
                 return ready_pass
+            self._preempted_so_far = None
             if (key := next((key for key in in_progress if key in self._transport), None)) is not None:
                 return in_progress.pop(key)
             for all_reduce, group in not_started.items():
@@ -207,7 +215,10 @@ class StageRuntime:
             return scheduler.take(arrived=router, idle=True)
 
         while not_started or in_progress or router.awaited:
-            with self._trace("exchange" if scheduler.finished else "bubble", "wait"):
+            if self._is_traced:
+                with self._trace("exchange" if scheduler.finished else "bubble", "wait"):
+                    work = self._transport.wait(self._generation, next_work)
+            else:  # Code between two passes runs with cold caches, where even a context manager is costly.
                 work = self._transport.wait(self._generation, next_work)
             if isinstance(work, Router):
                 router.do_offload_work(attempt)
@@ -220,20 +231,20 @@ class StageRuntime:
 
     def _run_pass(self, pass_: Pass, split: bool, attempt: Attempt, router: Router) -> None:
         device = self._replica.model.device
-        preempted, start, began = device.preempted_seconds(), device.mark(), time.time()
+        preempted, start, began = self._preempted_so_far or device.preempted_seconds(), device.mark(), time.time()
         router.send_load_reports()
         if output := attempt.run(pass_, router.take(pass_), self._splittable if split else None):
             router.send(*output, made_by=pass_)
         seconds, summing = device.seconds_between(start, device.mark()), attempt.step.summing_seconds()
         self._pass_seconds += seconds
-        self._queued_seconds += min(device.preempted_seconds() - preempted, seconds)
-        router.offloads.record(pass_, split, seconds)
-        offloaded = " (offloaded)" if router.offloads.sender_of(pass_) else ""
-        self._trace.add(
-            "compute", f"{pass_.kind.name.lower()} {pass_.chunk}.{pass_.micro_batch}{offloaded}", began, seconds
-        )
-        if summing:
-            self._trace.add("sum", "", began + seconds - summing, summing)
+        self._preempted_so_far, self._last_pass_at = device.preempted_seconds(), began + seconds
+        self._queued_seconds += min(self._preempted_so_far - preempted, seconds)
+        router.offloads.record(pass_, split, seconds, arrived=router)
+        if self._is_traced:
+            name = f"{pass_.kind.name.lower()} {pass_.chunk}.{pass_.micro_batch}"
+            self._trace.add("compute", name + " (offloaded)" * bool(router.offloads.sender_of(pass_)), began, seconds)
+            if summing:
+                self._trace.add("sum", "", began + seconds - summing, summing)
 
     def _is_stage_wide(self, group: GradientGroup) -> bool:
         """Whether exactly this stage's data-parallel group holds it. A weight that is tied across stages has more."""

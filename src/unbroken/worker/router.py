@@ -114,6 +114,11 @@ class Router:
         for peer, report in self.offloads.reports_to_send().items():
             self._load_reports.send(peer, report)
 
+    def withdraw_requests(self) -> None:
+        """Ends a step in which an offer of help may still be on its way."""
+        for peer, report in self.offloads.reports_to_send(is_last=True).items():
+            self._load_reports.send(peer, report)
+
     def unfinished_offload(self, done: Container[Pass]) -> tuple[Pass, Tensors] | None:
         """The backward pass of an offloaded micro-batch that must still run after a quiesce, with its inputs.
 

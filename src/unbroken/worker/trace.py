@@ -1,4 +1,4 @@
-"""Records where a worker's time goes. Every step is recorded, and the steps that `--trace` names are stored."""
+"""Records where a worker's time goes. The steps that `--trace` names are stored."""
 
 import time
 from collections.abc import Iterator
@@ -22,11 +22,6 @@ class Trace:
     def add(self, activity: Activity, name: str, start: float, seconds: float) -> None:
         """Intervals may be nested."""
         self._intervals.append(Interval(activity, name or activity, start, seconds))
-
-    def since_last(self, activity: Activity) -> float:
-        """Seconds since the latest interval of this activity ended, or 0 if there is none."""
-        ends = (one.start + one.seconds for one in reversed(self._intervals) if one.activity == activity)
-        return (now := time.time()) - next(ends, now)
 
     def take(self) -> tuple[Interval, ...]:
         intervals, self._intervals = self._intervals, []
