@@ -4,6 +4,7 @@ import os
 import random
 import subprocess
 import sys
+from collections.abc import Callable
 from functools import partial
 
 import pytest
@@ -24,12 +25,12 @@ def layer(seconds: float) -> LayerProfile:
     return LayerProfile("Linear", Cost(3, 1, 2), 8, 4, seconds, seconds)
 
 
-def estimates(seconds_of_a: list[float]) -> list[float]:
+def estimates(seconds_of_a: list[float], of: Callable[[Speeds, str], float] = Speeds.of) -> list[float]:
     speeds = Speeds(JobProfile((layer(1),), (), DataOrder(100, 16, 1, 0, False), 10, None, {}, 0), 5.0)
     found = []
     for now, seconds in enumerate(seconds_of_a):
         speeds.observe(LAYOUT, {"a": seconds, "b": 1, "c": 1, "d": 1}, now)
-        found.append(speeds.of("a"))
+        found.append(of(speeds, "a"))
     return found
 
 
@@ -47,6 +48,10 @@ def test_a_layer_with_a_large_buffer_keeps_its_own_memory_cost() -> None:
 
 def test_a_slowdown_and_a_recovery_are_detected_in_two_steps() -> None:
     assert estimates([1, 1, 2, 2, 2, 1, 1]) == pytest.approx([1, 1, 1, 0.5, 0.5, 0.5, 1])
+
+
+def test_quotas_follow_a_single_slow_step_down_to_half() -> None:
+    assert estimates([1, 2, 1, 30, 1], Speeds.predict) == pytest.approx([1, 0.5, 1, 0.5, 1])
 
 
 def test_a_stall_is_not_a_speed() -> None:

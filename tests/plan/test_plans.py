@@ -390,13 +390,34 @@ def test_mixing_machines_leaves_out_no_worker_and_exceeds_no_memory(seed: int) -
         assert Costs(profile).stage_memory(layout, stage) <= min(memory[worker[0]] for worker in group)
 
 
-def test_on_one_machine_a_large_tied_head_shares_its_stage_with_the_embedding_and_gets_more_workers() -> None:
-    """A stage that held both ends was once charged twice for the tied weight, so such layouts never won."""
-    block = LayerProfile("Block", Cost(40 * MIB, 13 * MIB, 26 * MIB), 20 * MIB, MIB, 0.01, 0.02, 0.01)
+def _with_a_large_tied_head(activation_bytes: int = MIB) -> JobProfile:
+    block = LayerProfile("Block", Cost(40 * MIB, 13 * MIB, 26 * MIB), 20 * MIB, activation_bytes, 0.01, 0.02, 0.01)
     embedding = LayerProfile("Embedding", Cost(0, 0, 0), MIB, MIB, 0.001, 0.005)
     head = LayerProfile("Head", Cost(0, 0, 0), 100 * MIB, 0, 0.04, 0.08, 0.04)
     tie = Tie("0.weight", (0, 9), Cost(190 * MIB, 63 * MIB, 126 * MIB))
-    profile = JobProfile((embedding, *[block] * 8, head), (tie,), DataOrder(999, 24, 1, 0, False), 9, None, {}, MIB)
+    return JobProfile((embedding, *[block] * 8, head), (tie,), DataOrder(999, 24, 1, 0, False), 9, None, {}, MIB)
+
+
+def test_a_two_way_layout_keeps_its_shape_while_two_workers_are_away() -> None:
+    profile = _with_a_large_tied_head()
+    planner = Planner(profile, LayoutConfig(4, max_stages=4))
+    layout = first = planner.plan([WorkerSpec(str(n), 1 << 40) for n in range(12)]).layout
+    held = {w: frozenset(profile.layer_states(first.layers_held_by(w))) for w in first.workers}
+    for away in ([first.dp_groups[1][0]], [group[0] for group in first.dp_groups], []):
+        workers = [WorkerSpec(worker, 1 << 40, names) for worker, names in held.items() if worker not in away]
+        for keep_shape in (True, False):
+            layout = planner.plan(workers, layout, keep_shape).layout
+            assert layout.bidirectional and layout.cuts == first.cuts
+
+
+def test_on_one_machine_large_activations_rule_out_a_two_way_layout() -> None:
+    planner = Planner(_with_a_large_tied_head(activation_bytes=4 * MIB), LayoutConfig(4))
+    assert not planner.plan([WorkerSpec(str(n), 1 << 40) for n in range(12)]).layout.bidirectional
+
+
+def test_on_one_machine_a_large_tied_head_shares_its_stage_with_the_embedding_and_gets_more_workers() -> None:
+    """A stage that held both ends was once charged twice for the tied weight, so such layouts never won."""
+    profile = _with_a_large_tied_head()
     layout = Planner(profile, LayoutConfig(4)).plan([WorkerSpec(str(n), 1 << 40) for n in range(12)]).layout
     loads = layout.loads([layer.seconds for layer in profile.layers]).values()
-    assert layout.holders(tie.layers) == layout.dp_groups[0] and max(loads) < 1.1 * min(loads)
+    assert layout.holders(profile.ties[0].layers) == layout.dp_groups[0] and max(loads) < 1.1 * min(loads)

@@ -522,6 +522,8 @@ class Peer(msgspec.Struct, frozen=True, array_like=True):
     """Equal for hosts that share a kernel, as containers do. Messages between those are cheap."""
     checks_all: bool = False
     """Whether its host was given `--checks all`."""
+    preflight_seconds: float = 0.0
+    """What a typical layer's forward pass took in its host's preflight."""
 
 
 class Progress(msgspec.Struct, frozen=True):

@@ -185,8 +185,7 @@ class CommitProtocol:
         if retry := self.counter.check_inputs(step, votes, trains=True):
             self._retry(retry)
             return
-        if self.balancer.observe(votes):
-            self.admission.plan_ahead(self.round.members, self.state.step, self.round.generation)
+        self.balancer.observe(votes)
         match outcome := self.counter.count(step, votes):
             case StepResult():
                 self._decide(outcome)

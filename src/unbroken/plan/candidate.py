@@ -35,6 +35,7 @@ class CandidateGroup:
         speeds = [worker.speed for worker in workers]
         self.workers, self.size = tuple(workers), len(workers)
         self.total_speed, self.slowest_speed = sum(speeds), min(speeds)
+        self.mean_speed = self.total_speed / self.size
         self.memory = min(worker.memory for worker in workers)
         self.quotas = balance_quotas(micro_batches, speeds, bidirectional)
         self.largest_quota = max(self.quotas)

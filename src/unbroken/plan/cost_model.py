@@ -1,6 +1,6 @@
 """Predicts the step time of a candidate layout, and sets its in-flight limits and split backward passes.
 
-The constants were measured on the settings of benchmarks/README.md. journal/planner.md has the figures.
+The constants were measured on the settings of benchmarks/README.md. See journal/planner.md and idle-hosts.md.
 """
 
 import math
@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Sequence
 from functools import lru_cache
 from itertools import accumulate, pairwise
+from statistics import fmean
 
 from unbroken.plan import butterfly
 from unbroken.plan.candidate import CandidateGroup, CandidateLayout
@@ -26,20 +27,30 @@ _UPDATE_BYTES_PER_SECOND = 350e6
 """Accumulator bytes per second for a step's zeroing, gradient norm, optimizer update and hashes together."""
 _BULK_UPDATE_BYTES_PER_SECOND, _BULK_LOCAL_BYTES_PER_SECOND = 1600e6, 4800e6
 """The update and local rates for `ChunkCost.bulk`, which needs fewer calls by the byte. The remote rate is the same."""
-_LOCAL_BUBBLE_FACTOR, _REMOTE_BUBBLE_FACTOR = 1.4, 0.6
-"""Real over ideal pipeline bubble. Jitter lengthens the bubble; between hosts, it overlaps the wait for stragglers."""
-_HOST_JITTER = 0.2
+_LOCAL_BUBBLE_FACTOR, _REMOTE_BUBBLE_FACTOR = 1.4, 1.6
+"""Real over ideal pipeline bubble, which jitter lengthens."""
+_STARVED_SHARE, _FAN_OUT_SHARE = 0.55, 0.25
+"""How much of two waits really lengthens a step between hosts: for the first gradient, and for a smaller group."""
+_SOFT_MAXIMUM = 20
+"""The power with which the stages' finishing times are averaged. With jitter, any late stage may be the last."""
+_HIDDEN_ROUNDING = 0.07
+"""Between hosts, quotas that rounding leaves this uneven cost nothing, since speeds change by more within a step."""
+_CHUNK_DELAY, _UNDELAYED_CHUNKS = 0.015, 8
+"""The share that each further chunk of a V adds to a step between hosts, since a micro-batch meets more stragglers."""
+_HOST_JITTER = 0.13
 """The relative deviation of a separate host's time for one micro-batch. It adds up over a step as a random walk."""
-_HOST_DRIFT = 0.25
+_HOST_DRIFT = 0.22
 """The relative deviation of a separate host's speed over a whole step. It averages out in a large group."""
 _DRAIN_COVER = 1.5
 """Enough weight gradients are deferred to fill this many times the pipeline's drain."""
-_LOCAL_SPLIT_GAIN, _REMOTE_SPLIT_GAIN = 0.4, 0.7
+_LOCAL_SPLIT_GAIN = 0.4
 """The largest share of the drain that deferred weight gradients really fill, given jitter."""
 _MIN_DEFERRABLE_SHARE = 0.05
 """With --schedule auto, backward passes are split only if more than this share of all compute can be deferred."""
-_MIN_BIDIRECTIONAL_REPLICAS = 6
-"""The smallest data-parallel group of a bidirectional pipeline that the user did not ask for."""
+_MIN_BIDIRECTIONAL_REPLICAS = 3
+"""The smallest that a data-parallel group may become, in a bidirectional pipeline that the user did not ask for."""
+_MOST_LOCAL_BIDIRECTIONAL_SPLITS = 3
+"""Its chunks are twice as large as a V's, and so is the memory of each deferred weight gradient."""
 _IN_FLIGHT_OPTIONS = ((2.0, 1.0), (1.4, 1.02), (1.0, 1.07), (0.5, 1.8), (0.0, math.inf))
 """In-flight limits, as multiples of the least that keeps all later workers busy, each with its factor on step time."""
 _RUN_AHEAD_OPTIONS = ((4.0, 0.99), (3.0, 0.99))
@@ -65,8 +76,15 @@ class CostModel:
         return self.seconds_ignoring_memory(candidate) * min(fit[1], len(candidate.dp_groups)) if fit else math.inf
 
     def seconds_ignoring_memory(self, candidate: CandidateLayout) -> float:
-        """The busiest stage's load, plus the bubble as the pipeline fills and drains, plus the wait for stragglers."""
-        (loads, chunk_seconds), dp_groups = self.loads(candidate), candidate.dp_groups
+        loads, chunk_seconds = self.loads(candidate)
+        predict = self._seconds_on_one_machine if self._local else self._seconds_between_hosts
+        return max(predict(candidate, loads, chunk_seconds), sum(chunk_seconds))
+
+    def _seconds_on_one_machine(
+        self, candidate: CandidateLayout, loads: Sequence[float], chunk_seconds: Sequence[float]
+    ) -> float:
+        """The busiest stage's load, plus the bubble as the pipeline fills and drains."""
+        dp_groups = candidate.dp_groups
         # By stage: the seconds of its longest chunk, of that chunk's forward pass, and of all that it can defer.
         longest, forward, deferrable = ([0.0] * len(dp_groups) for _ in range(3))
         for seconds, (stage, (start, stop)) in zip(chunk_seconds, candidate.chunks(), strict=True):
@@ -78,19 +96,53 @@ class CostModel:
         # A small group needs several passes to give each worker of a large group its first micro-batch.
         largest = max(dp_group.size for dp_group in dp_groups)
         ramp = max(longest[stage] * (largest / dp_group.size - 1) for stage, dp_group in enumerate(dp_groups))
-        bubble_factor = _LOCAL_BUBBLE_FACTOR if self._local else _REMOTE_BUBBLE_FACTOR
-        split_gain = _LOCAL_SPLIT_GAIN if self._local else _REMOTE_SPLIT_GAIN
         finish, all_longest, all_forward = 0.0, sum(longest), sum(forward)
         for stage, load in enumerate(loads):
             # Each stage waits for the others' passes, so a stage that is nearly the busiest may finish last.
             fill = all_forward - forward[stage]
             drain = all_longest - longest[stage] - fill
-            bubble = fill + drain - split_gain * min(drain, deferrable[stage] / _DRAIN_COVER) + ramp / 2
-            finish = max(finish, load + bubble_factor * bubble)
+            bubble = fill + drain - _LOCAL_SPLIT_GAIN * min(drain, deferrable[stage] / _DRAIN_COVER) + ramp / 2
+            finish = max(finish, load + _LOCAL_BUBBLE_FACTOR * bubble)
         # A little of the other stages' loads counts too: they delay the busiest whenever they jitter.
         busiest = max(loads)
         delay: float = (math.fsum((load / busiest) ** 24 for load in loads) ** (1 / 96) - 1) * busiest
-        return max(finish + delay + self._straggler_seconds(candidate.world_size, loads), sum(chunk_seconds))
+        return finish + delay
+
+    def _seconds_between_hosts(
+        self, candidate: CandidateLayout, loads: Sequence[float], chunk_seconds: Sequence[float]
+    ) -> float:
+        """The longest chain of work through any stage, plus the wait for stragglers.
+
+        An early stage starts first and ends last, so all others wait for its passes, and for its all-reduce. A later
+        stage all-reduces, and computes its deferred weight gradients, while the pipeline drains.
+        """
+        dp_groups, forwards, backwards = self._dp_groups(candidate), [], []
+        passes, deferred = [0.0] * len(dp_groups), [0.0] * len(dp_groups)
+        closing = list(loads)  # Without the passes, that leaves the all-reduce and the update.
+        for chunk, (stage, ends) in enumerate(candidate.chunks()):
+            cost, seconds, dp_group = self._costs.chunk(*ends), chunk_seconds[chunk], dp_groups[stage]
+            forward, deferrable = cost.forward + (seconds - cost.seconds) / 2, self._deferrable(cost) * (chunk > 0)
+            forwards.append(_REMOTE_BUBBLE_FACTOR * forward / dp_group.mean_speed)
+            backwards.append(_REMOTE_BUBBLE_FACTOR * (seconds - forward - deferrable) / dp_group.mean_speed)
+            makespan = max(self._micro_batches / dp_group.total_speed, (1 - _HIDDEN_ROUNDING) * dp_group.makespan)
+            passes[stage] += seconds * makespan
+            deferred[stage] += deferrable * makespan
+            closing[stage] -= seconds * dp_group.makespan
+        finishes, fill, drain, round_trip = [], 0.0, 0.0, sum(forwards) + sum(backwards)
+        for stage, dp_group in enumerate(dp_groups):  # A stage's first chunk has the stage's number.
+            round_trip -= forwards[stage] + backwards[stage]
+            # With one chunk, a worker may run out of forward passes before its first gradient comes back.
+            ahead = forwards[stage] / _REMOTE_BUBBLE_FACTOR * max(self._micro_batches / dp_group.size - 1, 0)
+            starved = _STARVED_SHARE * max(round_trip - ahead, 0.0) if candidate.chunks_per_stage == 1 else 0.0
+            finishes.append(fill + starved + passes[stage] + max(closing[stage], drain - deferred[stage]))
+            # A small group needs several passes to give each worker of a large group its first micro-batch.
+            following = max(other.size for other in dp_groups[stage:])
+            rounds = 1 + _FAN_OUT_SHARE * (following / dp_group.size - 1)
+            fill, drain = fill + rounds * forwards[stage], max(drain, closing[stage]) + rounds * backwards[stage]
+        last = max(finishes)
+        soft: float = fmean((finish / last) ** _SOFT_MAXIMUM for finish in finishes) ** (1 / _SOFT_MAXIMUM)
+        seconds = soft * last + self._straggler_seconds(candidate.world_size, loads)
+        return seconds * (1 + _CHUNK_DELAY * max(len(chunk_seconds) - max(len(dp_groups), _UNDELAYED_CHUNKS), 0))
 
     def loads(self, candidate: CandidateLayout) -> tuple[list[float], list[float]]:
         """The seconds that each stage is busy in a step, and the seconds that each chunk takes for one micro-batch."""
@@ -159,13 +211,15 @@ class CostModel:
         micro_batches_each = max(self._micro_batches * stages / workers, 1)
         worker = _HOST_JITTER * math.sqrt(2 * math.log(workers) / micro_batches_each)
         dp_group = _HOST_DRIFT * math.sqrt(2 * math.log(stages) * stages / workers)
-        return 0.0 if self._local else (worker + dp_group) * math.fsum(loads) / stages
+        return (worker + dp_group) * math.fsum(loads) / stages
 
     def _splits(self, candidate: CandidateLayout) -> list[int]:
         """For each chunk, how many of a worker's last backward passes defer their weight gradients."""
         cover = _DRAIN_COVER if self._local else 2 * _DRAIN_COVER  # Separate hosts also leave gaps in mid-step.
         splits, dp_groups = [], self._dp_groups(candidate)
-        stages = len(dp_groups) * (2 if self._local and self.is_bidirectional(candidate) else 1)
+        stages, most = len(dp_groups), self._micro_batches
+        if self._local and self.is_bidirectional(candidate):
+            stages, most = 2 * stages, _MOST_LOCAL_BIDIRECTIONAL_SPLITS
         for chunk, (stage, (start, stop)) in enumerate(candidate.chunks()):
             cost = self._costs.chunk(start, stop)
             deferrable, depth = self._deferrable(cost), min(chunk, stages - 1)
@@ -174,7 +228,7 @@ class CostModel:
                 wanted = cover * drain / deferrable / candidate.chunks_per_stage
             else:  # The profile is noisy, so the user's choice of schedule overrides it.
                 wanted = depth * self._traits.splits_backward
-            splits.append(min(math.ceil(wanted), dp_groups[stage].largest_quota))
+            splits.append(min(math.ceil(wanted), dp_groups[stage].largest_quota, most))
         return splits
 
     def _in_flight_limits(self, candidate: CandidateLayout) -> tuple[list[int], float] | None:

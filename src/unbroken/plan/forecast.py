@@ -14,8 +14,8 @@ from unbroken.plan.layout import Layout, LayoutConfig
 from unbroken.plan.planner import Planner
 from unbroken.preflight.profile import JobProfile
 
-_TRANSFER_RATE, _HASH_RATE = 0.5, 10
-"""The rate of a state transfer as a multiple of `Hardware.link`, and of hashing as a multiple of `Hardware.copy`."""
+_TRANSFER_RATE = 0.5
+"""The rate of a state transfer, as a multiple of `Hardware.link`."""
 
 
 class RunConditions(NamedTuple):
@@ -69,8 +69,9 @@ def forecast(profile: JobProfile, config: LayoutConfig, run: RunConditions) -> F
     hardware, costs = run.hardware, Costs(profile)
     stages = tuple(_stage(costs, layout, stage, run.memory) for stage in range(len(layout.dp_groups)))
     micro_batch = sum(layer.seconds for layer in profile.layers) / hardware.speed
-    checkpoint = max(stage.state * (1 / stage.workers + 1 / _HASH_RATE) for stage in stages) / hardware.copy
-    writing = max(stage.state / stage.workers for stage in stages) / hardware.store
+    share = max(stage.state / stage.workers for stage in stages)
+    # A worker copies its share of a checkpoint during the next step, whose update waits only for what is left.
+    checkpoint, writing = max(share / hardware.copy - step, 0.0), share / hardware.store
     checkpoint_interval = max(run.save_seconds or (run.save_steps or 1) * step, writing, step)
 
     def crash_seconds(stage: StageForecast) -> float:

@@ -14,7 +14,7 @@ Routes = Sequence[Sequence[str]]
 Quotas = tuple[tuple[int, ...], ...]
 """`quotas[stage][rank]` is how many micro-batches this member of a data-parallel group runs in a step."""
 
-_GOLDEN = (5**0.5 - 1) / 2
+GOLDEN = (5**0.5 - 1) / 2
 
 
 class LayoutConfig(msgspec.Struct, frozen=True):
@@ -193,4 +193,4 @@ def assign_micro_batches(quotas: Sequence[int], pipelines: int, reverse: bool = 
 @lru_cache(maxsize=4)
 def _assignment_order(micro_batches: int, pipelines: int) -> list[int]:
     """Lists micro-batches pipeline by pipeline. Multiples of the golden ratio spread any slice evenly over the step."""
-    return sorted(range(micro_batches), key=lambda m: (m % pipelines * _GOLDEN % 1, m // pipelines * _GOLDEN % 1))
+    return sorted(range(micro_batches), key=lambda m: (m % pipelines * GOLDEN % 1, m // pipelines * GOLDEN % 1))

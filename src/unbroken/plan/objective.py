@@ -12,15 +12,22 @@ from itertools import accumulate, starmap
 from unbroken.plan.candidate import CandidateLayout, StageChunks, WorkerSpec, chunks_by_stage
 from unbroken.plan.cost_model import CostModel
 from unbroken.plan.costs import Costs, quiesce_seconds
+from unbroken.plan.layout import Layout
 from unbroken.preflight.profile import JobProfile
 
-_TRANSFER_BYTES_PER_SECOND = 80e6
+TRANSFER_BYTES_PER_SECOND = 80e6
 _PAYBACK_STEPS = 20
 """A state transfer has to pay for itself within this many steps."""
+_PAYBACK_SECONDS_AFTER_A_LOSS = 10.0
+"""Or sooner if workers were lost, since they usually return, and the state then moves back."""
+_RESHAPE_PENALTY, _FRESH_START = 0.06, 1.5
+"""For other numbers of stages or chunks, which the cost model compares less well. Not if the run grows this much."""
 _TRANSFER_PENALTY = 0.02
 """For moving any state at all. It grows with the number of workers that move, as the time to quiesce does."""
-_STAGE_PENALTY, _LARGE_DP_GROUP = 0.02, 6
-"""For each stage, so that fewer stages win a close race. A quarter of that if every group is this large anyway."""
+_DRIFT_PENALTY = 0.04
+"""For moving state between hosts. Their speeds drift, so a layout that suits them a little better will not last."""
+_REPAIR_PENALTY, _MIN_GROUP_PENALTY, _MAX_GROUP_PENALTY = 0.04, 0.005, 0.02
+"""For each data-parallel group, divided among the workers that would repair a loss. So wide groups win ties."""
 _CHUNK_PENALTY = 0.02
 """For each chunk per stage beyond the second. Those have lost every benchmark, by more than the cost model says."""
 SINGLE_REPLICA_PENALTY = 0.25
@@ -32,7 +39,18 @@ _LAST_COPY_PENALTY = 1.0
 class Objective:
     """Scores candidate layouts for one set of workers, in seconds. Lower is better."""
 
-    def __init__(self, profile: JobProfile, costs: Costs, cost_model: CostModel, workers: Sequence[WorkerSpec]) -> None:
+    def __init__(
+        self,
+        profile: JobProfile,
+        costs: Costs,
+        cost_model: CostModel,
+        workers: Sequence[WorkerSpec],
+        previous: Layout | None,
+    ) -> None:
+        growth = len(workers) / len(previous.workers) if previous else math.inf
+        self._shape = (len(previous.dp_groups), len(previous.chunks)) if previous and growth < _FRESH_START else None
+        self._drift_penalty = _DRIFT_PENALTY * (len({worker.host for worker in workers}) > 1)
+        self._payback_seconds = _PAYBACK_SECONDS_AFTER_A_LOSS if growth < 1 else math.inf
         self._profile, self._costs, self._cost_model = profile, costs, cost_model
         self._held = frozenset[str]().union(*{worker.layer_states for worker in workers})
         self._everything = frozenset(profile.layer_states())
@@ -54,10 +72,12 @@ class Objective:
     def _score(self, candidate: CandidateLayout) -> float:
         dp_groups = candidate.dp_groups
         smallest = min(dp_group.size for dp_group in dp_groups)
-        stage_penalty = _STAGE_PENALTY if smallest < _LARGE_DP_GROUP else _STAGE_PENALTY / 4
-        seconds = self._cost_model.step_seconds(candidate) * (1 + stage_penalty * len(dp_groups))
+        repairs = (_REPAIR_PENALTY / max(dp_group.size - 1, 1) for dp_group in dp_groups)
+        seconds = self._cost_model.step_seconds(candidate)
+        seconds *= 1 + sum(min(max(penalty, _MIN_GROUP_PENALTY), _MAX_GROUP_PENALTY) for penalty in repairs)
         seconds *= 1 + _CHUNK_PENALTY * max(candidate.chunks_per_stage - 2, 0)
         seconds *= 1 + SINGLE_REPLICA_PENALTY * (smallest == 1)
+        seconds *= 1 + _RESHAPE_PENALTY * (self._shape not in (None, (len(dp_groups), len(candidate.chunk_stages))))
 
         stages = list(zip(dp_groups, chunks_by_stage(candidate.cuts, len(dp_groups)), strict=True))
         if self._memory_is_tight and seconds < math.inf:
@@ -72,8 +92,10 @@ class Objective:
         ]
         largest = max((size for size, _ in transfers), default=0)
         receivers = sum(workers for size, workers in transfers if size)
-        seconds *= 1 + _TRANSFER_PENALTY * (largest > 0) * quiesce_seconds(receivers) / quiesce_seconds(1)
-        return seconds + largest / _TRANSFER_BYTES_PER_SECOND / _PAYBACK_STEPS
+        if largest:
+            seconds *= 1 + self._drift_penalty + _TRANSFER_PENALTY * quiesce_seconds(receivers) / quiesce_seconds(1)
+        steps = max(self._payback_seconds / seconds, 1) if seconds < math.inf else 1
+        return seconds + largest / TRANSFER_BYTES_PER_SECOND / min(steps, _PAYBACK_STEPS)
 
     def _index_held_layers(self, held: frozenset[str]) -> tuple[list[int], list[int]]:
         """The layers among these layer states in ascending order, and the running total of their bytes."""

@@ -4,7 +4,7 @@ import math
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import cache, lru_cache, partial
-from itertools import chain, islice, starmap
+from itertools import chain, islice, pairwise, product, starmap
 from typing import NamedTuple
 
 import numpy
@@ -13,10 +13,10 @@ from unbroken.errors import Refused
 from unbroken.numerics.names import layer_name
 from unbroken.plan.candidate import CandidateGroup, CandidateLayout, WorkerSpec, chunks_by_stage
 from unbroken.plan.cost_model import REMOTE_BYTES_PER_SECOND, CostModel
-from unbroken.plan.costs import Costs
+from unbroken.plan.costs import Costs, quiesce_seconds
 from unbroken.plan.cuts import CutSearch, dp_group_sizes, proportional_cuts, smallest_dp_group
-from unbroken.plan.layout import Layout, LayoutConfig
-from unbroken.plan.objective import SINGLE_REPLICA_PENALTY, Objective
+from unbroken.plan.layout import GOLDEN, Layout, LayoutConfig
+from unbroken.plan.objective import SINGLE_REPLICA_PENALTY, TRANSFER_BYTES_PER_SECOND, Objective
 from unbroken.plan.schedule import TRAITS
 from unbroken.preflight.profile import JobProfile
 
@@ -26,6 +26,15 @@ _MANY_HOSTS, _MIN_HALVING_GAIN = 16, 0.15
 """On more hosts than this, half of the workers are left out if that takes this share off the step time."""
 _MIN_REPLICAS_AFTER_HALVING = 3
 """A gain in speed must not make a failure cost a restore from the checkpoint."""
+_TWO_WAY_REPLICAS = 6
+"""`auto` starts a bidirectional pipeline only with groups this large."""
+_LARGEST_LOCAL_TWO_WAY_MESSAGE = 2 << 20
+"""In bytes. On one machine, a bidirectional pipeline with larger activations took a third more memory."""
+_TAPERS = (), (0.75,), (0.5, 0.75, 0.75), (0.5, 0.5, 0.75, 0.75)
+"""Sizes to try for the first stages of a pipeline on many hosts, relative to the later stages."""
+_MIN_TAPERED_REPLICAS = 4
+_COLD_STEP = 0.5
+"""The first step of a new layout takes this share longer, since it touches new memory."""
 _FINALISTS, _MAX_MOVES = 3, 8
 """Local search starts from this many of the best guesses, and makes at most this many moves from each."""
 _STAGES_TRIED = 128
@@ -116,16 +125,25 @@ class Planner:
         placed = [by_id[worker] for worker in layout.workers]  # An idle worker's machine adds no network to the step.
         return self._cost_model(placed).step_seconds(CandidateLayout(layout.cuts, dp_groups))
 
+    def change_seconds(self, plan: Plan, workers: Sequence[WorkerSpec]) -> float:
+        """The time that a run loses when it changes to this plan between two steps."""
+        held, largest = {worker.id: worker.layer_states for worker in workers}, 0
+        for stage, dp_group in enumerate(plan.layout.dp_groups):
+            needed = frozenset(self._profile.layer_states(plan.layout.layers_of(stage)))
+            for own in {held[worker] for worker in dp_group}:
+                largest = max(largest, self._profile.state_bytes(needed - own))
+        return quiesce_seconds(len(workers)) + largest / TRANSFER_BYTES_PER_SECOND + _COLD_STEP * plan.seconds
+
     def _best(self, workers: Sequence[WorkerSpec], previous: Layout | None, keep_shape: bool) -> Plan:
         """The best layout that uses all these workers."""
         cost_model = self._cost_model(workers)
-        objective = Objective(self._profile, self._costs, cost_model, workers)
+        objective = Objective(self._profile, self._costs, cost_model, workers, previous)
         adapted = self._adapt(previous, workers) if previous else None
         finalists = [adapted] if adapted and objective(adapted) < math.inf else []
         if not (finalists and keep_shape):
-            place = partial(self._place, workers, objective, _ranks(previous))
-            two_way = self._with_fitted_sizes(self._two_way_guesses(workers), workers)
-            guesses = [*starmap(place, two_way), *self._guesses(workers, place)]
+            place = partial(self._place, _speeds_mixed(workers), objective, _ranks(previous))
+            tapered = self._tapered_guesses(workers, objective, _ranks(previous))
+            guesses = [*starmap(place, self._two_way_guesses(workers)), *self._guesses(workers, place), *tapered]
             guesses.sort(key=objective)
             requested = filter(cost_model.is_bidirectional, guesses) if self._traits.bidirectional else ()
             if feasible := [candidate for candidate in requested if objective(candidate) < math.inf]:
@@ -165,9 +183,8 @@ class Planner:
     def _guesses(self, workers: Sequence[WorkerSpec], place: _Place) -> Iterator[CandidateLayout]:
         """Candidates with equal and with balanced group sizes, for a few numbers of stages from the least that fits."""
         count, memory, seconds = len(workers), min(worker.memory for worker in workers), self._layer_seconds
-        least, layers = self.least_stages(memory) or 1, len(seconds)
-        depths = range(least, min(self._max_stages, count, least + 2 + least // 2) + 1)
-        for stages in depths[:: min(math.ceil(sum(depths) / _STAGES_TRIED), math.ceil(len(depths) / 2))]:
+        layers = len(seconds)
+        for stages in self._depths(workers):
             cuts = self._cuts(stages, count, memory, stages) or self._cuts(stages, count, memory, 1)
             if cuts is None:
                 continue
@@ -185,23 +202,48 @@ class Planner:
                 if self._cost_model(workers).step_seconds(candidate) == math.inf:  # The cuts may fit only in lockstep.
                     yield place(cuts, equal)
 
-    def _two_way_guesses(self, workers: Sequence[WorkerSpec]) -> Iterator[_Shape]:
-        """Bidirectional pipelines. They need fewer messages than a V, and fewer cuts, but twice the state on a worker.
+    def _depths(self, workers: Sequence[WorkerSpec]) -> range:
+        least = self.least_stages(min(worker.memory for worker in workers)) or 1
+        depths = range(least, min(self._max_stages, len(workers), least + 2 + least // 2) + 1)
+        return depths[:: min(math.ceil(sum(depths) / _STAGES_TRIED), math.ceil(len(depths) / 2))]
 
-        So `auto` tries them only between hosts, or if one layer takes more than a stage's share of the time.
+    def _tapered_guesses(
+        self, workers: Sequence[WorkerSpec], objective: Objective, ranks: Mapping[str, int]
+    ) -> Iterator[CandidateLayout]:
+        """On many hosts, pipelines whose first stages have fewer layers, and the fastest workers.
+
+        Every step ends with the first stages' all-reduces, for which all other workers wait.
+        """
+        if _hosts(workers) <= _MANY_HOSTS or 1 not in self._traits.chunks_per_stage:
+            return
+        fastest_first = sorted(workers, key=lambda worker: -worker.speed)
+        speeds, seconds = numpy.array([worker.speed for worker in fastest_first]), self._layer_seconds
+        for stages, taper in product(self._depths(workers), _TAPERS):
+            cuts = proportional_cuts(seconds, [*taper, *[1.0] * stages][:stages], 1)
+            edges = proportional_cuts(speeds, [seconds[start:stop].sum() for start, stop in pairwise(cuts)], 1)
+            if min(sizes := [stop - start for start, stop in pairwise(edges)]) >= _MIN_TAPERED_REPLICAS:
+                yield self._place(fastest_first, objective, ranks, cuts, sizes)
+
+    def _two_way_guesses(self, workers: Sequence[WorkerSpec]) -> Iterator[_Shape]:
+        """Bidirectional pipelines. They have fewer messages and wider groups than a V, but need more memory.
+
+        So `auto` tries them only between hosts, or if one layer takes more than a stage's share of the time. A V then
+        needs a stage that is as large.
         """
         least = self._config.stages
         is_lumpy = self._layer_seconds.max() > self._layer_seconds.sum() / least
+        suits_one_machine = is_lumpy and max(self._costs.bytes_at_cut) <= _LARGEST_LOCAL_TWO_WAY_MESSAGE
         if self._traits.bidirectional:
             fewest, too_many = 1, 2 * (self.least_stages(min(worker.memory for worker in workers)) or least)
-        elif self._config.schedule == "auto" and (_hosts(workers) > 1 or is_lumpy):
+        elif self._config.schedule == "auto" and (_hosts(workers) > 1 or suits_one_machine):
             fewest, too_many = 2, least  # A single group would not cut the model at all.
         else:
             return
         for groups in range(max(fewest, math.ceil(least / 2)), too_many):
             if 2 * groups <= min(self._max_stages, len(workers)):
                 sizes = _equal_sizes(len(workers), groups)
-                yield proportional_cuts(self._layer_seconds, sizes, 2), sizes
+                shapes = self._with_fitted_sizes([(proportional_cuts(self._layer_seconds, sizes, 2), sizes)], workers)
+                yield from (s for s in shapes if self._traits.bidirectional or min(s[1]) >= _TWO_WAY_REPLICAS)
 
     def _with_fitted_sizes(self, shapes: Iterable[_Shape], workers: Sequence[WorkerSpec]) -> Iterable[_Shape]:
         """On one machine, each shape is also tried with the groups that suit its cuts.
@@ -339,6 +381,14 @@ class Planner:
 
 def _ranks(layout: Layout | None) -> dict[str, int]:
     return {worker: rank for group in (layout.dp_groups if layout else ()) for rank, worker in enumerate(group)}
+
+
+def _speeds_mixed(workers: Sequence[WorkerSpec]) -> Sequence[WorkerSpec]:
+    """An order in which any long stretch has the average speed. With few hosts, the local search evens groups out."""
+    if _hosts(workers) <= _MANY_HOSTS or len({worker.speed for worker in workers}) == 1:
+        return workers
+    ranked = sorted(workers, key=lambda worker: -worker.speed)
+    return [ranked[rank] for rank in sorted(range(len(ranked)), key=lambda rank: rank * GOLDEN % 1)]
 
 
 def _equal_sizes(workers: int, groups: int) -> tuple[int, ...]:

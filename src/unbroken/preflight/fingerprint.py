@@ -123,6 +123,8 @@ class PreflightResult(msgspec.Struct, frozen=True):
     older_run: str = ""
     """The run's directory, if it began with an older arithmetic. See agent/older_runs.py."""
     initial_weights: InitialWeights | None = None
+    typical_seconds: float = 0.0
+    """What a layer's forward pass took on this host. The profile's times may be another host's."""
     verdict: bytes = b""
     """For later hosts: see agent/preflight_runner/passed_checks.py. The agent takes it out."""
 

@@ -96,6 +96,7 @@ def work(
         settings.memory,
         _machine_id(),
         settings.checks == "all",
+        preflight_seconds=preflight.typical_seconds,
     )
     protocol, inbox = WorkerProtocol(peer), Inbox()
     timer = CallTimer(deadline, settings.call_timeout, preflight.call_times, restarted)

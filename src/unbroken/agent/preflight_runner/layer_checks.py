@@ -34,7 +34,7 @@ from unbroken.preflight.checks.plain_loop import GroupResult
 from unbroken.preflight.checks.whole_model import plan_optimizers
 from unbroken.preflight.profiling.assembly import sparse_dims
 from unbroken.preflight.profiling.probe import LayerProbe
-from unbroken.preflight.profiling.survey import survey_digest
+from unbroken.preflight.profiling.survey import survey_digest, typical_seconds
 
 _COUNTER_SECONDS, _COUNTER_PASSES = 20.0, 20  # Added up, the limit on a call while a layer's counters are tried.
 _WINDOW_DIVISOR = 3  # The plain loop holds as many layers at once as fit in a third of a worker's free memory.
@@ -87,7 +87,8 @@ def check_layers(
     compare_with_surveys(probes, layers.surveys)
     warning = describe_changes({layer_name(i, probes[i].profile.kind): names for i, names in changing.items()})
     found = [msgspec.structs.replace(probed, inputs=[]) for probed in found]
-    return CheckedLayers(found, survey_digest(layers.surveys), plan, allowed_uses(probes, plain), log.close(), warning)
+    survey, seconds = survey_digest(layers.surveys), typical_seconds(layers.surveys)
+    return CheckedLayers(found, survey, plan, allowed_uses(probes, plain), log.close(), warning, seconds)
 
 
 def confirmed(job: Job, limits: Limits, pool: SideBySide, checked: CheckedLayers) -> CheckedLayers | None:
@@ -100,7 +101,9 @@ def confirmed(job: Job, limits: Limits, pool: SideBySide, checked: CheckedLayers
     layers = LayerProbes(empty_model(job, log.announce), replace(limits, log=log), pool, probes)
     is_same = layers.start(with_probes=False) and survey_digest(layers.surveys) == checked.survey
     times = log.close(checked.call_times)
-    return msgspec.structs.replace(checked, call_times=times) if is_same else None
+    if not is_same:
+        return None
+    return msgspec.structs.replace(checked, call_times=times, typical_seconds=typical_seconds(layers.surveys))
 
 
 def _supervise(pool: SideBySide, check: Callable[[], object], kind: Any, memory: int) -> Piece:

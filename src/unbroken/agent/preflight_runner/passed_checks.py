@@ -50,6 +50,7 @@ class CheckedLayers(msgspec.Struct, frozen=True):
     allowed_uses: dict[int, InputUses]
     call_times: dict[str, CallTimes]
     warning: str
+    typical_seconds: float
 
 
 class _Note(msgspec.Struct, frozen=True):

@@ -2,7 +2,7 @@
 
 - The layers' profiled times: all after the first steps (calibration.py), and any that proves wrong (layer_drift.py).
 - Each worker's quota of micro-batches, after any step, by its estimated speed (speeds.py). This needs no quiesce.
-- The layout, when a new one is predicted to gain more than its quiesce costs. The search is in plan/planner.py.
+- The layout, once a better one would have paid for the change (challenger.py). The search is in plan/planner.py.
   The new layout stays unless it measures slower (layout_trial.py).
 """
 
@@ -18,32 +18,30 @@ import msgspec
 from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.coordinator.balancer.calibration import Calibration, measured_link
+from unbroken.coordinator.balancer.challenger import Challenger
+from unbroken.coordinator.balancer.first_speeds import FirstSpeeds, machine
 from unbroken.coordinator.balancer.layer_drift import LayerDrift
 from unbroken.coordinator.balancer.layout_trial import LayoutTrial
-from unbroken.coordinator.balancer.speeds import SAMPLE_SECONDS, Speeds
+from unbroken.coordinator.balancer.speeds import JUMP, SAMPLE_SECONDS, Speeds
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.witnesses import checks_all
 from unbroken.plan.candidate import WorkerSpec
 from unbroken.plan.cost_model import REMOTE_BYTES_PER_SECOND
-from unbroken.plan.costs import Costs, quiesce_seconds
+from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout, Quotas, balance_quotas
-from unbroken.plan.planner import VERY_SLOW, Planner
+from unbroken.plan.planner import VERY_SLOW, Plan, Planner
 from unbroken.preflight.profile import JobProfile
 
-_MIN_GAIN, _MIN_GAIN_SECONDS = 0.04, 0.01
-"""What a new layout must be predicted to take off a step to be worth a quiesce: a fraction, and seconds."""
-_RECENT_STEPS, _MAX_MIN_GAIN = 10, 0.15
-"""Each recent layout change made for speed alone raises that fraction, since it shows that speeds do not last."""
-_MIN_SHIFT = 0.03
+_PREDICTION_ERROR = 0.04
+"""This fraction of a step is taken off any predicted gain."""
+_WORKERS_LAST_SECONDS, _LAYER_TIMES_LAST_SECONDS = 20.0, 600.0
+"""How long a new set of workers, and corrected layer times, are expected to last. New speeds may not last at all."""
+_MIN_SHIFT = 0.06
 """Unless a group's total speed, or the run's, changes by this fraction, no other layout can gain enough."""
 _MIN_QUOTA_GAIN = 0.02
 """The fraction that new quotas must take off the time of a group's slowest worker."""
-_URGENT_CHANGE = 0.3
-"""If a speed changes by this fraction, a new layout is planned at once, and not while the next step runs."""
-_SLOWEST, _FASTEST = 0.5, 2.0
-"""Bounds on a remembered speed. A slower host may have been about to fail, and must get work to be measured again."""
-_PAUSE = 10
+_PAUSE, _RECENT_STEPS = 10, 10
 """A step whose passes took this many times as long as in any recent step had a pause, and says nothing about speeds."""
 
 
@@ -52,7 +50,8 @@ class Balancer:
         self.layout: Layout | None = None
         """The last layout that was in force, under this coordinator or an earlier one."""
         self.profile, self.planner = config.profile, Planner(config.profile, config.layout_config)
-        self.speeds = Speeds(config.profile, config.deadline, self._remembered_speed)
+        self._first_speeds = FirstSpeeds(config.speeds, membership)
+        self.speeds = Speeds(config.profile, config.deadline, self._first_speeds.of)
         self.step_seconds = 0.0
         self.proposal: Layout | None = None
         """The layout to switch to at the next quiesce."""
@@ -75,8 +74,9 @@ class Balancer:
         """Seconds that the proposal would take off a step, if it more than doubles the workers."""
         self._restarted = 0, 0
         """The last step that was restarted for newcomers, and for how many workers."""
-        self._rebalanced_at: list[int] = []
-        """The steps of recent layouts that had the same workers as the layout before."""
+        self._challenger: Challenger | None = None
+        self._foreseeable_seconds = _WORKERS_LAST_SECONDS
+        """How long the cause of the next plan should last. A challenger is credited in advance for that time."""
         self._trial, self._promise = LayoutTrial(), 0.0
         """The fraction of a step that the proposal should save, if speed is all that it is for."""
         self._timed_hosts: dict[str, str] = {}
@@ -125,31 +125,39 @@ class Balancer:
 
     # Measuring, and quotas.
 
-    def observe(self, votes: Mapping[str, m.Vote]) -> bool:
-        """Takes the times of a step. Returns whether they call for a new plan at once."""
+    def observe(self, votes: Mapping[str, m.Vote]) -> None:
+        """Takes the times of a step."""
         assert self.layout is not None
         if self._repairing:  # The work of a repaired step was not shared out by the quotas.
             self._repairing = False
-            return False
+            return
         busy = {worker: vote.busy for worker, vote in votes.items()}
         self.step_seconds, longest = max(busy.values()), max(self._recent_seconds, default=math.inf)
         self._recent_seconds.append(self.step_seconds)
         if self.step_seconds > max(_PAUSE * longest, SAMPLE_SECONDS):
-            return False
+            return
         self._timed_hosts = {worker: self._membership.live[worker].peer.host for worker in votes}
-        local = len({_machine(self._membership.live[worker].peer) for worker in votes}) == 1
+        local = len({machine(self._membership.live[worker].peer) for worker in votes}) == 1
         layout = self.layout
         if self.profile.order.ramp:
             layout = layout.as_computed(sum(len(vote.stats.losses) for vote in votes.values()))
         self._time_layers(layout, votes, local)
         queued = {worker: vote.queued for worker, vote in votes.items()}
         change = self.speeds.observe(layout, busy, self._membership.now, local, queued)
-        if change > _URGENT_CHANGE:
-            self._trial = LayoutTrial()
-        self._plan_is_stale |= self._trial.observe(statistics.fmean(busy.values()), self._membership.now)
         shifted = change > 0 and self._has_shifted(self.layout)
-        self._plan_is_stale |= shifted
-        return shifted and (change > _URGENT_CHANGE or change * self.step_seconds > 2 * quiesce_seconds(len(busy)))
+        if shifted and change > JUMP:
+            self._trial.forget_old_speeds()
+        running = statistics.fmean([vote.busy - vote.queued for vote in votes.values()], [*map(self.speeds.of, votes)])
+        self._plan_is_stale |= self._trial.observe(running, self._membership.now) or shifted
+        self._credit_challenger(self.layout)
+
+    def _credit_challenger(self, layout: Layout) -> None:
+        if challenger := self._challenger:
+            workers = [self._candidate(worker) for worker in layout.workers]
+            before, after = (self.planner.predict(one, workers) for one in (layout, challenger.layout))
+            challenger.add_step(self._sure_gain(before, after))
+            self._plan_is_stale |= challenger.has_won
+            self._challenger = None if challenger.has_lost else challenger
 
     def _time_layers(self, layout: Layout, votes: Mapping[str, m.Vote], local: bool) -> None:
         quotas = dict(zip(chain(*layout.dp_groups), chain(*layout.quotas), strict=True))
@@ -166,23 +174,27 @@ class Balancer:
     def _plan_with(self, profile: JobProfile) -> None:
         """Takes corrected layer times. The speeds were judged by the wrong ones, so they are measured anew."""
         self.profile, self.planner = profile, Planner(profile, self._config.layout_config, self._link)
-        self.speeds = Speeds(profile, self._config.deadline, self._remembered_speed)
-        self._plan_is_stale, self._searched_at = True, ()
+        self.speeds = Speeds(profile, self._config.deadline, self._first_speeds.of)
+        self._plan_is_stale, self._searched_at, self._challenger = True, (), None
+        self._foreseeable_seconds = _LAYER_TIMES_LAST_SECONDS
 
     def rebalance_quotas(self) -> Quotas:
         """The quotas for the next step. Empty if they stay as they are."""
         assert self.layout is not None
+        old, self.layout = self.layout, self._with_balanced_quotas(self.layout)
+        return () if self.layout is old else self.layout.quotas
+
+    def _with_balanced_quotas(self, layout: Layout) -> Layout:
         quotas = []
-        for dp_group, old in zip(self.layout.dp_groups, self.layout.quotas, strict=True):
+        for dp_group, old in zip(layout.dp_groups, layout.quotas, strict=True):
             speeds = [self.speeds.predict(worker) for worker in dp_group]
-            new = balance_quotas(sum(old), speeds, self.layout.bidirectional)
+            new = balance_quotas(sum(old), speeds, layout.bidirectional)
             before, after = (max(n / speed for n, speed in zip(q, speeds, strict=True)) for q in (old, new))
             quotas.append(new if after < (1 - _MIN_QUOTA_GAIN) * before else old)
-        layout = msgspec.structs.replace(self.layout, quotas=tuple(quotas))
-        if layout.quotas == self.layout.quotas or not self.fits(layout) or self._displaces_repairs(self.layout, layout):
-            return ()
-        self.layout = layout
-        return layout.quotas
+        balanced = msgspec.structs.replace(layout, quotas=tuple(quotas))
+        if balanced.quotas == layout.quotas or not self.fits(balanced) or self._displaces_repairs(layout, balanced):
+            return layout
+        return balanced
 
     def _displaces_repairs(self, old: Layout, new: Layout) -> bool:
         """Whether `new` needs the memory of a worker's repair buffers, which it holds until the next quiesce."""
@@ -224,43 +236,60 @@ class Balancer:
         """Plans while the workers compute, and keeps the result as the `proposal` if it is worth switching to."""
         assert self.layout is not None
         self.planned_for, self._plan_is_stale = set(held), False
-        fallback, self._promise = self._trial.fallback, 0.0
-        if fallback and not keep_shape and members == set(fallback.workers) and members <= held.keys():
-            self.proposal, self._proposal_is_faster = fallback, True
-            return fallback
-        self._rebalanced_at = [then for then in self._rebalanced_at if 0 <= step - then < _RECENT_STEPS]
+        foreseeable, self._foreseeable_seconds, self._promise = self._foreseeable_seconds, 0.0, 0.0
+        candidates = [self._candidate(worker, held[worker]) for worker in sorted(held)]
+        seconds = self.planner.predict(self.layout, candidates)
+        if not (keep_shape or has_learners) and (proven := self._proven_layout(seconds, candidates)):
+            self.proposal, self._proposal_is_faster = self._with_balanced_quotas(proven), True
+            return self.proposal
         # A search among all layouts takes long in a large run, so usually the present layout is only adapted.
         if search := not keep_shape and self._has_shifted(self.layout):
             self._searched_at = self._capacities(self.layout)
-        candidates = [self._candidate(worker, held[worker]) for worker in sorted(held)]
         plan = self.planner.plan(self.planner.usable(candidates), self.layout, keep_shape=not search)
         if len(set(map(m.machine_of, plan.layout.workers))) == 1 and checks_all(self._membership.live):
             self.proposal = self.layout if has_learners else None  # The second machine stays, however slow it is.
             return self.layout
-        seconds, placed = self.planner.predict(self.layout, candidates), set(plan.layout.workers)
-        gain_beyond_size = seconds * min(len(members) / len(placed), 1) - plan.seconds
+        placed = set(plan.layout.workers)
+        faster = placed <= members and self._challenge(plan, seconds, candidates, foreseeable)
         # A repair may have left a group on one host.
         safer = placed == members and not keep_shape and _on_one_host(plan.layout) < _on_one_host(self.layout)
         self.must_mix = self._is_repaired and not keep_shape and self._can_mix(members, held)
-        self._proposal_is_faster = faster = safer or gain_beyond_size > self._min_gain(seconds, len(candidates))
-        self._promise = gain_beyond_size / seconds if faster and not safer else 0.0
-        self.proposal = plan.layout if faster or placed - members or has_learners else None
-        if faster or (self.proposal and self.proposal.cuts != self.layout.cuts):
+        self._proposal_is_faster = faster or safer
+        self._promise = 1 - plan.seconds / seconds if faster and not safer else 0.0
+        self.proposal = plan.layout if faster or safer or placed - members or has_learners else None
+        if self.proposal and self.proposal.cuts != self.layout.cuts:
             self._searched_at = ()  # Until the proposal is in force, only a search would find it again.
         self._restart_gain = seconds - plan.seconds if len(placed) > 2 * len(members) else 0.0
         return plan.layout
+
+    def _proven_layout(self, seconds: float, workers: Sequence[WorkerSpec]) -> Layout | None:
+        """The previous layout if that measured faster, or a challenger that has won. A step now takes `seconds`."""
+        if self._trial.fallback or not (self._challenger and self._challenger.has_won):
+            return self._trial.fallback
+        self._promise = 1 - self.planner.predict(self._challenger.layout, workers) / seconds
+        return self._challenger.layout
+
+    def _challenge(self, plan: Plan, seconds: float, workers: Sequence[WorkerSpec], foreseeable: float) -> bool:
+        """Makes the plan the challenger if it beats the layout and the last challenger. Returns whether it has won."""
+        last = self._challenger
+        to_beat = min(seconds, self.planner.predict(last.layout, workers)) if last else seconds
+        if self._sure_gain(to_beat, plan.seconds) <= 0:
+            return False
+        steps = max(foreseeable / max(plan.seconds, self._trial.step_seconds), 1)
+        saved = (last.saved_seconds if last else 0.0) + steps * self._sure_gain(seconds, plan.seconds)
+        self._challenger = Challenger(plan, self.planner.change_seconds(plan, workers), saved)
+        return self._challenger.has_won
 
     def take_proposal(self, workers: Sequence[str], step: int, repairing: bool) -> Layout | None:
         """Call this when `workers` are laid out. Returns the proposal, if it suits them and there is no repair."""
         proposal, planned_for = self.proposal, self.planned_for
         self.proposal, self.planned_for, self._plan_is_stale, self._repairing = None, set(workers), True, repairing
         self._after_eviction = self._proposal_is_faster = self.must_mix = False
-        self._is_repaired = repairing
+        self._is_repaired, self._challenger, self._foreseeable_seconds = repairing, None, _WORKERS_LAST_SECONDS
         trial, self._trial = self._trial, LayoutTrial()
         if repairing or not proposal or not set(proposal.workers) <= set(workers) <= planned_for:
             return None
         if self.layout and set(proposal.workers) == set(self.layout.workers):
-            self._rebalanced_at.append(step)
             self._trial = trial
             trial.begin(self.layout, self._promise)
         return proposal
@@ -283,11 +312,10 @@ class Balancer:
         workers = self.usable(members) if unmixed else []
         return bool(workers) and _on_one_host(self.plan({w: held[w] for w in workers})) < unmixed
 
-    def _min_gain(self, seconds: float, workers: int) -> float:
-        """The seconds that a new layout must take off a step. A gain that pays back in one step is always enough."""
-        fraction = min(_MIN_GAIN * max(len(self._rebalanced_at), 1) ** 1.5, _MAX_MIN_GAIN)
-        beyond_doubt = (_MIN_GAIN + self._trial.broken_promise) * seconds
-        return max(min(fraction * seconds, quiesce_seconds(workers)), beyond_doubt, _MIN_GAIN_SECONDS)
+    def _sure_gain(self, before: float, after: float) -> float:
+        """The seconds between two predicted step times, less their likely error. A real step may be much longer."""
+        error = _PREDICTION_ERROR + self._trial.broken_promise
+        return before - after - error * max(after, self._trial.step_seconds) if after < math.inf else -math.inf
 
     def _capacities(self, layout: Layout) -> list[float]:
         """How many workers may be too slow to use, the total speed of all workers, and that of each group."""
@@ -298,14 +326,9 @@ class Balancer:
         now, then = self._capacities(layout), self._searched_at
         return len(now) != len(then) or not all(map(partial(math.isclose, rel_tol=_MIN_SHIFT), now, then))
 
-    def _remembered_speed(self, worker: str) -> float:
-        report = self._membership.live.get(worker)
-        remembered = report and self._config.speeds.get(report.peer.host)
-        return min(max(statistics.median(remembered), _SLOWEST), _FASTEST) if remembered else 1.0
-
     def _candidate(self, worker: str, layer_states: frozenset[str] = frozenset()) -> WorkerSpec:
         peer, speed = self._membership.live[worker].peer, self.speeds.of(worker)
-        return WorkerSpec(worker, peer.memory, layer_states, speed, _machine(peer), m.machine_of(worker))
+        return WorkerSpec(worker, peer.memory, layer_states, speed, machine(peer), m.machine_of(worker))
 
 
 def _layer_seconds(vote: m.Vote, quota: int, local: bool) -> dict[int, float]:
@@ -322,7 +345,3 @@ def _on_one_host(layout: Layout) -> int:
     if len(set(map(m.machine_of, layout.workers))) == 1:
         return 0
     return sum(len(group) > 1 and len(set(map(m.machine_of, group))) == 1 for group in layout.dp_groups)
-
-
-def _machine(peer: m.Peer) -> str:
-    return peer.machine or peer.host

@@ -32,9 +32,10 @@ class _Moves:
         """By worker and new layer, the worker's error before the move. Kept until the layer has its samples."""
         self._gains: dict[int, deque[tuple[str, float]]] = defaultdict(lambda: deque(maxlen=_WITNESSES))
 
-    def observe(self, errors: Mapping[tuple[str, int], float]) -> None:
+    def observe(self, errors: Mapping[tuple[str, int], float], idle: Collection[str]) -> None:
+        """`idle` workers keep their samples: a slow worker often has no micro-batch in the steps before it moves."""
         earlier, waiting = self._latest, self._before
-        self._latest, self._before = defaultdict(dict), {}
+        self._latest, self._before = defaultdict(dict, {w: earlier[w] for w in idle if w in earlier}), {}
         old = {w: [_common(s) for s in own.values() if len(s) == _SAMPLES] for w, own in earlier.items()}
         for (worker, index), error in errors.items():
             self._latest[worker][index] = samples = earlier.get(worker, {}).get(index, deque(maxlen=_SAMPLES))
@@ -77,7 +78,8 @@ class LayerDrift:
         self._seconds += seconds
         if self._seconds < SAMPLE_SECONDS or not self._times:
             return {}
-        holders, slowness = self._take_sample(profile), self._slowness()
+        idle = [worker for worker, own in times.items() if not own]
+        holders, slowness = self._take_sample(profile, idle), self._slowness()
         loads = {worker: sum(profile.layers[index].seconds for index in own) for worker, own in times.items()}
         factors = {}
         for index, workers in holders.items():
@@ -93,7 +95,7 @@ class LayerDrift:
                     _shift(samples, error)
         return factors
 
-    def _take_sample(self, profile: JobProfile) -> dict[int, list[str]]:
+    def _take_sample(self, profile: JobProfile, idle: Collection[str]) -> dict[int, list[str]]:
         """Turns the steps since the last sample into errors. Returns the workers that ran each layer in them."""
         errors = {
             (worker, index): math.log(statistics.median_low(taken) / profile.layers[index].seconds)
@@ -101,7 +103,7 @@ class LayerDrift:
         }
         self._times, self._seconds = defaultdict(list), 0.0
         usual, holders = statistics.median_low(errors.values()), defaultdict(list)
-        self._moves.observe({key: error - usual for key, error in errors.items()})
+        self._moves.observe({key: error - usual for key, error in errors.items()}, idle)
         for (worker, index), error in errors.items():
             self._errors[index][worker] = samples = self._errors[index].pop(worker, deque(maxlen=_SAMPLES))
             samples.append(error - usual)

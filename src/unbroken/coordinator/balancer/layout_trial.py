@@ -1,7 +1,8 @@
 """Measures whether a layout that was adopted for its predicted speed really is faster than the one before it.
 
 Step times drift with the data and with the machines, by more than a new layout usually gains. So two layouts are
-compared by their utilization: the share of a step for which the average worker computes.
+compared by their utilization: the share of a step for which the workers compute, weighted by their speeds.
+Time in which messages have a worker's core does not count, or a layout that sends more would look busier.
 """
 
 import statistics
@@ -34,7 +35,13 @@ class LayoutTrial:
         """The previous layout, if it has proved faster than the present one."""
         self._change: _Change | None = None
         self._utilizations: deque[float] = deque(maxlen=_STEPS)
+        self._durations: deque[float] = deque(maxlen=_STEPS)
         self._last_step_at: float | None = None
+
+    @property
+    def step_seconds(self) -> float:
+        """How long the last steps took from vote to vote. 0 if none has been timed."""
+        return statistics.median_low(self._durations or [0.0])
 
     def begin(self, previous: Layout, promise: float) -> None:
         """Call it when the same workers get a new layout. One that has no `promise` is not put on trial."""
@@ -43,10 +50,18 @@ class LayoutTrial:
         self.fallback = self._last_step_at = None
         self._utilizations.clear()
 
-    def observe(self, mean_busy_seconds: float, now: float) -> bool:
+    def forget_old_speeds(self) -> None:
+        """Call it when a speed has jumped. That takes two steps to show, so the last step had the new speed already."""
+        if self._change and len(self._utilizations) < 2:
+            return  # The estimates are still following the jump that led to this change.
+        self.broken_promise, self._change = 0.0, None
+        self._utilizations = deque(list(self._utilizations)[-1:], _STEPS)
+
+    def observe(self, mean_running_seconds: float, now: float) -> bool:
         """Takes a step that has just ended. Returns whether that has produced a `fallback`."""
         if self._last_step_at is not None and now > self._last_step_at:
-            self._utilizations.append(mean_busy_seconds / (now - self._last_step_at))
+            self._durations.append(now - self._last_step_at)
+            self._utilizations.append(mean_running_seconds / self._durations[-1])
         self._last_step_at = now
         if self._change is None or len(self._utilizations) < _STEPS:
             return False

@@ -2,7 +2,7 @@
 
 Layouts are planned from the estimates, so noise must not move them. An estimate changes only after a jump in two
 samples, a drift in several, or errors across many workers. Quotas cost nothing to change, so their `predict` also
-follows the latest sample, to the extent that past errors have persisted.
+follows the latest sample: to the extent that past errors have persisted, or fully if it is far outside the noise.
 """
 
 import math
@@ -29,6 +29,8 @@ _MANY_WORKERS, _MARGIN = 16, 6
 """This many workers are judged together. Their errors must exceed the noise by the margin over the count's root."""
 _DECAY = 0.8
 """Per sample, of the evidence on how errors persist."""
+_OUTLIER, _LARGEST_DROP = 8, math.log(2)
+"""Quotas follow one slow sample if its error is this many times the median error. It may be a stall, so not too far."""
 _SLOW = 0.75
 _FIRST_WAIT, _LONGEST_WAIT = 2, 12
 """Deadlines without a sample, after which a worker's estimate is dropped, so that it gets another chance. The wait
@@ -87,6 +89,7 @@ class Speeds:
         self._running: dict[str, float] = {}
         self._queued: dict[str, float] = {}
         self._persistence = _Autocorrelation()
+        self._median_error = 0.0
 
     def of(self, worker: str) -> float:
         return math.exp(self._records[worker].estimate) if worker in self._records else self._prior(worker)
@@ -95,7 +98,11 @@ class Speeds:
         """The best guess at the worker's speed in the next step."""
         if (record := self._records.get(worker)) is None:
             return self.of(worker)
-        return math.exp(record.estimate + self._persistence.share * (record.samples[-1] - record.estimate))
+        error = record.samples[-1] - record.estimate
+        expected = self._persistence.share * error
+        if -error > max(JUMP, _OUTLIER * self._median_error):
+            expected = min(expected, max(error, -_LARGEST_DROP))
+        return math.exp(record.estimate + expected)
 
     def slow(self) -> dict[str, float]:
         return {worker: round(self.of(worker), 2) for worker in self._records if self.of(worker) < _SLOW}
@@ -111,6 +118,7 @@ class Speeds:
         """Takes each worker's `Vote.busy` and `Vote.queued`. Returns the largest change of estimate."""
         if not (speeds := self._measure(layout, busy, queued or {}, local)):
             return 0.0
+        self._median_error = statistics.median_low(abs(speed - math.log(self.of(w))) for w, speed in speeds.items())
         known = ((self._records[worker], speed) for worker, speed in speeds.items() if worker in self._records)
         self._persistence.add(
             [(record.samples[-1] - record.estimate, speed - record.estimate) for record, speed in known]

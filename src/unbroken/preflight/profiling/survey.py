@@ -1,5 +1,7 @@
 """Builds one layer and runs it forward, which is all that the checks of the next layer have to wait for."""
 
+import statistics
+import time
 from collections.abc import Sequence
 
 import msgspec
@@ -36,6 +38,7 @@ class LayerSurvey(msgspec.Struct, frozen=True):
     gradient: int
     activations: int
     output: int
+    forward_seconds: float
     sparse_dims: dict[str, int] = {}
 
     @property
@@ -49,6 +52,11 @@ def survey_digest(surveys: Sequence[LayerSurvey]) -> str:
     return digest(ascii([(one.definition, one.initial, one.outputs, one.training_bytes) for one in surveys]).encode())
 
 
+def typical_seconds(surveys: Sequence[LayerSurvey]) -> float:
+    """The median layer's forward pass. Every host makes a survey, so this compares their speeds."""
+    return statistics.median([survey.forward_seconds for survey in surveys] or [0.0])
+
+
 def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[str]) -> tuple[LayerSurvey, Activations]:
     """Takes an empty model, and the signatures of the `earlier` layers. Also returns the layer's outputs."""
     model.is_planning = not plan_of(model.job).whole_model
@@ -58,7 +66,9 @@ def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[st
     weights = [tensor for state in states for tensor in state.weights().values()]
     settings = describe_optimizer(list(states)), rate_at(model, 0) if index == 0 else None
     initial = digest(repr((model.device.hash_tensors(weights), settings)).encode())
+    began = time.process_time()
     first, losses, activation_bytes = forward_first_micro_batch(model, index, inputs[0])
+    forward_seconds = time.process_time() - began
     if keeps_second_input(signature, earlier) and types_of(first) == types_of(inputs[0]):
         second = inputs[1]
     else:
@@ -73,5 +83,6 @@ def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[st
         gradient=sum(trainable.parameter.nbytes for state in states for trainable in state.trainables),
         activations=activation_bytes,
         output=sum(t.nbytes for t in first if t is not None),
+        forward_seconds=forward_seconds,
     )
     return survey, (first, second)
