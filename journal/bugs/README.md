@@ -417,6 +417,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A restarted worker held the run up while it computed every rate since its host had started](restarted-worker-recomputes-rates.md) | fixed |
 | [A run that ended on a borrowed store was shown as dead, and its history lacked the end](borrowed-store-misses-the-end.md) | fixed |
 | [A run whose `steps` was lowered to its saved step finished without evaluating it](lowering-steps-skips-the-last-evaluation.md) | fixed |
+| [A run with no faults changed its layout again and again](calm-run-changes-its-layout.md) | fixed |
 | [A run's end was not recorded if the host that lent its store failed just then](lender-fails-at-the-end.md) | fixed |
 | [A server without bulk deletes kept every checkpoint](server-without-bulk-delete.md) | fixed |
 | [A short stall that begins at the end of a slow election gets its worker evicted](hiccup-at-the-end-of-an-election.md) | fixed |
