@@ -44,6 +44,8 @@ _LATE = 0.07
 _MAX_RESTARTS = 3
 """A complaint that an end's stalls have restarted so often is due."""
 _MISSED_HEARTBEATS, _MIN_PATIENCE_SECONDS = 3.5, 0.3
+_MANY_STUTTERERS, _STUTTER_MEMORY = 3, 2
+"""If so many hosts are late within so many deadlines, the cluster is overloaded, and a false alarm would follow."""
 _RECALLS = 3
 """So often a worker is recalled with no step in between. Then it would cost more time than its state saves."""
 
@@ -119,6 +121,8 @@ class Membership:
         """The last result of `_troubled`, and when it held. Some of those workers may have become calm since."""
         self._false_alarms: list[tuple[float, str]] = []
         """When a suspected worker came back, and its id."""
+        self._stuttered_at: dict[str, float] = {}
+        """By host of a large run: when one of its workers was last heard after nearly being suspected."""
         self._lost_at: dict[str, float] = {}
         """When each worker was evicted for silence. It is kept for a deadline, or until the eviction is reported."""
         self._missed_since: dict[str, float] = {}
@@ -188,6 +192,9 @@ class Membership:
         sent_by = min(self.now - stale, self._latest_sending(record, report))
         if record.eviction or self.now - record.heard_at > _GAP * self._deadline:
             record.in_touch_since = self.now
+        gap = self.now - max(record.heard_at, self.resumed_at)
+        if self.is_large_run and not stale and self._calm_seconds < gap < 2 * self.min_patience():
+            self._stuttered_at[host_of(worker)] = self.now
         if self.elapsed - record.arrived_at > _GAP * self._deadline:
             record.back_at, record.seen_before = self.elapsed, record.seen_at
         record.missed_since = {peer: self.now - silence for peer, silence in report.peer_silences.items()}
@@ -376,6 +383,10 @@ class Membership:
         since = self.now - weight * _ALARM_MEMORY * self._deadline
         self._false_alarms = [alarm for alarm in self._false_alarms if alarm[0] > since]
         alarms, least = _alarm_counter([worker for _, worker in self._false_alarms]), self.min_patience()
+        since = self.now - _STUTTER_MEMORY * self._deadline
+        self._stuttered_at = {host: time for host, time in self._stuttered_at.items() if time > since}
+        if len(self._stuttered_at) >= _MANY_STUTTERERS and not self._false_alarms:
+            least *= 2
         return {
             worker
             for worker in set(self._troubled()).intersection(workers)
