@@ -208,6 +208,7 @@ class _Server:
             if now >= status_due:
                 status_due, self._storage.status = now + CHECK_SECONDS, self._status()
                 self._dispatcher.check_connections(now)
+            coordinator.out.wall = time.time()  # After a long plan, an eviction would otherwise predate its cause.
             # A rival that stood during a freeze may win only after its end, and take the workers then.
             if term := self._dispatcher.take_closed(now, unsure=now - self._resumed_at < deadline):
                 self._resign(term)
