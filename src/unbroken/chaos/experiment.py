@@ -83,8 +83,7 @@ def _train(config: ChaosConfig, listed: Sequence[Fault] | None, cuts: bool, show
         injector = FaultInjector(fleet, config.hosts, settings.deadline, config.seed, config.spare)
         driver = Driver(fleet, injector, settings.deadline, show)
         stack.callback(_write_logs, store, driver.observed, stderr.fileno())
-        for host in range(config.hosts):
-            fleet.start(host)
+        fleet.start_together(config.hosts)
         driver.run(islice(faults, config.max_faults), config.hold_after)
     return driver.observed
 

@@ -1,11 +1,13 @@
 """Simulated hosts on this machine, with their etcd and their network, and the operations that inject faults."""
 
+import math
 import os
 import secrets
 import selectors
 import signal
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
 import msgspec
@@ -21,6 +23,7 @@ from unbroken.comm.settings import Settings
 from unbroken.events import Event
 
 SLICE = 0.005  # Seconds for which a slowed host alternately runs and is suspended. Shorter than most layer calls.
+_HOSTS_PER_LAUNCHER, _MOST_LAUNCHERS = 48, 8  # One launcher forks only about 12 hosts a second.
 
 
 class Slowdowns:
@@ -49,8 +52,10 @@ class Fleet:
     def __init__(self, settings: Settings, size: int, cuts: bool, cold: bool, stderr: int, stack: ExitStack) -> None:
         """`size` counts hosts that join later too. With `cuts`, each host and etcd get their own network namespace."""
         adopt_orphans()
-        self._launcher = ForkClient(settings.job.arithmetic, "unbroken.chaos.launcher", stderr)
-        stack.callback(self._launcher.close)
+        self._launchers: list[ForkClient] = []
+        for _ in range(min(math.ceil(size / _HOSTS_PER_LAUNCHER), _MOST_LAUNCHERS)):
+            self._launchers.append(ForkClient(settings.job.arithmetic, "unbroken.chaos.launcher", stderr))
+            stack.callback(self._launchers[-1].close)
         self._network = stack.enter_context(VirtualNetwork(size + 1)) if cuts else None
         network = self._network
         self._etcd = EtcdServer(network.address(size), network.prefix(size)) if network else EtcdServer()
@@ -74,9 +79,14 @@ class Fleet:
 
     def start(self, number: int) -> None:
         self._etcd.revive()
-        holder = self._network.holders[number] if self._network else None
-        self._hosts[number] = self._launcher.start(Launch(self._settings, self._token, holder, self._cold))
-        self._selector.register(self._hosts[number].link, selectors.EVENT_READ, number)
+        self._launch(self._launchers[0], [number])
+
+    def start_together(self, hosts: int) -> None:
+        """Starts the first so many hosts."""
+        self._etcd.revive()
+        shares = [range(first, hosts, len(self._launchers)) for first in range(len(self._launchers))]
+        with ThreadPoolExecutor(len(shares)) as threads:
+            list(threads.map(self._launch, self._launchers, shares))
 
     def listen(self, seconds: float) -> Iterator[tuple[int, Event]]:
         """Yields (host, event) for the events sent since the last call. Waits up to `seconds` for the first."""
@@ -126,6 +136,12 @@ class Fleet:
         others = peers or [other for other in range(self._size + 1) if other not in hosts]
         sources, targets = (others, hosts) if direction == "in" else (hosts, others)
         (self._network.cut if on else self._network.mend)(sources, targets, one_way=direction != "both")
+
+    def _launch(self, launcher: ForkClient, numbers: Iterable[int]) -> None:
+        for number in numbers:
+            holder = self._network.holders[number] if self._network else None
+            self._hosts[number] = launcher.start(Launch(self._settings, self._token, holder, self._cold))
+            self._selector.register(self._hosts[number].link, selectors.EVENT_READ, number)
 
     def _throttle(self, number: int, stop: threading.Event) -> None:
         while not stop.wait(SLICE):

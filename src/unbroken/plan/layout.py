@@ -4,6 +4,7 @@ import heapq
 from collections import Counter
 from collections.abc import Sequence
 from functools import lru_cache
+from itertools import chain, repeat
 
 import msgspec
 
@@ -183,7 +184,7 @@ def assign_micro_batches(quotas: Sequence[int], pipelines: int, reverse: bool = 
     bidirectional pipeline's `reverse` direction the order starts at its middle, so the group's halves swap.
     """
     ranks = [-1] * sum(quotas)
-    takers = (rank for rank, quota in enumerate(quotas) for _ in range(quota))
+    takers = chain.from_iterable(map(repeat, range(len(quotas)), quotas))
     order, start = _assignment_order(len(ranks), pipelines), len(ranks) // 2 * reverse
     for micro_batch, rank in zip([*order[start:], *order[:start]], takers, strict=True):
         ranks[micro_batch] = rank
