@@ -32,6 +32,20 @@ The speed estimates were still moving one step after the change, and each such j
 It also counted the time in which messages had a worker's core as work, which favoured layouts that send more, and it weighed slow and fast workers alike.
 No real run has gone back yet, since none has adopted a layout for its speed alone.
 
+## The balancer's own time, with 1,000 workers
+
+Between the votes and the decision, the balancer took 86 ms a step on cluster-1000's model, nearly all to compare 8,500 layer times. It now reads those of 16 workers in each group, and takes 15 ms.
+On one machine, new quotas once took a step of 400 workers from 4.5 to 9 s. So a large run whose passes are under a tenth of its step now gets neither new quotas nor a search.
+
+A search still runs in the coordinator's loop, beside a step: twice at the start, and then when a group's speed has shifted by 6%. These are processor seconds, in one run each on a busy machine.
+
+| layers | first plan | after a fault | search | search at `547cbf3b` |
+|---|---|---|---|---|
+| 34 | 0.15 | 0.009 | 0.17 | 0.13 |
+| 130, with tight memory | 0.77 | 0.010 | 0.25 | 0.72 |
+| 5,000 | 0.30 | 0.028 | 0.28 | 0.31 |
+| 5,000, with tight memory | 1.12 | 0.053 | 0.76 | 1.70 |
+
 ## What lost
 
 - **A challenger that waits for ever.** One crept up to its price for 65 steps, and then dropped a worker to gain 5%. It now has 50 steps or 30 s, whichever is longer. So a lasting gain of under 6 to 8% is never taken.

@@ -8,6 +8,7 @@ import pytest
 from tests.coordinator.test_layer_drift import train
 from tests.plan.cluster_run import SETTINGS, ClusterRun, Setting, gpt
 from tests.plan.cluster_step import Speed
+from unbroken.coordinator.membership import Membership
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -55,3 +56,12 @@ def test_no_speeds_move_layers_if_the_passes_are_a_small_part_of_a_step() -> Non
     draw = random.Random(0)
     slowness = {(spell, f"w{worker}"): draw.uniform(1, 2) for spell in range(6) for worker in range(4)}
     assert not train(4, 2, 8, lambda step, worker, _: slowness[step // 20, worker], 0.005, step_seconds=3)[1]
+
+
+@pytest.mark.parametrize(("step_seconds", "is_balanced"), [(1, True), (20, False)])
+def test_a_large_run_changes_its_quotas_only_if_the_passes_matter(
+    step_seconds: float, is_balanced: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Membership, "is_large_run", True)
+    balancer, _ = train(2, 1, 2, lambda step, worker, _: 1 + (step > 5 and worker == "w1"), step_seconds=step_seconds)
+    assert balancer.layout and (balancer.layout.quotas != ((4, 4),)) == is_balanced

@@ -48,7 +48,8 @@ class Objective:
         previous: Layout | None,
     ) -> None:
         growth = len(workers) / len(previous.workers) if previous else math.inf
-        self._shape = (len(previous.dp_groups), len(previous.chunks)) if previous and growth < _FRESH_START else None
+        self.is_fresh_start = growth >= _FRESH_START
+        self._shape = (len(previous.dp_groups), len(previous.chunks)) if previous and not self.is_fresh_start else None
         self._drift_penalty = _DRIFT_PENALTY * (len({worker.host for worker in workers}) > 1)
         self._payback_seconds = _PAYBACK_SECONDS_AFTER_A_LOSS if growth < 1 else math.inf
         self._profile, self._costs, self._cost_model = profile, costs, cost_model

@@ -39,6 +39,8 @@ _FINALISTS, _MAX_MOVES = 3, 8
 """Local search starts from this many of the best guesses, and makes at most this many moves from each."""
 _STAGES_TRIED = 128
 """The numbers of stages that are tried add up to about this at most, which bounds the time of a search."""
+_MANY_WORKERS = 128
+"""With more, each guess takes long to place. So those with the most chunks, which have never won, are left out."""
 _MOVE_SHARE = 1 / 32
 """A move takes this share of a chunk's layers, and at least one."""
 
@@ -194,6 +196,8 @@ class Planner:
             if count > layers:  # One extra worker is then too little for an extra layer, so try equal shares too.
                 shapes.append(((1,) * stages, equal))
             chunk_counts = [n for n in self._traits.chunks_per_stage if n == 1 or 1 < stages <= layers // n]
+            if count > _MANY_WORKERS:
+                chunk_counts = chunk_counts[:2]
             options = ((proportional_cuts(seconds, shares, n), sizes) for n in chunk_counts for shares, sizes in shapes)
             proportional = [place(*option) for option in self._with_fitted_sizes(options, workers)]
             yield from proportional
@@ -212,9 +216,10 @@ class Planner:
     ) -> Iterator[CandidateLayout]:
         """On many hosts, pipelines whose first stages have fewer layers, and the fastest workers.
 
-        Every step ends with the first stages' all-reduces, for which all other workers wait.
+        Every step ends with the first stages' all-reduces, for which all other workers wait. The gain is too small to
+        pay for sorting workers that have their places already.
         """
-        if _hosts(workers) <= _MANY_HOSTS or 1 not in self._traits.chunks_per_stage:
+        if _hosts(workers) <= _MANY_HOSTS or 1 not in self._traits.chunks_per_stage or not objective.is_fresh_start:
             return
         fastest_first = sorted(workers, key=lambda worker: -worker.speed)
         speeds, seconds = numpy.array([worker.speed for worker in fastest_first]), self._layer_seconds
@@ -227,12 +232,13 @@ class Planner:
     def _two_way_guesses(self, workers: Sequence[WorkerSpec]) -> Iterator[_Shape]:
         """Bidirectional pipelines. They have fewer messages and wider groups than a V, but need more memory.
 
-        So `auto` tries them only between hosts, or if one layer takes more than a stage's share of the time. A V then
-        needs a stage that is as large.
+        So `auto` tries them only between hosts, or if one layer takes more than a stage's share of the time, and the
+        groups would be too narrow to make up for that.
         """
         least = self._config.stages
         is_lumpy = self._layer_seconds.max() > self._layer_seconds.sum() / least
-        suits_one_machine = is_lumpy and max(self._costs.bytes_at_cut) <= _LARGEST_LOCAL_TWO_WAY_MESSAGE
+        is_narrow = len(workers) < _TWO_WAY_REPLICAS * least
+        suits_one_machine = is_lumpy and is_narrow and max(self._costs.bytes_at_cut) <= _LARGEST_LOCAL_TWO_WAY_MESSAGE
         if self._traits.bidirectional:
             fewest, too_many = 1, 2 * (self.least_stages(min(worker.memory for worker in workers)) or least)
         elif self._config.schedule == "auto" and (_hosts(workers) > 1 or suits_one_machine):

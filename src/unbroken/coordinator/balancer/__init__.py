@@ -11,7 +11,7 @@ import statistics
 from collections import defaultdict, deque
 from collections.abc import Iterable, Mapping, Sequence, Set
 from functools import partial
-from itertools import chain
+from itertools import islice
 
 import msgspec
 
@@ -41,6 +41,10 @@ _MIN_SHIFT = 0.06
 """Unless a group's total speed, or the run's, changes by this fraction, no other layout can gain enough."""
 _MIN_QUOTA_GAIN = 0.02
 """The fraction that new quotas must take off the time of a group's slowest worker."""
+_TIMED_REPLICAS = 16
+"""A layer's time is taken from this many of its workers at most, since the decision on the step waits for that."""
+_NEGLIGIBLE = 0.1
+"""If a large run's passes take less than this share of a step, balancing them costs more than it can gain."""
 _PAUSE, _RECENT_STEPS = 10, 10
 """A step whose passes took this many times as long as in any recent step had a pause, and says nothing about speeds."""
 
@@ -64,6 +68,8 @@ class Balancer:
         self._drift, self._link = LayerDrift(), REMOTE_BYTES_PER_SECOND
         self._recent_seconds: deque[float] = deque(maxlen=_RECENT_STEPS)
         self._plan_is_stale, self._after_eviction, self._repairing = True, False, False
+        self._is_futile = False
+        """Whether the passes are too small a part of a step for the workers' speeds to matter."""
         self._is_repaired = False
         """Whether the layout came from a repair, and not from the planner."""
         self._proposal_is_faster = False
@@ -144,11 +150,13 @@ class Balancer:
         self._time_layers(layout, votes, local)
         queued = {worker: vote.queued for worker, vote in votes.items()}
         change = self.speeds.observe(layout, busy, self._membership.now, local, queued)
-        shifted = change > 0 and self._has_shifted(self.layout)
+        running = [vote.busy - vote.queued for vote in votes.values()]
+        self._is_futile = self._membership.is_large_run and max(running) < _NEGLIGIBLE * self._trial.step_seconds
+        shifted = change > 0 and not self._is_futile and self._has_shifted(self.layout)
         if shifted and change > JUMP:
             self._trial.forget_old_speeds()
-        running = statistics.fmean([vote.busy - vote.queued for vote in votes.values()], [*map(self.speeds.of, votes)])
-        self._plan_is_stale |= self._trial.observe(running, self._membership.now) or shifted
+        mean_running = statistics.fmean(running, weights=[*map(self.speeds.of, votes)])
+        self._plan_is_stale |= self._trial.observe(mean_running, self._membership.now) or shifted
         self._credit_challenger(self.layout)
 
     def _credit_challenger(self, layout: Layout) -> None:
@@ -160,8 +168,11 @@ class Balancer:
             self._challenger = None if challenger.has_lost else challenger
 
     def _time_layers(self, layout: Layout, votes: Mapping[str, m.Vote], local: bool) -> None:
-        quotas = dict(zip(chain(*layout.dp_groups), chain(*layout.quotas), strict=True))
-        times = {worker: _layer_seconds(vote, quotas[worker], local) for worker, vote in votes.items()}
+        times = {
+            worker: _layer_seconds(votes[worker], quota, local)
+            for dp_group, quotas in zip(layout.dp_groups, layout.quotas, strict=True)
+            for worker, quota in islice(zip(dp_group, quotas, strict=True), _TIMED_REPLICAS)
+        }
         running = max(vote.busy - vote.queued for vote in votes.values())
         if not self._calibration.done:
             if profile := self._calibration.observe(times, running, local):
@@ -181,6 +192,8 @@ class Balancer:
     def rebalance_quotas(self) -> Quotas:
         """The quotas for the next step. Empty if they stay as they are."""
         assert self.layout is not None
+        if self._is_futile:
+            return ()
         old, self.layout = self.layout, self._with_balanced_quotas(self.layout)
         return () if self.layout is old else self.layout.quotas
 
@@ -243,7 +256,7 @@ class Balancer:
             self.proposal, self._proposal_is_faster = self._with_balanced_quotas(proven), True
             return self.proposal
         # A search among all layouts takes long in a large run, so usually the present layout is only adapted.
-        if search := not keep_shape and self._has_shifted(self.layout):
+        if search := not (keep_shape or self._is_futile) and self._has_shifted(self.layout):
             self._searched_at = self._capacities(self.layout)
         plan = self.planner.plan(self.planner.usable(candidates), self.layout, keep_shape=not search)
         if len(set(map(m.machine_of, plan.layout.workers))) == 1 and checks_all(self._membership.live):
