@@ -8,7 +8,7 @@ Together with [steady layouts](steady-layouts.md) it made short-64 1.10 and 1.14
 
 ## The model
 
-`tests/plan/cluster_step.py` plays the real scheduler, router and offloading against hosts whose one core also pays for their messages, and `cluster_run.py` adds the real balancer and planner.
+`tests/plan/modelled_step.py` plays the real scheduler, router and offloading against hosts whose one core also pays for their messages, and `modelled_run.py` adds the real balancer and planner.
 For searches we used a throw-away copy in C++. In both, each host replayed the pass times of a real host, from traces of `547cbf3b`.
 
 | ms a step | cluster-64 | the C++ model | short-64 | the C++ model |

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.plan.cluster_run import gpt
+from tests.plan.modelled_run import gpt
 from unbroken.plan.layout import Chunk, Layout
 from unbroken.plan.offload import LoadReport, Offloader, SpeedEstimator
 from unbroken.plan.schedule import Pass, PassKind

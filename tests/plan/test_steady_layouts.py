@@ -6,20 +6,20 @@ import statistics
 import pytest
 
 from tests.coordinator.test_layer_drift import train
-from tests.plan.cluster_run import SETTINGS, ClusterRun, Setting, gpt
-from tests.plan.cluster_step import Speed
+from tests.plan.modelled_run import SETTINGS, ModelledRun, Setting, gpt
+from tests.plan.modelled_step import Speed
 from unbroken.coordinator.membership import Membership
 
 
 @pytest.mark.parametrize("seed", range(2))
 def test_a_calm_run_keeps_its_first_layout(seed: int) -> None:
-    run = ClusterRun(SETTINGS["short-64"], seed)
+    run = ModelledRun(SETTINGS["short-64"], seed)
     run.train(20)
     assert not run.changes
 
 
 def test_the_first_stage_of_a_short_step_is_small_and_has_the_hosts_with_the_fastest_preflights() -> None:
-    run = ClusterRun(SETTINGS["short-64"], seed=0)
+    run = ModelledRun(SETTINGS["short-64"], seed=0)
     first, *_, last = ([run.balancer.speeds.of(worker) for worker in group] for group in run.layout.dp_groups)
     assert len(first) < len(last) and min(first) > 1 > statistics.fmean(last)
 
@@ -30,7 +30,7 @@ def third_of(speed: Speed) -> Speed:
 
 @pytest.mark.parametrize("unforeseen_seconds", [0, 6])
 def test_a_stage_that_stays_slow_gets_a_new_layout_which_stays_only_if_it_is_faster(unforeseen_seconds: float) -> None:
-    run = ClusterRun(Setting(gpt(16, 128, 512, 48, (0.01, 0.02, 0.005)), hosts=16, stages=4), seed=0)
+    run = ModelledRun(Setting(gpt(16, 128, 512, 48, (0.01, 0.02, 0.005)), hosts=16, stages=4), seed=0)
     run.train(6)
     first = run.layout.cuts, run.layout.dp_groups
     run.speeds |= {worker: third_of(run.speeds[worker]) for worker in run.layout.dp_groups[1]}

@@ -71,7 +71,8 @@ def forecast(profile: JobProfile, config: LayoutConfig, run: RunConditions) -> F
     micro_batch = sum(layer.seconds for layer in profile.layers) / hardware.speed
     share = max(stage.state / stage.workers for stage in stages)
     # A worker copies its share of a checkpoint during the next step, whose update waits only for what is left.
-    checkpoint, writing = max(share / hardware.copy - step, 0.0), share / hardware.store
+    # The copy still takes the worker's processor, so all of it counts against the goodput.
+    copying, writing = share / hardware.copy, share / hardware.store
     checkpoint_interval = max(run.save_seconds or (run.save_steps or 1) * step, writing, step)
 
     def crash_seconds(stage: StageForecast) -> float:
@@ -90,7 +91,7 @@ def forecast(profile: JobProfile, config: LayoutConfig, run: RunConditions) -> F
     join = quiesce + sum(join_seconds(stage) * stage.workers for stage in stages) / placed
     # Every fault is assumed to be a stall that lasts the whole deadline, of a host that then has to be replaced.
     fault = crash + run.deadline + join + hardware.replacement_seconds * max(1 - step / step_without_one, 0)
-    mean_step = (1 + checkpoint / checkpoint_interval) * (1 + fault / run.seconds_between_faults) * step
+    mean_step = (1 + copying / checkpoint_interval) * (1 + fault / run.seconds_between_faults) * step
     ideal_step = micro_batch * profile.order.micro_batches / run.workers
     return Forecast(
         schedule=layout.schedule,
@@ -100,7 +101,7 @@ def forecast(profile: JobProfile, config: LayoutConfig, run: RunConditions) -> F
         crash=crash,
         stall=crash + run.deadline,
         join=join,
-        checkpoint=checkpoint,
+        checkpoint=max(copying - step, 0.0),
         goodput=ideal_step / mean_step,
         examples_per_second=profile.order.global_batch / mean_step,
         run=profile.steps * mean_step,

@@ -36,7 +36,7 @@ Reduction = Iterator[Key | float]
 """An all-reduce. It yields the key of a message that it waits for, or seconds of work."""
 
 
-class ClusterStep:
+class ModelledStep:
     """Plays the step that the coordinator commands at time `start`. The workers' `paces` last from step to step."""
 
     def __init__(
@@ -66,7 +66,7 @@ class ClusterStep:
 class Host:
     """A worker on its own core. It also stands in for the transport, the backend and the attempt of its `Router`."""
 
-    def __init__(self, step: ClusterStep, name: str, queues: Queues, speed: Speed, pace: SpeedEstimator) -> None:
+    def __init__(self, step: ModelledStep, name: str, queues: Queues, speed: Speed, pace: SpeedEstimator) -> None:
         self.me, self.stage, self.voted_at = name, step.layout.chunks[min(queues)].stage, 0.0
         self.seconds = Counter[str]()
         self.passes: list[tuple[Pass, float, float]] = []

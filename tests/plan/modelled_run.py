@@ -1,6 +1,6 @@
 """Runs the real balancer and planner in a closed loop with simulated steps, on hosts whose speeds differ and drift.
 
-python -m tests.plan.cluster_run short-64    # prints the step time and the changes of layout, for a few seeds
+python -m tests.plan.modelled_run short-64    # prints the step time and the changes of layout, for a few seeds
 """
 
 import math
@@ -10,7 +10,7 @@ import sys
 from collections.abc import Callable
 from typing import NamedTuple
 
-from tests.plan.cluster_step import MEMORY, ClusterStep, Speed
+from tests.plan.modelled_step import MEMORY, ModelledStep, Speed
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
 from unbroken.coordinator.balancer import Balancer
@@ -58,7 +58,7 @@ def drifting_speed(draw: random.Random) -> Speed:
     return lambda time: speeds[int(10 * time) % len(speeds)]
 
 
-class ClusterRun:
+class ModelledRun:
     def __init__(self, setting: Setting, seed: int) -> None:
         draw, self._profile = random.Random(seed), setting.profile
         self.speeds = {f"host{number:04}-0": drifting_speed(draw) for number in range(setting.hosts)}
@@ -84,7 +84,7 @@ class ClusterRun:
     def train(self, steps: int) -> None:
         balancer, membership = self.balancer, self._membership
         for _ in range(steps):
-            step = ClusterStep(self._profile, self.layout, self.speeds, self._paces, membership.now)
+            step = ModelledStep(self._profile, self.layout, self.speeds, self._paces, membership.now)
             self.seconds.append(step.end - step.start + self.delay(self.layout))
             membership.now += self.seconds[-1]
             balancer.observe({name: host.vote() for name, host in step.hosts.items()})
@@ -104,7 +104,7 @@ class ClusterRun:
 
 if __name__ == "__main__":
     for seed in range(3):
-        run = ClusterRun(SETTINGS[sys.argv[1]], seed)
+        run = ModelledRun(SETTINGS[sys.argv[1]], seed)
         run.train(12)
         shape = f"{run.layout.schedule}, cuts {run.layout.cuts}, groups {[*map(len, run.layout.dp_groups)]}"
         print(f"{statistics.fmean(run.seconds[2:]):.2f} s a step, new layouts after steps {run.changes}: {shape}")
