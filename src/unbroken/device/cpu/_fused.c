@@ -107,8 +107,8 @@ static int32_t add_pieces(Target *target, const float *values, Py_ssize_t first,
     for (int i = 0; done + i < count; i++) sums[done + i] += last_terms[i];
 
     Py_ssize_t end = target->start + first + done + LANES;
-    for (int lane = 0; lane < LANES; lane++)
-        target->checksum += checksum.totals[lane] * (2 * (end + lane) + 1) - 2 * LANES * checksum.totals_of_totals[lane];
+    for (int i = 0; i < LANES; i++)
+        target->checksum += checksum.totals[i] * (2 * (end + i) + 1) - 2 * LANES * checksum.totals_of_totals[i];
     return of_rest > largest ? of_rest : largest;
 }
 

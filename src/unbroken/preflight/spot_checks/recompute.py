@@ -144,7 +144,7 @@ class Recomputer:
         model, index, micro_batch = self._model, sample.layer, sample.micro_batch
         self._load(sample, tensors)
         sampler, layers = Sampler({index: micro_batch}), range(index, index + 1)
-        step = Step(model, [], sample.step, sampler=sampler)
+        step = Step(model, [], sample.step, sampler=sampler, layers=layers)
         try:
             shared = self._shared[index]
             before = shared.snapshot()
