@@ -37,6 +37,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [commit.md](commit.md) | A step is applied on every worker or on none. |
 | [checked-sums.md](checked-sums.md) | Each addition and rounding of the integer sum has a witness, most of them in every step. |
 | [step-costs.md](step-costs.md) | Spot checks within a budget of time, and what the integer sum, the hashes and Python cost a step. |
+| [cold-code.md](cold-code.md) | An account of all that a worker spends beyond a plain loop, and the most that a leaner executor can gain. |
 | [checks-all.md](checks-all.md) | With `--checks all`, another machine repeats every pass before the vote. |
 | [cuda-probes.md](cuda-probes.md) | A throwaway port on a real GPU: which bits repeat, and what exactness costs. |
 | [evidence.md](evidence.md) | An update counts only with both replicas' hashes, and a run that finds a faulty machine goes back by itself. |

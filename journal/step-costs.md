@@ -55,7 +55,7 @@ The backward pass is now split at the lookup, and PyTorch's own kernel runs on a
 | Hash large tensors on three threads (`1d43e91`). | 8.0 ms (6.7 to 11.8) became 7.5 (5.1 to 12.5). | No gain beyond the noise. |
 | Hash only the weights before the vote. Not tried. | 0.6% of a step, by arithmetic. | A flipped bit in the optimizer's state would show only after the decision, and could then cost a restore. |
 | Let the first gradient overwrite the sum, instead of zeroing it. Not tried. | 0.3%, by arithmetic. | Every reader of a sum would have to know whether it is stale. |
-| Keep blocks over 32 MiB in malloc's heap. | Linux's share fell from 12% to 4.5% on two workers of a Llama with three blocks, in one run each. The peaks of memory changed by +3% and -1%. | A plain loop gains the same. And the planner has to allow five copies for a tensor in the heap, against two for a mapped one. A cache of mappings would avoid that, and is what we would try next. |
+| Keep blocks over 32 MiB in malloc's heap. | Linux's share fell from 12% to 4.5% on two workers of a Llama with three blocks, in one run each. The peaks of memory changed by +3% and -1%. | A plain loop gains the same. And the planner has to allow five copies for a tensor in the heap, against two for a mapped one. We [pass the pages on](cold-code.md#what-gained) instead. |
 
 ## Python between the passes
 
