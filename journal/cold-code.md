@@ -66,11 +66,26 @@ Each figure is a share of the training thread, in one profile before and one aft
 
 **Large tensors pass their pages on** (`device/cpu/_pages.c`). Clearing pages fell from 9.1 to 4.1 points of llama-12's account, and much of the rest is a heap that still grew in steps 5 and 6. The ideal keeps such tensors in its heap, and so had this gain already.
 We move single huge pages between malloc's own mappings. A cache of whole blocks would waste memory on ragged batches, and mappings of our own would not use a free stretch of the heap.
-Our first version took a page more from a block than it had given, and leaked.
+Our first version took a page more from a block than it had given, and leaked. An independent audit then found that a job which fitted `ulimit -d` no longer did, since a move counts twice there.
+So no page moves under such a limit, or after a move has failed.
 
 **The sum's checksum needs no multiplications.** With AVX2, the kernel was bound by arithmetic and not by memory, as we had assumed. It went from about 0.7 to 0.45 ns an element, and stayed level with AVX-512.
 
 Every fast path has a fallback with the same bits: the Python that runs without a C compiler, and the general way through a layer. Tests run both, and spot checks compare them in every run.
+
+## All together
+
+Tokens a second on an otherwise idle virtual machine of family 25, in three alternating runs before and after these changes alone (`8b5dcb3` and `f555790`). The five settings shared its 32 cores. Each pair had the same hashes in every step.
+
+| | before | after | the last pair | the fullest worker's MiB, before and after |
+|---|---|---|---|---|
+| local-12 | 16,251, 10,225, 14,500 | 13,503, 14,240, 14,947 | 1.03 | 510 to 515, 512 to 517 |
+| llama-12 | 732, 938, 990 | 1,084, 1,002, 1,025 | 1.04 | 1,369 to 1,451, 1,419 to 1,453 |
+| mixture of experts | 10,226, 15,597, 13,465 | 15,501, 13,360, 14,322 | 1.06 | 672 to 716, 675 to 715 |
+| GRU, 4 workers | 3,537, 3,354, 3,641 | 3,978, 3,614, 3,718 | 1.02 | 508 to 513, 513 to 515 |
+| convnet, 4 workers | 67, 66, 76 | 79, 76, 78 | 1.03 | 919 to 1,346, 1,189 to 1,392 |
+
+**This series proves no gain.** Other tenants kept the first two "before" runs waiting for 337 and 407 core-seconds, against 31 to 102 in the others. Only the last pair is comparable, and it agrees with the profiles.
 
 ## The most that an executor can gain
 

@@ -1,6 +1,7 @@
 """Large tensors get the pages of earlier ones. The test needs a process with the settings of malloc of a worker."""
 
 import random
+import resource
 import subprocess
 import sys
 
@@ -56,5 +57,26 @@ def _check() -> None:
     assert extra_mib() < 8
 
 
+def _check_limits() -> None:
+    cpu, process = get_device("cpu"), psutil.Process()
+    before = process.memory_info().data
+    limit = (before + 60 * MIB, resource.RLIM_INFINITY)
+    resource.setrlimit(resource.RLIMIT_DATA, limit)
+    cpu.recycle_memory(True)
+    for _ in range(3):
+        _new(50).fill_(1)
+
+    # A limit that comes too late to be seen makes a move fail.
+    resource.setrlimit(resource.RLIMIT_DATA, (resource.RLIM_INFINITY,) * 2)
+    cpu.recycle_memory(True)
+    resource.setrlimit(resource.RLIMIT_DATA, (process.memory_info().data + 41 * MIB, resource.RLIM_INFINITY))
+    _new(40).fill_(1)
+    resource.setrlimit(resource.RLIMIT_DATA, (resource.RLIM_INFINITY,) * 2)
+    cpu.recycle_memory(True)
+    _new(40).fill_(1)
+    assert _new(40)[20 * MIB] == 0, "no page may move after that"
+
+
 if __name__ == "__main__":
     _check()
+    _check_limits()

@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import resource
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -96,8 +97,10 @@ class CpuDevice(Device):
                 _LIBC.malloc_trim(ctypes.c_size_t(0))
 
     def recycle_memory(self, on: bool) -> None:
+        # While pages move, these limits count both their old and their new addresses.
+        limits = {resource.getrlimit(kind)[0] for kind in (resource.RLIMIT_DATA, resource.RLIMIT_AS)}
         if _pages:
-            _pages.recycle(on)
+            _pages.recycle(on and limits == {resource.RLIM_INFINITY})
 
     @contextmanager
     def lasting_memory(self) -> Iterator[None]:
