@@ -58,6 +58,18 @@ def test_a_peer_that_takes_nothing_holds_up_no_other(network: Network) -> None:
         assert eventually(lambda: well.received, "the message") == [(b"head", b"data")]
 
 
+def test_a_connection_that_is_still_sending_is_not_idle(network: Network) -> None:
+    transport, slow = Transport(network, "me", 60.0), RawPeer(network)
+    transport.introduce("slow", slow.address)
+    transport.send(0, "slow", ("first",))
+    eventually(lambda: slow.received, "the handshake")
+    with slow.lock:
+        transport.send(0, "slow", ("state",), (torch.zeros(1 << 20),) * 16)
+        transport.receive(now=1000)
+        transport.ping()
+    eventually(lambda: transport.ping() or len(slow.received) == 17, "all pieces")
+
+
 def test_hanging_up_on_a_dead_peer_spares_the_one_that_has_its_port(network: Network) -> None:
     sender, heir = RawPeer(network), RawPeer(network)
     with sender.lock:

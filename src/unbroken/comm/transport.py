@@ -309,8 +309,9 @@ class Transport:
                 peer: heard for peer, heard in self._heard.items() if peer in targets or peer in self._connections
             }
             for peer, used in list(self._used.items()):
-                is_idle = self._now - used > _IDLE * self._deadline and not self._connections.is_sending(peer)
-                if is_idle and peer not in targets:
+                if self._connections.is_sending(peer):
+                    self._used[peer] = self._now
+                elif self._now - used > _IDLE * self._deadline and peer not in targets:
                     self._disconnect(peer)
 
     def unreachable(self) -> tuple[str, ...]:
