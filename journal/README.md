@@ -88,6 +88,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [activations-on-gloo.md](activations-on-gloo.md) | Sending activations through torch.distributed, compared with ZeroMQ. |
 | [packing.md](packing.md) | Lossless encodings for gradient sums and activations, compared. |
 | [network-price.md](network-price.md) | What a byte and a message cost, and how the planner accounts for that. |
+| [packets.md](packets.md) | What a packet really costs, and why workers talk over plain sockets. |
 
 ## Speed on one machine
 

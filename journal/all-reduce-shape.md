@@ -45,6 +45,7 @@ what the quotas (each member's number of micro-batches) assume. **These are a mo
   size suits them only if their speeds are alike. But a worker's position also sets its neighbours in the pipeline. Sorting only within rows, whenever
   quotas change, gave half of that gain, and costs new connections each time.
 - **One row for 16 to 21 members** lets every slice follow its member's speed, which saves 4 to 5%. But the model leaves out the pings to 9 or more further peers, which cost about as much.
+  Groups of up to 20 have since [gone to one row](packets.md).
 - **Sending each layer's sums as soon as they are complete.** The last member's core is the bottleneck, and sending costs that core the same
   before its last pass ends as after. Sending early would only delay that pass, and multiply the number of messages by the number of layers. It would pay with spare cores.
 - **Processing slices in the order of arrival.** The other slices are already received and decrypted while a member waits for the last one. Only unpacking

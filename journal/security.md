@@ -4,6 +4,8 @@ Every host runs the same command, so the only secret is one token, from which we
 ZeroMQ's authentication protocol, ZAP. We keep the server's *public* key secret instead, and attacked our own sockets to see whether that is enough.
 No attack got in, so we added no ZAP, but we fixed six ways to stop or split a run. Encryption costs about 1.7 s of processor time for each gigabyte of tensors.
 
+Connections between workers have since [left ZeroMQ](packets.md). This entry still holds for all others.
+
 ## Is ZAP needed?
 
 `comm/sockets.py` has no ZAP handler, so it never checks a client's key. That is unusual, and we

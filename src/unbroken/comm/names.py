@@ -1,6 +1,6 @@
 """Looks up the names of hosts, without ever waiting long.
 
-ZeroMQ would do that on the one thread that carries all of a process's messages, which a silent name server would stop.
+A dial would do that on a thread that carries all of a process's messages, which a silent name server would stop.
 """
 
 import math

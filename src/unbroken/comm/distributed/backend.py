@@ -1,6 +1,6 @@
 """The torch.distributed backend, which `--exchange torch` selects. It runs on Gloo.
 
-Its all-reduce takes the same hops as the ZeroMQ one, with one small process group per hop. PyTorch's stock all-reduce
+Its all-reduce takes the same hops as the default one, with one small process group per hop. PyTorch's stock all-reduce
 in one large group took two to three times the processor time on 64 workers: see journal/all-reduce-backends.md.
 """
 
@@ -37,7 +37,7 @@ class TorchBackend(Backend):
     def all_reduce(
         self, generation: int, name: str, members: Sequence[str], bucket: Bucket, stage_wide: bool
     ) -> AllReduce:
-        # Process groups cost threads and file descriptors, so a weight that is tied across stages goes over ZeroMQ.
+        # Process groups cost threads and file descriptors, so a weight tied across stages goes over the transport.
         if not (stage_wide and len(members) > 1 and bucket.views):
             return AllReduce(self._transport, generation, name, members, bucket)
         all_reduce = GroupAllReduce(self._transport, generation, name, members, bucket, self._groups)

@@ -1,6 +1,6 @@
 """Activations and their gradients through torch.distributed's send and receive.
 
-The sender starts its sends, and then sends a header by ZeroMQ with the message's key and shapes. The receiver starts
+The sender starts its sends, and then gives the transport a header with the key and the shapes. The receiver starts
 matching receives in the order of the headers. So no tags are needed, and no receive waits for a send that has not
 begun. A finished message is put in the transport, where the training thread waits for it as for any other.
 
@@ -52,7 +52,7 @@ _NOTES = msgspec.msgpack.Decoder(_Hello | _Header)
 
 
 class PointToPoint:
-    """A worker has one. Until `open`, and after `close`, `send` goes by ZeroMQ."""
+    """A worker has one. Until `open`, and after `close`, `send` goes over the transport."""
 
     def __init__(self, transport: Transport, timeout: float) -> None:
         """`timeout` is the seconds after which connecting a link, or one transfer, counts as failed."""
