@@ -75,6 +75,7 @@ def _figures(own: dict[str, list[Record]], history: Sequence[events.Event], work
         "worker_coordinated": any(event.coordinator.host in names for event in layouts),
         "evicted": [[since(e.time), e.reason] for e in evictions],
         "healthy_evicted": sum(_healthy(homes.get(e.worker), e.time, faults) for e in evictions if e.worker in homes),
+        "eviction_seconds": [[s.kind, _last_eviction(s, layouts, evictions, homes)] for s in faults if s.disables],
         "healthy_left_out": [[since(time), count] for time, count in _left_out(layouts, homes, faults) if count],
         "most_sockets": max(line.get("sockets", 0) for line in own["end"]),
         "peak_mib": sorted(line["peak"] >> 20 for line in own["end"] if line.get("peak")),
@@ -90,6 +91,20 @@ def _resumed(returned: float, history: Sequence[events.Event]) -> float | None:
     """Seconds from the hosts' return to the end of a step, even a repeated one."""
     later = [event.time for event in history if isinstance(event, events.Stepped) and event.time > returned]
     return round(min(later) - returned, 2) if later else None
+
+
+def _last_eviction(
+    fault: InjectedFault,
+    layouts: Sequence[events.LaidOut],
+    evictions: Sequence[events.Evicted],
+    homes: dict[str, int | None],
+) -> float | None:
+    """Seconds from a fault until every worker that it disabled had been evicted, or None if one never was."""
+    in_force = [layout for layout in layouts if layout.time <= fault.time][-1:]
+    disabled = {worker.id for layout in in_force for worker in layout.workers if homes[worker.id] in fault.hosts}
+    later = sorted((e for e in evictions if e.worker in disabled and e.time > fault.time - 1), key=lambda e: -e.time)
+    seconds = {event.worker: event.time - fault.time for event in later}  # Keeps each worker's first eviction.
+    return round(max(seconds.values(), default=0), 2) if len(seconds) == len(disabled) else None
 
 
 def _left_out(
