@@ -7,13 +7,17 @@ from pathlib import Path
 
 import pytest
 
+from tests.support.harness import Command, unbroken
+from unbroken.data.data_paths import DataPaths
 from unbroken.data.job_reads import noting_reads
+from unbroken.data.modules import is_own_file
 from unbroken.device.arithmetic import Arithmetic
 from unbroken.job import JOB_FILE_VARIABLE, load_job
 from unbroken.numerics.job_file import JobFile
 from unbroken.preflight.definitions import describe_functions
 from unbroken.preflight.texts.changes import Changes, JobTexts, compare
 from unbroken.preflight.texts.collect import collect
+from unbroken.preflight.texts.libraries import library_texts
 
 FILES = {
     "job.py": '''
@@ -97,6 +101,7 @@ def edit(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Edit:
         ("min(1, step / WARMUP)", "min(1, step / WARMUP) if step < 900 else 0.1"),
         ("steps=total", "steps=total, unpinned_files=['/tmp/x'], on_nonfinite='skip', after_update=print"),
         ("def rate", "torch._dynamo.config.recompile_limit = torch._dynamo.config.recompile_limit\ndef rate"),
+        ("def rate", "from pathlib import Path\ndef rate"),
         ("def rate", "if __name__ == '__main__':\n    print(1)\ndef rate"),
     ],
     ids=str,
@@ -150,3 +155,76 @@ def test_another_version_of_a_library_is_refused(edit: Edit, monkeypatch: pytest
     monkeypatch.setattr("numpy.__version__", "9.9")
     (clause,) = edit().refused
     assert clause.startswith("the version of numpy is") and clause.endswith("9.9 here")
+
+
+def test_a_word_may_come_to_name_a_folder(edit: Edit, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    (tmp_path / "plain").mkdir()
+    monkeypatch.chdir(tmp_path)
+    assert edit('"steps": 7', '"steps": 70').refused == []
+
+
+def test_a_small_library_is_pinned_by_its_files(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    (package := tmp_path / "site-packages" / "texts_installed").mkdir(parents=True)
+    (package / "__init__.py").write_text("__version__ = '1'")
+    (package / "blocks.py").write_text("FACTOR = 0.5")
+    monkeypatch.syspath_prepend(package.parent)
+    before = JobTexts(library_texts({package.name}))
+    (package / "blocks.py").write_text("FACTOR = 0.7")
+    changes = compare(before, JobTexts(library_texts({package.name})))
+    assert changes.refused == ["the code of the library texts_installed has changed"]
+
+
+def test_a_module_beside_installed_packages_is_the_job_s_own(tmp_path: Path) -> None:
+    (tmp_path / "other-1.dist-info").mkdir()
+    (tmp_path / "other-1.dist-info" / "RECORD").write_text("other/__init__.py,,\nsingle.py,,\n")
+    assert is_own_file("blocks", f"{tmp_path}/blocks.py")
+    assert not is_own_file("other.inner", f"{tmp_path}/other/inner.py")
+    assert not is_own_file("single", f"{tmp_path}/single.py")
+
+
+REGISTRY = """
+import importlib, json, os, torch, unbroken
+
+def build():
+    settings = json.load(open(os.path.dirname(__file__) + "/block.json"))
+    return importlib.import_module(settings["module"]).Block(settings["shift"])
+
+def job(steps=2):
+    rows = torch.randn(8, 4)
+    return unbroken.Job(
+        layers=[build], dataset=torch.utils.data.TensorDataset(rows, rows),
+        loss=lambda output, target: ((output - target).square().sum(), len(target)),
+        optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=0.01),
+        global_batch=2, micro_batch=1, steps=steps,
+    )
+"""
+BLOCK = """
+import torch, unbroken
+
+class Block(torch.nn.Linear):
+    def __init__(self, shift):
+        super().__init__(4, 4)
+        self.shift = shift
+
+    def forward(self, x):
+        return super().forward(x * 0.5 + self.shift if unbroken.current_step() > 1 else x)
+"""
+
+
+def test_what_only_a_builder_loads_is_pinned(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    files = {"job.py": REGISTRY, "texts_block.py": BLOCK, "block.json": '{"module": "texts_block", "shift": 0.5}'}
+    for name, text in files.items():
+        (tmp_path / name).write_text(text)
+    words = ["run", tmp_path / "job.py", "--dir", run := tmp_path / "run"]
+    unbroken(*words)
+    unbroken(*words, "--set", "steps=3")
+    for name, text in files.items():
+        (tmp_path / name).write_text(text.replace("0.5", "0.75"))
+    with Command(*words, "--set", "steps=4") as resume:
+        errors = resume.wait(2).errors
+    assert "the code of the module texts_block has changed" in errors and "block.json" in errors
+
+    monkeypatch.setattr(sys, "path", [*sys.path])
+    monkeypatch.setenv(JOB_FILE_VARIABLE, "")
+    paths = DataPaths(load_job(tmp_path / "job.py", ()), str(run))
+    assert [path.name for path in run.iterdir() if paths.may_be_data(str(path))] == []

@@ -26,6 +26,8 @@ _OF_A_RUN = (
         "texts",
         "no-coordinator",
         "run.json",
+        "arithmetic.json",
+        "layers.json",
         "status.json",
         "reserve.json",
         "open-checks.json",

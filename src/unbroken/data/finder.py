@@ -62,7 +62,7 @@ class FileFinder:
     """Create it once the job is loaded, and before any example is."""
 
     def __init__(self, paths: DataPaths, plan: DataPlan) -> None:
-        self._unseen = UnseenReads(plan.unseen)
+        self._unseen = UnseenReads(plan.unseen, paths)
         self._paths, self._used = paths, Used(written=set(filter(paths.may_be_data, plan.written)))
         self._loader: int | None = None
         """The thread that is loading a batch, if one is."""

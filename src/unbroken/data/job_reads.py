@@ -16,7 +16,7 @@ from unbroken.data.pins import BLOCK_BYTES
 from unbroken.job import Job
 from unbroken.numerics.digests import keyed
 
-_SETTINGS = (".json", ".yaml", ".yml", ".toml", ".ini", ".cfg", ".conf", ".gin", ".env")
+SETTINGS_SUFFIXES = (".json", ".yaml", ".yml", ".toml", ".ini", ".cfg", ".conf", ".gin", ".env")
 _SMALL_BYTES, _TINY_BYTES = 16 << 10, 64
 """A small file with one of those suffixes may hold `steps` or a folder, and so may a tiny one with any suffix."""
 _MOST_SCRIPTS = 16
@@ -65,7 +65,7 @@ def files_of_settings(job: Job, read: Collection[str]) -> list[str]:
 
 
 def _has_settings(name: str, size: int) -> bool:
-    return size <= (_SMALL_BYTES if name.endswith(_SETTINGS) else _TINY_BYTES)
+    return size <= (_SMALL_BYTES if name.endswith(SETTINGS_SUFFIXES) else _TINY_BYTES)
 
 
 def _unmapped(paths: list[str]) -> list[tuple[int, str, str]]:

@@ -1,6 +1,7 @@
 """Tells the job's own modules from installed ones, and hashes the libraries that a process has imported."""
 
 import os
+import re
 import sys
 import sysconfig
 from contextlib import suppress
@@ -25,13 +26,19 @@ def is_own_module(name: str | None) -> bool:
 
 def is_own_file(name: str, file: str) -> bool:
     """The same for a module that need not have been imported."""
-    root = os.path.join(file, *[".."] * (1 + name.count(".") + file.endswith("__init__.py")))
-    return name == "unbroken_job" or not (file.startswith(_STANDARD_LIBRARY) or _has_packages(os.path.abspath(root)))
+    if name == "unbroken_job":
+        return True
+    root = os.path.abspath(os.path.join(file, *[".."] * (1 + name.count(".") + file.endswith("__init__.py"))))
+    if file.startswith(_STANDARD_LIBRARY) or root.endswith(("/site-packages", "/dist-packages")):
+        return False
+    return name.partition(".")[0] not in _installed_in(root)
 
 
 @cache
-def _has_packages(folder: str) -> bool:
-    return any(Path(folder).glob("*.dist-info"))
+def _installed_in(folder: str) -> set[str]:
+    """The names that `pip install --target` has put there. The job's own modules may lie beside them."""
+    records = (record.read_text(errors="replace") for record in Path(folder).glob("*.dist-info/RECORD"))
+    return {name for record in records for name in re.findall(r"^\w+", record, re.MULTILINE)}
 
 
 def module_files() -> dict[str, str]:

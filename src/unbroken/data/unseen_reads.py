@@ -24,8 +24,8 @@ Suffixes = dict[str, list[str]]
 class UnseenReads:
     """A worker's watch."""
 
-    def __init__(self, suffixes: Suffixes) -> None:
-        self._suffixes, self._accesses = suffixes, None
+    def __init__(self, suffixes: Suffixes, paths: DataPaths) -> None:
+        self._suffixes, self._paths, self._accesses = suffixes, paths, None
         if suffixes:
             with suppress(OSError):  # Then every load counts all the files as read, which costs only time.
                 self._accesses = FolderAccesses(suffixes)
@@ -47,7 +47,8 @@ class UnseenReads:
 
     def _counts(self, path: str) -> bool:
         folder, name = os.path.split(path.removesuffix("-wal"))
-        return name in self._suffixes[folder] or _suffix(name) in self._suffixes[folder]
+        is_watched = name in self._suffixes[folder] or _suffix(name) in self._suffixes[folder]
+        return is_watched and self._paths.may_be_data(path)
 
 
 def find_unseen_reads(named: Iterable[str], paths: DataPaths, load: Callable[[], Collection[str]]) -> Suffixes:

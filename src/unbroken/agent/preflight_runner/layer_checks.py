@@ -34,7 +34,7 @@ from unbroken.preflight.checks.plain_loop import GroupResult
 from unbroken.preflight.checks.whole_model import plan_optimizers
 from unbroken.preflight.profiling.assembly import sparse_dims
 from unbroken.preflight.profiling.probe import LayerProbe
-from unbroken.preflight.profiling.survey import survey_digest, typical_seconds
+from unbroken.preflight.profiling.survey import late_texts, survey_digest, typical_seconds
 
 _COUNTER_SECONDS, _COUNTER_PASSES = 20.0, 20  # Added up, the limit on a call while a layer's counters are tried.
 _WINDOW_DIVISOR = 3  # The plain loop holds as many layers at once as fit in a third of a worker's free memory.
@@ -88,11 +88,12 @@ def check_layers(
     warning = describe_changes({layer_name(i, probes[i].profile.kind): names for i, names in changing.items()})
     found = [msgspec.structs.replace(probed, inputs=[]) for probed in found]
     survey, seconds = survey_digest(layers.surveys), typical_seconds(layers.surveys)
-    return CheckedLayers(found, survey, plan, allowed_uses(probes, plain), log.close(), warning, seconds)
+    uses, late = allowed_uses(probes, plain), late_texts(layers.surveys)
+    return CheckedLayers(found, survey, plan, uses, log.close(), warning, seconds, late)
 
 
 def confirmed(job: Job, limits: Limits, pool: SideBySide, checked: CheckedLayers) -> CheckedLayers | None:
-    """Adds this host's times, if a new survey finds the layers that were `checked`."""
+    """Adds this host's times and texts, if a new survey finds the layers that were `checked`."""
     schedules = (schedule for probed in checked.found for schedule in probed.probe.schedules.values())
     if any(steps_in(schedule) < job.steps for schedule in schedules):  # The table of rates must be made anew.
         return None
@@ -103,7 +104,8 @@ def confirmed(job: Job, limits: Limits, pool: SideBySide, checked: CheckedLayers
     times = log.close(checked.call_times)
     if not is_same:
         return None
-    return msgspec.structs.replace(checked, call_times=times, typical_seconds=typical_seconds(layers.surveys))
+    seconds, late = typical_seconds(layers.surveys), late_texts(layers.surveys)
+    return msgspec.structs.replace(checked, call_times=times, typical_seconds=seconds, late=late)
 
 
 def _supervise(pool: SideBySide, check: Callable[[], object], kind: Any, memory: int) -> Piece:

@@ -34,7 +34,7 @@ from unbroken.numerics.input_use import InputUses
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.optimizer_plan import OptimizerPlan
 from unbroken.preflight.profile import CallTimes
-from unbroken.preflight.texts.collect import Collected
+from unbroken.preflight.texts.collect import Collected, LateTexts
 
 _NOT_FILES = ("/proc/", "/sys/", "/dev/null")
 _LARGEST = 256 << 20
@@ -51,6 +51,7 @@ class CheckedLayers(msgspec.Struct, frozen=True):
     call_times: dict[str, CallTimes]
     warning: str
     typical_seconds: float
+    late: LateTexts
 
 
 class _Note(msgspec.Struct, frozen=True):

@@ -1,11 +1,13 @@
 """Builds one layer and runs it forward, which is all that the checks of the next layer have to wait for."""
 
 import statistics
+import sys
 import time
 from collections.abc import Sequence
 
 import msgspec
 
+from unbroken.data.job_reads import noting_reads
 from unbroken.numerics.digests import digest
 from unbroken.numerics.model import Model
 from unbroken.numerics.planned_optimizer import plan_of
@@ -22,6 +24,7 @@ from unbroken.preflight.profiling.passes import (
     forward_second_micro_batch,
 )
 from unbroken.preflight.profiling.signatures import keeps_second_input, layer_signature, types_of
+from unbroken.preflight.texts.collect import LateTexts, collect_late
 
 
 class LayerSurvey(msgspec.Struct, frozen=True):
@@ -39,6 +42,7 @@ class LayerSurvey(msgspec.Struct, frozen=True):
     activations: int
     output: int
     forward_seconds: float
+    late: LateTexts
     sparse_dims: dict[str, int] = {}
 
     @property
@@ -57,10 +61,20 @@ def typical_seconds(surveys: Sequence[LayerSurvey]) -> float:
     return statistics.median([survey.forward_seconds for survey in surveys] or [0.0])
 
 
+def late_texts(surveys: Sequence[LayerSurvey]) -> LateTexts:
+    merged = LateTexts({}, {})
+    for survey in surveys:
+        merged.texts.update(survey.late.texts)
+        merged.sources.update(survey.late.sources)
+    return merged
+
+
 def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[str]) -> tuple[LayerSurvey, Activations]:
     """Takes an empty model, and the signatures of the `earlier` layers. Also returns the layer's outputs."""
     model.is_planning = not plan_of(model.job).whole_model
-    build_layer(model, index)
+    modules = set(sys.modules)
+    with noting_reads() as read:
+        build_layer(model, index)
     signature, states = layer_signature(model, index, inputs[0]), model.layer_states.values()
     definition = define(model, index)
     weights = [tensor for state in states for tensor in state.weights().values()]
@@ -84,5 +98,6 @@ def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[st
         activations=activation_bytes,
         output=sum(t.nbytes for t in first if t is not None),
         forward_seconds=forward_seconds,
+        late=collect_late(model.job, sys.modules.keys() - modules, read),
     )
     return survey, (first, second)

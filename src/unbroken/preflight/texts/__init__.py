@@ -3,7 +3,8 @@
 Trying a job cannot show that an edit is harmless, since the edit may act only at a later step. So a run compares texts.
 
 changes     `Text`, and which changes of a job's texts a run accepts
-collect     finds the texts of a job that has just been loaded
+collect     finds the texts of a job
+libraries   pins the libraries that the job imports
 own_code    finds the job's own modules, also those that it imports only later
 slicing     finds the code that cannot change a step
 

@@ -14,10 +14,12 @@ class Text(msgspec.Struct, frozen=True):
     essence: str
     """The hash of all in it that can change a step."""
     shape: str
-    """The hash of that and of what sets `steps`, with blanks for the numbers and the paths."""
+    """The hash of that and of what sets `steps`, with blanks for the numbers and the strings."""
     numbers: tuple[str, ...] = ()
     shown: str = ""
     """The value, if a message may show it."""
+    strings: tuple[tuple[str, bool], ...] = ()
+    """Each string's hash, and whether it is a path. That depends on the disk, so it counts only if the hash differs."""
 
 
 class JobTexts(msgspec.Struct, frozen=True):
@@ -43,6 +45,12 @@ class _Pair(NamedTuple):
     @property
     def changed_numbers(self) -> int:
         return sum(old != new for old, new in zip(self.was.numbers, self.now.numbers, strict=False))
+
+    @property
+    def has_other_words(self) -> bool:
+        """Whether a string has changed, other than from one path to another."""
+        strings = zip(self.was.strings, self.now.strings, strict=False)
+        return any(old != new and not (was_path and is_path) for (old, was_path), (new, is_path) in strings)
 
     def describe(self) -> str:
         if self.now.kind == "module":
@@ -72,7 +80,7 @@ def compare(run: JobTexts, here: JobTexts) -> Changes:
 def _is_reshaped(pair: _Pair) -> bool:
     """An argument that is not set has no shape, and stands for one number."""
     if pair.was.shape and pair.now.shape:
-        return pair.was.shape != pair.now.shape
+        return pair.was.shape != pair.now.shape or pair.has_other_words
     return len(pair.was.numbers) != len(pair.now.numbers)
 
 

@@ -1,4 +1,4 @@
-"""Finds the texts of a job that has just been loaded."""
+"""Finds the texts of a job that has just been loaded, and those that only its layers load."""
 
 import ast
 import glob
@@ -12,19 +12,21 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from unbroken.data.job_reads import files_of_settings
+from unbroken.data.job_reads import SETTINGS_SUFFIXES, files_of_settings
 from unbroken.job import Job
 from unbroken.job_arguments import split_settings, value_like
 from unbroken.numerics.digests import digest
 from unbroken.numerics.job_file import JobFile
 from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.preflight.texts.changes import JobTexts, Kind, Text
-from unbroken.preflight.texts.own_code import JOB_FILE, own_modules, parse
+from unbroken.preflight.texts.libraries import library_texts
+from unbroken.preflight.texts.own_code import JOB_FILE, OwnModule, own_modules, parse
 from unbroken.preflight.texts.slicing import FREE_FIELDS, idle_nodes, job_function
 
 Token = str | ast.Constant
 
 _BEHIND_CAUSAL_LM = {"transformers", "peft"}
+_SHORT_HASH = 12
 _WORD = re.compile(r"""((?:[^\s"',:=\[\]{}]|:/)+)""")
 _COMMENT_OR_BLANK_LINE = re.compile(r"^[ \t\r]*(#.*)?\n", re.MULTILINE)
 
@@ -37,33 +39,54 @@ class Collected(NamedTuple):
     """The strings in the code and the arguments. Any variable of the environment that the job reads is among them."""
 
     def added_to(self, result: PreflightResult) -> PreflightResult:
+        """`result` has the `LateTexts` already."""
         parts: dict[str, str] = {}
         for index, definition in enumerate(result.definitions):
             parts |= definition.functions | {f"layer {index}": digest("".join(definition.modules.values()).encode())}
-        return replace(result, sources=self.sources, texts=JobTexts(self.texts, result.profile.steps, parts))
+        texts = JobTexts(result.texts.texts | self.texts, result.profile.steps, parts)
+        return replace(result, sources=result.sources | self.sources, texts=texts)
+
+
+class LateTexts(NamedTuple):
+    """Of the modules and settings that layers load only as they are built or run, as by a name in a registry."""
+
+    texts: dict[str, Text]
+    sources: dict[str, str]
 
 
 def collect(job: Job, file: JobFile, imported: Iterable[str], read: Collection[str]) -> Collected:
     """The job has `imported` these modules as it was loaded, and has `read` these files."""
     modules, libraries = own_modules(file.path, imported)
-    texts = _arguments(modules[JOB_FILE].tree, file)
-    sources = {module.path: digest(module.source) for module in modules.values()}
+    arguments = _arguments(modules[JOB_FILE].tree, file)
+    texts, sources = _of_files(modules, files_of_settings(job, read))
+    texts = arguments | texts | library_texts(libraries | _BEHIND_CAUSAL_LM.intersection(sys.modules))
+    nodes = (node for module in modules.values() for node in ast.walk(module.tree))
+    words = {node.value for node in nodes if isinstance(node, ast.Constant) and isinstance(node.value, str)}
+    return Collected(texts, sources, words.union(split_settings(file.arguments).values()))
+
+
+def collect_late(job: Job, imported: Collection[str], read: Collection[str]) -> LateTexts:
+    """A layer has `imported` these modules, and its builder has `read` these files."""
+    modules, libraries = own_modules(None, [name for name in imported if not name.startswith("torch.")])
+    settings = [path for path in read if path.endswith(SETTINGS_SUFFIXES)]
+    texts, sources = _of_files(modules, files_of_settings(job, settings) if settings else [])
+    return LateTexts(texts | library_texts(libraries), sources)
+
+
+def _of_files(modules: dict[str, OwnModule], settings: Iterable[str]) -> tuple[dict[str, Text], dict[str, str]]:
+    """The texts, and the hash of each path's bytes."""
+    texts, sources = {}, {module.path: digest(module.source) for module in modules.values()}
     for name, module in sorted(modules.items()):
         is_job_file = name == JOB_FILE
         texts[name if is_job_file else f"the module {name}"] = _code("module", module.tree, is_job_file)
-    for path in files_of_settings(job, read):
+    for path in settings:
         with suppress(OSError):
             content, name = Path(path).read_bytes(), ascii(os.path.basename(path))[1:-1]
             while name in texts:
                 name = f"another {name}"
             texts[name] = _code("file", parse(content)) if path.endswith(".py") else _settings(content)
             sources[path] = digest(content)
-    for name in sorted((libraries | _BEHIND_CAUSAL_LM) - sys.stdlib_module_names - {"torch", "unbroken"}):
-        if isinstance(version := getattr(sys.modules.get(name), "__version__", None), str):
-            texts[f"the version of {name}"] = Text("library", str(version), str(version), shown=str(version))
-    nodes = (node for module in modules.values() for node in ast.walk(module.tree))
-    words = {node.value for node in nodes if isinstance(node, ast.Constant) and isinstance(node.value, str)}
-    return Collected(texts, sources, words.union(split_settings(file.arguments).values()))
+    return texts, sources
 
 
 def has_other_sources(profiled: PreflightResult) -> bool:
@@ -127,17 +150,18 @@ def _settings(content: bytes) -> Text:
 
 
 def _text(kind: Kind, essential: Iterable[Token], with_steps: Iterable[Token], shown: str = "") -> Text:
-    shape, numbers = list[Token](), list[str]()
+    shape, numbers, strings = list[Token](), list[str](), list[tuple[str, bool]]()
     for token in with_steps:
         match token:
             case ast.Constant(value=int() | float() | None as number):
                 numbers.append(repr(number))
                 shape.append("a number")
-            case ast.Constant(value=str(word)) if _is_path(word):
-                shape.append("a path")
+            case ast.Constant(value=str(word)):
+                strings.append((_hash([token])[:_SHORT_HASH], _is_path(word)))
+                shape.append("a string")
             case _:
                 shape.append(token)
-    return Text(kind, _hash(essential), _hash(shape), tuple(numbers), shown)
+    return Text(kind, _hash(essential), _hash(shape), tuple(numbers), shown, tuple(strings))
 
 
 def _hash(tokens: Iterable[Token]) -> str:

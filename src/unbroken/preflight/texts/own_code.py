@@ -30,11 +30,13 @@ def parse(source: bytes | str) -> ast.Module:
     return ast.Module([ast.Expr(ast.Name(repr(source), ast.Load()))], [])
 
 
-def own_modules(job_file: str, loaded: Iterable[str]) -> tuple[dict[str, OwnModule], set[str]]:
+def own_modules(job_file: str | None, loaded: Iterable[str]) -> tuple[dict[str, OwnModule], set[str]]:
     """The job file, the own ones of the `loaded` modules, and all that they import. Also the libraries they import."""
     found, libraries = dict[str, OwnModule](), set[str]()
     waiting = [(name, path) for name in loaded if name in sys.modules and (path := _own_path(name))]
-    waiting = [one for one in waiting if os.path.abspath(one[1]) != os.path.abspath(job_file)] + [(JOB_FILE, job_file)]
+    if job_file:
+        waiting = [one for one in waiting if os.path.abspath(one[1]) != os.path.abspath(job_file)]
+        waiting.append((JOB_FILE, job_file))
     while waiting:
         name, path = waiting.pop()
         if name in found:

@@ -78,6 +78,8 @@ def _defined_name(node: ast.AST) -> str:
             return "" if any(_effects(node)) else name
         case ast.Import(names=[alias]) if alias.name in sys.stdlib_module_names:
             return alias.asname or alias.name
+        case ast.ImportFrom(module, [alias], 0) if module in sys.stdlib_module_names - {"__future__"}:
+            return "" if alias.name == "*" else alias.asname or alias.name
     return ""
 
 

@@ -1,0 +1,36 @@
+"""Pins the libraries that a job's code imports: each by its version, and a small one by its files too.
+
+A user's own package may be edited and installed again under the same version.
+"""
+
+import importlib.util
+import sys
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import islice
+from pathlib import Path
+
+from unbroken.numerics.digests import digest
+from unbroken.preflight.texts.changes import Text
+
+_MOST_FILES = 300
+"""A larger library takes too long to read, and may have files that differ between its builds, as NumPy has."""
+
+
+def library_texts(names: set[str]) -> dict[str, Text]:
+    texts = {}
+    for name in sorted(names - sys.stdlib_module_names - {"torch", "unbroken"}):
+        if isinstance(version := getattr(sys.modules.get(name), "__version__", None), str):
+            texts[f"the version of {name}"] = Text("library", str(version), str(version), shown=str(version))
+        with suppress(ImportError, ValueError, OSError):
+            if 0 < len(files := sorted(islice(_python_files(name), _MOST_FILES + 1))) <= _MOST_FILES:
+                hashed = digest(b"".join(file.read_bytes() for file in files))
+                texts[f"the library {name}"] = Text("module", hashed, hashed)
+    return texts
+
+
+def _python_files(name: str) -> Iterator[Path]:
+    """Nothing is imported. A folder without `__init__.py` has none, since it may hold the job's own modules."""
+    spec = importlib.util.find_spec(name)
+    if spec and spec.origin and (origin := Path(spec.origin)).suffix == ".py":
+        yield from origin.parent.rglob("*.py") if origin.stem == "__init__" else [origin]
