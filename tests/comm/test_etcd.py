@@ -20,6 +20,7 @@ from tests.support.harness import JOBS, unbroken
 from tests.support.servers import EtcdCluster, eventually
 from unbroken.agent.etcd_server import EtcdServer, etcd_binary
 from unbroken.comm.etcd import Etcd, EtcdAway, plain_endpoints
+from unbroken.comm.etcd_member import Member
 from unbroken.comm.sockets import Keys
 from unbroken.coordinator.election import Claim, Election
 from unbroken.coordinator.lease import Lease
@@ -59,6 +60,11 @@ def test_a_swap_needs_the_current_revision(etcd: Etcd) -> None:
     assert not etcd.swap("key", first.revision, b"late")
     second = etcd.get("key")
     assert second and second.value == b"" and second.revision > first.revision
+
+
+def test_requests_share_a_connection(etcd: Etcd, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.delattr(Member, "_connect")
+    assert etcd.renew(etcd.grant(60)) and etcd.swap("key", 0, b"") and etcd.count("k") == 1
 
 
 def test_under_finds_a_prefix(etcd: Etcd) -> None:

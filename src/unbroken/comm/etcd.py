@@ -92,7 +92,7 @@ def plain_endpoints(endpoints: str) -> str:
 
 
 class Etcd:
-    """Safe to share between threads and across a fork, since each request has its own connection."""
+    """Safe to share between threads and across a fork, since no two requests use a connection at once."""
 
     def __init__(self, endpoints: str, timeout: float = 1.0) -> None:
         self.endpoints = endpoints

@@ -7,17 +7,22 @@ import http.client
 import os
 import queue
 import re
+import select
 import socket
 import ssl
 import threading
 import time
-from typing import Any
+import weakref
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from typing import Any, NamedTuple
 
 import msgspec
 
 from unbroken.errors import Refused
 
 _ANSWER_LIMIT = 16 << 20
+_IDLE_SECONDS = 8.0  # After longer, a firewall may have forgotten a connection, or its member may have moved.
 _LOGIN_LAPSED = re.compile(rb"etcdserver: (invalid auth token|revision of auth store is old)")
 _LOGIN = "set ETCDCTL_USER and ETCDCTL_PASSWORD to a user who may read and write under /unbroken/"
 _REMEDIES = {
@@ -41,6 +46,17 @@ class _Login(msgspec.Struct):
     token: str
 
 
+class _Idle(NamedTuple):
+    stream: "_TimedSocket"
+    process: int
+    since: float
+
+
+def _close_all(connections: list[_Idle]) -> None:
+    for idle in connections:
+        idle.stream.close()
+
+
 class Member:
     def __init__(self, endpoint: str) -> None:
         found = re.fullmatch(r"(https://)?([\w-]{1,63}(?:\.[\w-]{1,63})*\.?):(\d{1,5})", endpoint, re.ASCII)
@@ -51,6 +67,8 @@ class Member:
         self._tls = _tls_context() if found[1] else None
         self._credentials = _credentials() if found[1] else None
         self._token = ""
+        self._idle: list[_Idle] = []
+        weakref.finalize(self, _close_all, self._idle)
 
     def __str__(self) -> str:
         return "{}:{}".format(*self.address)
@@ -72,12 +90,14 @@ class Member:
         # With the first header, a member that is cut off from the leader says so at once.
         headers = {"Grpc-Metadata-Hasleader": "true"} | ({"Authorization": token} if token else {})
         try:
-            with self._connect(timeout) as stream:
+            with self._connection(timeout) as stream:
                 connection = http.client.HTTPConnection(*self.address)
                 connection.sock = stream
                 connection.request("POST", f"/v3/{path}", body, headers)
                 with connection.getresponse() as response:
                     answer = response.read(_ANSWER_LIMIT + 1)
+                    if not response.isclosed():  # The rest of the answer would be taken for the next.
+                        stream.close()
         except ssl.SSLCertVerificationError as error:
             reason = error.verify_message.rstrip(".")
             raise Denied(f"its certificate is not trusted ({reason}), so check its name and ETCDCTL_CACERT") from None
@@ -94,8 +114,32 @@ class Member:
                 raise Denied(remedy)
         return answer
 
-    def _connect(self, timeout: float) -> socket.socket:
+    @contextmanager
+    def _connection(self, timeout: float) -> Iterator[socket.socket]:
+        """Keeps a sound connection for the next request, since a new one takes three times the packets."""
         deadline = time.monotonic() + timeout
+        stream = self._take_idle() or self._connect(timeout)
+        stream.deadline, stream.received = deadline, 0
+        try:
+            yield stream
+        except BaseException:
+            stream.close()
+            raise
+        if self._idle or stream.fileno() < 0:
+            stream.close()
+        else:
+            self._idle.append(_Idle(stream, os.getpid(), time.monotonic()))
+
+    def _take_idle(self) -> "_TimedSocket | None":
+        with suppress(IndexError):
+            stream, process, since = self._idle.pop()
+            (closing := select.poll()).register(stream, select.POLLIN)
+            if process == os.getpid() and time.monotonic() - since < _IDLE_SECONDS and not closing.poll(0):
+                return stream
+            stream.close()
+        return None
+
+    def _connect(self, timeout: float) -> "_TimedSocket":
         stream: Any = _TimedSocket(socket.AF_INET)
         try:
             stream.settimeout(timeout)
@@ -106,7 +150,6 @@ class Member:
         except BaseException:
             stream.close()
             raise
-        stream.deadline = deadline
         return stream  # type: ignore[no-any-return]
 
 
