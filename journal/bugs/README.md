@@ -459,6 +459,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [An error that every host had counted towards the eviction of one of them](shared-error-counts-against-one-host.md) | fixed |
 | [An eviction for a cut between two workers was late if the layout or the coordinator changed meanwhile](late-complaint-in-a-failover.md) | fixed |
 | [An eviction that hosts have shown is missing from the history if the coordinator dies next](shown-eviction-is-not-in-the-history.md) | fixed |
+| [An eviction's time is earlier than the crash that caused it](eviction-predates-its-cause.md) | fixed |
 | [An export lacks sparse buffers, and extra state that is not one tensor](export-needs-strict-false.md) | fixed |
 | [An isolated host that wins a second time reports the healthy workers](isolated-host-wins-again.md) | fixed |
 | [An object in a batch that notes its process was taken for other data](process-id-in-a-batch.md) | fixed |

@@ -29,6 +29,7 @@ from unbroken.numerics.digests import Digests
 from unbroken.numerics.step_result import StepStats
 from unbroken.plan.layout import Chunk, Layout, LayoutConfig
 from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
+from unbroken.worker.protocol import WorkerProtocol
 
 _LAYER = LayerProfile("Block", Cost(3 << 20, 1 << 20, 2 << 20), 1 << 20, 1 << 10, 0.1, 0.2)
 _PROFILE = JobProfile((_LAYER,), (), DataOrder(10**4, 256, 1, 0, False), 100, None, {}, 100 << 20)
@@ -244,3 +245,16 @@ def test_a_coordinators_own_work_counts_as_time_and_its_freezes_do_not(busy: flo
         run.coordinator.tick(reading, reading, busy)
         run.report("a", None, _STATE)
     assert run.coordinator.membership.live.keys() == ({"a"} if evicted else {"a", "b"})
+
+
+@pytest.mark.parametrize(("late_hosts", "patience"), [(2, 1.75), (3, 3.5)])
+def test_a_large_run_suspects_later_while_several_hosts_are_late(late_hosts: int, patience: float) -> None:
+    membership, workers = Membership(5), [f"host{n}-0-0-0" for n in range(300)]
+    protocols = {worker: WorkerProtocol(m.Peer(worker, worker, 1, worker, 1)) for worker in workers}
+    for membership.now, heard in ((0, workers), (1.5, workers[:late_hosts])):
+        for worker in heard:
+            membership.hear(protocols[worker].report(), needed=False)
+    for membership.now, suspects in ((patience - 0.05, set()), (patience + 0.05, {workers[-1]})):
+        assert membership.unresponsive(workers[-1:]) == suspects
+    membership.now = 4.05
+    assert membership.stalled().keys() == set(workers[late_hosts:])

@@ -3,6 +3,7 @@
 main, host                 the stages of the start, in their order, and what they all use
 job_checks, resuming       the stages that check the job against the run, and choose the step to start from
 startup_checks, addresses  the checks of the directory and the ports, and this host's own address
+turns                      in a crowd of starting hosts, lets a few go first
 launching                  the stage that joins the live launch or makes one; its docstring lists its parts
 supervisor                 the main loop, from the first worker's start to the exit status
 worker_processes           starts, watches and restarts the workers; `core_rotation` evens out their speeds

@@ -8,6 +8,7 @@ shards     converts layer states to and from safetensors files; `large_shards` d
 writer     a worker's background thread that uploads its shards
 held_shards a worker's own shards, and its copies of its peers'; `spill` holds them on disk
 emergency  a checkpoint that the workers commit without a coordinator
+one_reading lets the checks of a starting host share their reads
 retention  which checkpoints are kept
 notes      small entries on a host's own disk, for when the store is away or not mounted
 store/     the `Store` interface, its directory and S3 backends, and timeouts for a store that hangs

@@ -71,6 +71,14 @@ def test_the_invariants_hold_in_random_runs_in_which_a_relay_is_elected() -> Non
     assert elected == 3
 
 
+@pytest.mark.parametrize("seed", RELAYED[:8])
+def test_the_short_cut_for_calm_workers_changes_nothing(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    quick = simulate(seed)
+    monkeypatch.setattr(Membership, "_sounds_calm", lambda *_: False)
+    slow = simulate(seed)
+    assert (quick.events, quick.paths) == (slow.events, slow.paths)
+
+
 @pytest.mark.parametrize("name", _BUGS)
 def test_a_planted_bug_is_caught(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
     bug = _BUGS[name]

@@ -1,0 +1,86 @@
+"""Many hosts that start at once: a few go first, and the first layout waits for the others."""
+
+import random
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.simulation.test_findings import CoordinatorHarness
+from tests.support.launches import RUN, TOKEN, host_of
+from tests.support.servers import eventually
+from unbroken.agent import turns
+from unbroken.agent.etcd_server import EtcdServer
+from unbroken.agent.host import Host
+from unbroken.comm import messages as m
+from unbroken.comm.sockets import Keys
+from unbroken.coordinator.crowd import Crowd
+from unbroken.coordinator.election import Claim, Election
+from unbroken.coordinator.rendezvous import FEW_HOSTS
+
+
+@pytest.fixture
+def last_host(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Host]:
+    """A host that draws the last place in the smallest crowd."""
+    monkeypatch.setattr(random, "uniform", max)
+    monkeypatch.setattr(turns, "stored_run", lambda _: RUN)
+    monkeypatch.setattr(turns, "_DOUBLING_SECONDS", 3600)
+    server = EtcdServer()
+    try:
+        host = host_of(tmp_path, server.endpoint)
+        eventually(lambda: host.crowd.size() == 0, "etcd")
+        crowds = [host.crowd, *(Crowd(host.etcd, TOKEN, str(tmp_path)) for _ in range(FEW_HOSTS))]
+        for crowd in crowds:
+            crowd.enter()
+        eventually(lambda: host.crowd.size() == FEW_HOSTS + 1, "the crowd")
+        yield host
+        for crowd in crowds:
+            crowd.leave()
+    finally:
+        server.stop()
+
+
+def test_a_host_in_a_crowd_waits_until_the_run_has_a_coordinator(last_host: Host) -> None:
+    (waiting := threading.Thread(target=turns.await_turn, args=(last_host,), daemon=True)).start()
+    waiting.join(1)
+    assert waiting.is_alive()
+    assert Election(last_host.etcd, RUN, Keys(TOKEN, RUN)).take(Claim(1, "coordinator:1"), 0, 0)
+    eventually(lambda: not waiting.is_alive(), "the host's turn")
+
+
+def test_a_host_goes_on_if_those_before_it_never_elect_one(last_host: Host, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(turns, "_DOUBLING_SECONDS", 0.1)
+    turns.await_turn(last_host)
+    assert last_host.look_seconds > 0
+
+
+def test_neither_a_host_without_workers_nor_one_among_few_waits(last_host: Host) -> None:
+    settings, last_host.settings = last_host.settings, replace(last_host.settings, workers=0)
+    turns.await_turn(last_host)
+    last_host.settings = settings
+    last_host.crowd.leave()
+    eventually(lambda: last_host.crowd.size() == FEW_HOSTS, "one host to leave")
+    turns.await_turn(last_host)
+    assert last_host.look_seconds == 0
+    assert Crowd(last_host.etcd, TOKEN, "another directory").size() == 0
+
+
+@pytest.mark.parametrize(
+    ("starting", "arrived", "seconds"),
+    [(100, 2, 20), (1, 100, 5), (0, 100, 0), (20, 2, 0)],
+    ids=["most of a crowd", "its last host", "none", "no crowd"],
+)
+def test_the_first_layout_waits_for_hosts_that_are_starting(starting: int, arrived: int, seconds: int) -> None:
+    harness, inventory = CoordinatorHarness(), m.Inventory(None, None, m.RecentHistory(), None)
+    harness.machine.expect(2)
+    harness.machine.rendezvous.hosts_are_starting(starting, arrived)
+    for tick in range(300):
+        harness.machine.tick(tick / 10, 0)
+        for worker in "ab":
+            harness.say(worker, inventory if harness.machine.round.is_quiesce else None, m.StateHashes())
+        harness.machine.found(None)
+        if isinstance(harness.machine.command, m.Assign):
+            break
+    assert harness.machine.membership.now == pytest.approx(seconds, abs=0.6)
