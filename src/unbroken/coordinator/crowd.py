@@ -3,6 +3,7 @@
 In a crowd a few hosts go first (agent/turns.py), and the first layout waits for the others (rendezvous.py).
 """
 
+import secrets
 import threading
 from contextlib import suppress
 from functools import cached_property
@@ -13,6 +14,7 @@ from unbroken.comm.system import REAL_SYSTEM
 
 _ROOT = "/unbroken/directories/starting/"
 _LEASE_SECONDS = 120  # For so long, a host that is killed as it starts still counts.
+_RETRY_SECONDS = 2.0
 
 
 class Crowd:
@@ -20,7 +22,7 @@ class Crowd:
 
     def __init__(self, etcd: Etcd, token: str, directory: str) -> None:
         self._etcd, self._token, self._directory = etcd, token, directory
-        self._has_left = threading.Event()
+        self._name, self._has_left = secrets.token_hex(8), threading.Event()
 
     def enter(self) -> None:
         """Counts this host until `leave`. Neither call waits for etcd."""
@@ -40,8 +42,10 @@ class Crowd:
         return f"{_ROOT}{Keys(self._token, ascii(self._directory)).sign(b'crowd').hex()[:32]}/"
 
     def _hold_a_key(self) -> None:
-        with suppress(EtcdAway):
-            lease = self._etcd.grant(_LEASE_SECONDS)
-            self._etcd.swap(f"{self._prefix}{lease}", 0, b"", lease)
-            self._has_left.wait()
-            self._etcd.revoke(lease)
+        while not self._has_left.is_set():
+            with suppress(EtcdAway):  # It may start later than the hosts.
+                lease = self._etcd.grant(_LEASE_SECONDS)
+                self._etcd.swap(self._prefix + self._name, 0, b"", lease)
+                self._has_left.wait()
+                self._etcd.delete(self._prefix + self._name)
+            self._has_left.wait(_RETRY_SECONDS)
