@@ -9,6 +9,7 @@ import statistics
 from collections import Counter
 from collections.abc import Callable, Collection, Container, Iterable, Sequence, Set
 from dataclasses import dataclass, field
+from itertools import takewhile
 from typing import Any
 
 from unbroken.comm.messages import Charge, Pulse, Report, Sightings, StateHashes, host_of, slot_of
@@ -265,6 +266,7 @@ class Membership:
             self.sightings.admit(worker, record.seen_at)
 
     def hear_host(self, pulse: Pulse) -> None:
+        self._living.pop(pulse.host, None)  # So the oldest entries come first.
         self._living[pulse.host] = pulse.silences.keys(), self.now
 
     def merge(self, copy: Sightings, made_at: float) -> list[Evicted]:
@@ -404,7 +406,8 @@ class Membership:
         """
         withheld, recent = self.evictions.withheld, self.now - self._deadline
         self._lost_at = {worker: time for worker, time in self._lost_at.items() if time > recent or worker in withheld}
-        self._living = {host: said for host, said in self._living.items() if said[1] > recent}
+        for host in list(takewhile(lambda host: self._living[host][1] <= recent, self._living)):
+            del self._living[host]
         found, replies, usual = {}, self._reply_interval(), _HEARTBEAT * self._deadline
         may_judge = self.attention.may_judge(self.elapsed)
         for worker, record in self._troubled().items():

@@ -176,7 +176,7 @@ def standing_failure(store: Store) -> Status | None:
 
 
 def write_status(store: Store, status: Status) -> None:
-    store.put(_STATUS, _encode(status))
+    store.put(_STATUS, checked_json.encode(status))  # Indents would nearly double it, and every starting host reads it.
 
 
 def _status_of(store: Store, state: ledger.LedgerState) -> Status | None:
