@@ -3,13 +3,14 @@
 import queue
 import random
 import socket
+import threading
+from collections import deque
 from collections.abc import Sequence
-from contextlib import closing, suppress
+from contextlib import suppress
 from enum import IntEnum
 from functools import partial
 
-import zmq
-
+from unbroken.comm.links import OutgoingLink
 from unbroken.comm.sockets import Network
 from unbroken.comm.system import REAL_SYSTEM
 
@@ -52,17 +53,20 @@ def knock_on_all(addresses: Sequence[str], seconds: float = 0.5) -> Knock:
 
 
 def any_shakes_hands(network: Network, addresses: Sequence[str], seconds: float = 0.5) -> bool:
-    """Whether a process with the network's keys is running at one of the addresses. A frozen one does not answer."""
-    with (
-        closing(network.dialler(zmq.DEALER)) as dealer,
-        closing(dealer.get_monitor_socket(zmq.EVENT_HANDSHAKE_SUCCEEDED)) as successes,
-    ):
-        for address in random.sample(addresses, min(len(addresses), _AT_ONCE)):
-            with suppress(zmq.ZMQError):
-                dealer.connect(f"tcp://{network.names.numeric(address)}")
-        is_running = bool(successes.poll(int(1000 * seconds)))
-        dealer.disable_monitor()
-    return is_running
+    """Whether a worker with the network's keys is running at one of the addresses. A frozen one does not answer."""
+    has_answered = threading.Event()
+
+    def greet(address: str) -> None:
+        host, _, port = address.rpartition(":")
+        with suppress(OSError, ValueError, OverflowError), socket.create_connection((host, int(port)), seconds) as line:
+            (link := OutgoingLink(line, network.keys.link_secret)).write(deque())
+            while not link.is_open:
+                link.read()
+            has_answered.set()
+
+    for address in random.sample(addresses, min(len(addresses), _AT_ONCE)):
+        REAL_SYSTEM.start("greet", partial(greet, address))
+    return has_answered.wait(seconds)
 
 
 def _report(address: str, seconds: float, outcomes: queue.SimpleQueue[Knock]) -> None:
