@@ -4,7 +4,6 @@ import heapq
 from collections import Counter
 from collections.abc import Sequence
 from functools import lru_cache
-from itertools import chain, repeat
 
 import msgspec
 
@@ -183,14 +182,12 @@ def assign_micro_batches(quotas: Sequence[int], pipelines: int, reverse: bool = 
     worker has only two or three neighbours in the next group, and keeps nearly the same ones when quotas change. In a
     bidirectional pipeline's `reverse` direction the order starts at its middle, so the group's halves swap.
     """
-    takers = list(chain.from_iterable(map(repeat, range(len(quotas)), quotas)))
-    start = len(takers) // 2 * reverse
-    return [takers[place - start] for place in _places_in_order(len(takers), pipelines)]
-
-
-@lru_cache(maxsize=4)
-def _places_in_order(micro_batches: int, pipelines: int) -> list[int]:
-    return sorted(range(micro_batches), key=_assignment_order(micro_batches, pipelines).__getitem__)
+    ranks = [-1] * sum(quotas)
+    takers = (rank for rank, quota in enumerate(quotas) for _ in range(quota))
+    order, start = _assignment_order(len(ranks), pipelines), len(ranks) // 2 * reverse
+    for micro_batch, rank in zip([*order[start:], *order[:start]], takers, strict=True):
+        ranks[micro_batch] = rank
+    return ranks
 
 
 @lru_cache(maxsize=4)
