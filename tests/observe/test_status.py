@@ -1,5 +1,6 @@
 """`status` never shows a step without its loss, and does not call a run dead while its workers train."""
 
+import itertools
 import socket
 from contextlib import ExitStack
 from pathlib import Path
@@ -60,10 +61,11 @@ def test_a_run_is_live_if_only_its_coordinator_cannot_write(tmp_path: Path, monk
     assert status(str(tmp_path)).state == "dead"
 
     record, log = next(read_evidence(store)), evidence_log(store, written.layout.workers[-1].id)
+    steps = itertools.count(3)
 
     def train(_: float) -> None:
         """Imitates a worker that writes evidence while `status` waits."""
-        log.append(record)
+        log.append(replace(record, step=next(steps)))
         log.flush()
 
     monkeypatch.setattr("time.sleep", train)
