@@ -232,7 +232,11 @@ def _ignore_capacity(real: Any, offloads: Offloader, name: str, load_report: Loa
     real(offloads, name, msgspec.structs.replace(load_report, capacity=1000))
 
 
-def _always_change_layout(real: Any, admission: Admission, members: Any) -> bool:
+def _all_learners(real: Any, tracker: CatchUpTracker, step: int) -> set[str]:
+    return set(tracker.being_fed())
+
+
+def _always_change_layout(real: Any, admission: Admission, *_: Any) -> bool:
     return not admission._catch_up.learners
 
 
@@ -290,7 +294,7 @@ BUGS = {
     "second halves are dropped at a quiesce": Bug(Attempt, "progress", _forget_halves, "replicas"),
     "kept tensors are not sent again": Bug(Attempt, "progress", _forget_sent, "liveness"),
     "a learner's hash is not checked": Bug(StateTransfer, "replay", _trust_a_learner, "replicas"),
-    "learners never join": Bug(CatchUpTracker, "worth_waiting_for", _nothing, "liveness"),
+    "learners never join": Bug(CatchUpTracker, "lagging", _all_learners, "liveness"),
     "layouts never stop changing": Bug(Admission, "wants_quiesce", _always_change_layout, "liveness"),
     "an offloaded forward pass is not undone": Bug(Attempt, "forget", _keep_the_forward, "checksum", "kill_in_offload"),
     "an all-reduce does not wait for offloads": Bug(

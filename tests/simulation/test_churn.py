@@ -122,6 +122,28 @@ def test_the_run_saves_every_90_seconds_while_a_third_of_its_hosts_go_every_20(s
     assert run.churn(every=20, rounds=9) <= 90
 
 
+@pytest.mark.parametrize(("step_seconds", "batches"), [(1, 1), (3, 2)])
+def test_hosts_that_are_replaced_together_work_within_two_steps(seed: int, step_seconds: float, batches: int) -> None:
+    """They start a fifth of a step apart. If steps are long, a second quiesce costs less than waiting for the last."""
+    shape, hosts = Shape(6, False, 36), (0, *[1] * 9)
+    script = Script(scenario(hosts, shape, LayoutConfig(1, 1), step_seconds, steps=10**5, cadence=Cadence(50)), seed)
+    script.declare("kill_host", "join")
+    for first in (1, 4, 7):
+        script.wait(10)
+        for host in script.run.hosts[first : first + 3]:
+            host.kill()
+        script.wait(10)
+        known, ready_at = len(script.events(events.LaidOut)), script.leader.machine.out.wall
+        limit = ready_at + 2 * script.events(events.Stepped)[-1].seconds
+        for _ in range(3):
+            script.run.add_host(1)
+            script.run.hosts[-1].start_workers()
+            script.wait(step_seconds / 5)
+        script.until(lambda: len(script.events(events.LaidOut)[-1].workers) == 9)
+        layouts = script.events(events.LaidOut)[known:]
+        assert layouts[-1].time <= limit and len(layouts) <= batches
+
+
 def test_a_run_warns_that_a_save_is_overdue_although_each_attempt_is_young(seed: int, monkeypatch: Any) -> None:
     """No worker has room for copies, so each lost writer ends an attempt."""
     monkeypatch.setattr(HeldShards, "_has_room_for", lambda *_: False)

@@ -99,14 +99,15 @@ class Worker(Process):
             before, tasks = self.protocol.seq, self.protocol.obey(message)
             self.run.checks.obeyed(self.name, before, message, self.protocol.seq)
             self.transport.begin(self.protocol.seq.generation)
-            self._tasks += tasks
-            self.training.wake()
+            self._start(tasks)
             if not tasks and message.seq == self.protocol.seq:
                 self.report()
         elif sender is self.line and isinstance(message, m.Resend):
             self.report()
         elif isinstance(message, m.EmergencySave):
             self._emergency.ask(self.protocol, message)
+        elif isinstance(message, m.Feed):
+            self._start(self.protocol.feed(message))
         elif isinstance(message, m.TryStore):
             self.trainer.writer.try_store(message.seq)
         elif isinstance(message, m.Permit):
@@ -152,6 +153,11 @@ class Worker(Process):
                 failpoint.inject(self)
                 self.world.sleep(0)
                 return
+
+    def _start(self, tasks: list[Task]) -> None:
+        self.trainer.expedite(tasks)
+        self._tasks += tasks
+        self.training.wake()
 
     def _train(self) -> None:
         while True:

@@ -318,8 +318,13 @@ class Learner(msgspec.Struct, frozen=True):
     address: str
     senders: dict[str, str]
     """For each layer state, the worker that sends it."""
-    needs_snapshot: bool
-    """Whether the learner needs a snapshot. After that, it is sent each step's update."""
+
+
+class Feed(_Message, frozen=True):
+    """Has the senders give a learner its snapshot during the step. If it is lost, the next `Work` implies it."""
+
+    generation: int
+    learner: Learner
 
 
 class Disputed(msgspec.Struct, frozen=True):
@@ -343,6 +348,7 @@ class Work(_Message, frozen=True, omit_defaults=True):
     cannot_write: tuple[str, ...] = ()
     """Workers that cannot write to the store. Their peer replicas write their shards of this checkpoint."""
     learners: tuple[Learner, ...] = ()
+    """They are sent the decision's update."""
     compute: bool = False
     rescale: bool = False
     """Compute the same step again with new fixed-point scales, because a gradient did not fit its scale."""
@@ -955,5 +961,5 @@ class Proof(_Message, frozen=True):
 
 ToCoordinator = Report | Heartbeat | Disconnect | HostHeartbeat | ShortHostHeartbeat | StoreReply | ProofRequest
 _AboutTheStore = Permit | CopyShards | Written | EmergencySave | TryStore | StoreRequest
-ToWorker = Quiesce | Assign | Work | Learn | Agreed | Probe | _AboutTheStore | Ping | Resend | Shutdown
+ToWorker = Quiesce | Assign | Work | Learn | Feed | Agreed | Probe | _AboutTheStore | Ping | Resend | Shutdown
 ToHost = EventBatch | Ping | Refusal | Resend | RollCall

@@ -18,6 +18,8 @@ from unbroken.preflight.profile import JobProfile
 
 _PAYBACK_SECONDS = 60.0
 """Newcomers must pay for their quiesce within this time. No newcomer waits longer, whether it pays or not."""
+_URGENT_SHARE = 1 / 16
+"""Newcomers that add this share to the run wait for others only until the end of the step after their arrival."""
 _SNAPSHOT_WAIT = 0.08
 """The fraction of a step for which all would rather wait for a newcomer's snapshot than do without it for longer."""
 
@@ -39,8 +41,12 @@ class Admission:
         self._direct: set[str] = set()
         """Newcomers that cannot catch up as learners, or need not. The next quiesce takes them in directly."""
         self._ready_since: dict[str, float] = {}
-        self._welcoming = False
+        self._was_due = False
         """Whether the ready newcomers were worth a quiesce at the end of the last step."""
+        self._is_batch_closed = False
+        """Whether they wait only for snapshots that are under way. More snapshots could make them wait for ever."""
+        self._passed_over: Set[str] = set()
+        """The outsiders at the end of the last step."""
 
     def plan_ahead(self, members: Set[str], step: int, generation: int) -> None:
         """If anything has changed, has the balancer plan for all available workers, and starts the newcomers in it."""
@@ -64,32 +70,42 @@ class Admission:
             self._direct |= {w for w in newcomers if replayable[w] and self._has_most(replayable[w], future, w)}
         self._add_learners(newcomers - self._direct, future, step, generation)
 
-    def wants_quiesce(self, members: Set[str]) -> bool:
+    def start_snapshots(self, members: int, state: m.StateHashes, history: m.RecentHistory, generation: int) -> None:
+        """Call this while the members compute the step after `state`. Learners that will soon join are sent that."""
+        catch_up = self._catch_up
+        if self._is_batch_closed or not (self._was_due or _pays_back(len(catch_up.learners), members)):
+            return
+        for learner, command in catch_up.start_snapshots(state, history):
+            self._out.send([learner.id], command)
+            self._out.send(set(learner.senders.values()), m.Feed(generation, learner))
+
+    def wants_quiesce(self, members: Set[str], agreed_step: int) -> bool:
         """Whether to quiesce at the end of this step, for newcomers or for a better layout."""
         balancer, catch_up = self._balancer, self._catch_up
-        # Learning takes two more steps, and any fault ends it. Where steps are long, waiting for a snapshot costs less.
         self._direct |= catch_up.quick_snapshots(_SNAPSHOT_WAIT * balancer.step_seconds)
-        outsiders = self._outsiders(members)
-        coming = ((outsiders & catch_up.building()) | (outsiders - balancer.planned_for)) - self._direct
+        outsiders, lagging, fed = self._outsiders(members), catch_up.lagging(agreed_step), catch_up.being_fed()
+        coming = ((outsiders & (catch_up.building() | lagging)) | (outsiders - balancer.planned_for)) - self._direct
         proposed = balancer.proposal.workers if balancer.proposal else ()
         ready = (outsiders - coming) & {*self._direct, *catch_up.learners, *proposed}
         due = self._batch_is_due(ready, coming, len(members)) or balancer.wants_new_layout
-        self._welcoming = due or bool(catch_up.being_fed())
-        if balancer.must_mix or (self._welcoming and self._direct & outsiders):
+        self._was_due, self._is_batch_closed, self._passed_over = due, due and bool(lagging and ready), outsiders
+        if balancer.must_mix or ((due or fed) and self._direct & outsiders):
             return True
-        return due and not catch_up.learners  # A quiesce would set the learners back, and their joining brings one.
+        # A quiesce would set back the learners that are not ready, and their joining brings one anyway.
+        return due and not (lagging if fed else catch_up.learners)
 
-    def hold_for_learners(self, step: int) -> bool:
-        self.learners_joining = self._catch_up.worth_waiting_for(step)
+    def hold_for_learners(self, agreed_step: int, layout_changes: bool) -> bool:
+        """Whether training waits for learners: for one last update before they join, or for lack of memory."""
+        catch_up = self._catch_up
+        almost_ready = layout_changes and catch_up.any_behind(agreed_step) and not catch_up.lagging(agreed_step)
+        self.learners_joining = almost_ready or catch_up.is_out_of_room(agreed_step)
         return self.learners_joining
-
-    def learners_to_feed(self, step: int) -> tuple[m.Learner, ...]:
-        return self._catch_up.feed(step, start_snapshots=self._welcoming and not self.learners_joining)
 
     def admit(self, members: Set[str], step: int) -> set[str]:
         """A quiesce begins, which ends all learning. Returns the newcomers that take part in it."""
         admitted = self._catch_up.end_generation(step) | self._direct
-        self._direct, self.learners_joining = set(), False
+        self._direct = set()
+        self.learners_joining = self._was_due = self._is_batch_closed = False
         return admitted & self._outsiders(members)
 
     def _outsiders(self, members: Set[str]) -> set[str]:
@@ -106,6 +122,7 @@ class Admission:
             return False
         waits = [now + self._balancer.step_seconds - self._ready_since[w] for w in ready]  # By the next step's end.
         overdue = max(waits) >= _PAYBACK_SECONDS or sum(waits) / (members + len(ready)) >= quiesce_seconds(members)
+        overdue |= len(ready) >= _URGENT_SHARE * members and not ready.isdisjoint(self._passed_over)
         return overdue or (not coming and not trickling and _pays_back(len(ready), members))
 
     def _add_learners(self, newcomers: Set[str], future: Layout, step: int, generation: int) -> None:

@@ -5,8 +5,8 @@ InstallSnapshot and AppendEntries in Raft. Then it checks its hashes. One log of
 
 - During a quiesce, by `Assign.transfers`. A rejoining worker, which was away for a step or two, gets only updates.
   Its peer replicas keep their last few for as long as it is away. Any other worker gets snapshots.
-- While the others train, by `Learn` commands. A learner builds its layers, gets a snapshot at the end of a step, and
-  then gets each later update. The others wait only for the last of those.
+- While the others train, by `Learn` commands. A learner builds its layers, and gets a snapshot in the middle of a step,
+  since no pass changes the state. It then gets each update, and the last one as a rejoining worker does.
 """
 
 from collections import Counter, defaultdict
@@ -22,7 +22,7 @@ from unbroken.preflight.profile import JobProfile
 _SNAPSHOT_SECONDS, _SNAPSHOT_BYTES_PER_SECOND = 0.1, 100e6
 _FIRST_SEQ = 2
 """The number of a learner's first command. It may have had this generation's `Quiesce` and `Assign`."""
-_MAX_LAG = 64
+_NO_STATE, _MAX_LAG = -2, 64
 _MAX_ATTEMPTS = 2
 """After faults have interrupted this many attempts of a learner, it gets its snapshot during a quiesce instead."""
 _FAN_OUT = 2
@@ -55,8 +55,16 @@ class _Learner:
     """How many steps the learner may fall behind, given its own and its senders' memory."""
     answered: bool = False
     snapshot_step: int | None = None
-    reached: int = -1
+    reached: int = _NO_STATE
     """The last step whose state the learner has confirmed."""
+
+    @property
+    def entry(self) -> m.Learner:
+        return m.Learner(self.peer.id, self.peer.address, self.senders)
+
+    def lag(self, step: int) -> int:
+        """How many updates it is behind `step`. A snapshot that it has yet to confirm counts as two."""
+        return step - max(self.reached, (self.snapshot_step or 0) - 2)
 
 
 class CatchUpTracker:
@@ -120,17 +128,16 @@ class CatchUpTracker:
         ]
         if not state.digests:  # Before step 1, only the builders of a tied weight's first layer know its value.
             holders.update({tie.name: list(layout.holders(tie.layers[:1])) for tie in self._profile.ties})
-        kept = {
-            w: r.answer.logged_updates
-            for w, r in reports.items()
-            if isinstance(r.answer, m.Inventory) and r.answer.logged_updates
-        }
+        keepers: dict[tuple[int, str], set[str]] = defaultdict(set)
+        for worker, report in reports.items():
+            for update in report.answer.logged_updates if isinstance(report.answer, m.Inventory) else ():
+                keepers[update].add(worker)
         replays, found = Counter[str](), []
         for snapshot in self._snapshots(layout, holders):
             name, hashes, senders = snapshot.layer_state, reports[snapshot.receiver].state_hashes, []
             missed = range(hashes.step + 1, state.step + 1)
             if name in hashes.digests and missed and all(step in self._log for step in missed):
-                senders = [w for w, updates in kept.items() if all((step, name) in updates for step in missed)]
+                senders = sorted(set.intersection(*(keepers[step, name] for step in missed)))
             if sender := min(senders, key=replays.__getitem__, default=None):
                 replays[sender] += 1
             found.append(m.Transfer(name, sender, snapshot.receiver, len(missed)) if sender else snapshot)
@@ -184,20 +191,28 @@ class CatchUpTracker:
             self.drop(report.peer.id)
             return None
         if report.answer is not None and not learner.answered:
-            learner.answered, learner.reached = True, learner.command.state.step if learner.command.state else -1
+            state = learner.command.state
+            learner.answered, learner.reached = True, state.step if state else _NO_STATE
         return self._next(learner)
 
-    def feed(self, step: int, start_snapshots: bool) -> tuple[m.Learner, ...]:
-        """The learners that are sent a snapshot or an update once `step` is applied."""
-        for learner in self.learners.values():
-            if learner.snapshot_step is None and learner.answered and start_snapshots:
-                learner.snapshot_step = step
-        return tuple(m.Learner(f.peer.id, f.peer.address, f.senders, f.snapshot_step == step) for f in self._fed())
+    def start_snapshots(self, state: m.StateHashes, history: m.RecentHistory) -> list[tuple[m.Learner, m.Learn]]:
+        """Returns the learners that have built their layers and are now to be sent `state`, with their commands."""
+        built = [learner for learner in self.learners.values() if learner.snapshot_step is None and learner.answered]
+        for learner in built:
+            learner.snapshot_step = state.step
+        return [(learner.entry, self._advance(learner, state, None, history)) for learner in built]
 
-    def worth_waiting_for(self, step: int) -> bool:
-        """Whether all learners being fed have nearly reached `step`, or one has fallen as far behind as it may."""
-        lags = [(step - max(fed.reached, (fed.snapshot_step or 0) - 2), fed.max_lag) for fed in self._fed()]
-        return bool(lags) and (all(lag <= 1 for lag, _ in lags) or any(lag > most for lag, most in lags))
+    def to_update(self) -> tuple[m.Learner, ...]:
+        """The learners that are sent each update."""
+        return tuple(learner.entry for learner in self._fed())
+
+    def lagging(self, step: int) -> set[str]:
+        """The learners that are being fed, and are more than one update behind `step`."""
+        return {learner.peer.id for learner in self._fed() if learner.lag(step) > 1}
+
+    def is_out_of_room(self, step: int) -> bool:
+        """Whether a learner has fallen as far behind `step` as memory allows."""
+        return any(learner.lag(step) > learner.max_lag for learner in self._fed())
 
     def any_behind(self, step: int) -> bool:
         return any(learner.reached < step for learner in self._fed())
@@ -235,16 +250,21 @@ class CatchUpTracker:
         return [learner for learner in self.learners.values() if learner.snapshot_step is not None]
 
     def _next(self, learner: _Learner) -> m.Learn | None:
-        """The command that takes a learner to its next step: by the snapshot at first, and then by one update."""
+        """The command that takes a learner one update further, once it has its snapshot."""
         if learner.snapshot_step is None or not learner.answered:
             return None
-        if not (entry := self._log.get(max(learner.reached + 1, learner.snapshot_step))) or not entry.agreed:
+        if not (entry := self._log.get(learner.reached + 1)) or not entry.agreed:
             return None
-        (state, history), last = entry.agreed, learner.command
+        state, history = entry.agreed
+        return self._advance(learner, state, entry.decision.result, history)
+
+    def _advance(
+        self, learner: _Learner, state: m.StateHashes, result: StepResult | None, history: m.RecentHistory
+    ) -> m.Learn:
+        last = learner.command
         own = m.StateHashes(state.step, {name: state.digests[name] for name in self._profile.layer_states(last.layers)})
         seq = m.SequenceNumber(last.seq.generation, last.seq.number + 1)
-        learner.command = m.Learn(seq, last.layers, {}, own, entry.decision.result if last.state else None, history)
-        learner.answered = False
+        learner.command, learner.answered = m.Learn(seq, last.layers, {}, own, result, history), False
         return learner.command
 
     def _choose_senders(

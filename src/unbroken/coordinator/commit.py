@@ -155,7 +155,7 @@ class CommitProtocol:
             checkpoint=checkpoint,
             copy_first=checkpoint and self.checkpointing.had_wrong_shards,
             cannot_write=tuple(sorted(cannot_write)) if checkpoint else (),
-            learners=self.admission.learners_to_feed(step) if decision else (),
+            learners=self.catch_up.to_update() if decision else (),
             compute=compute,
             quotas=self.balancer.rebalance_quotas() if decision and compute else (),
             evaluate=phase is Phase.EVALUATING or (compute and self.evaluations.is_due(step)),
@@ -231,15 +231,19 @@ class CommitProtocol:
             self.halt_for(finding)
             return
         self.membership.recalls.clear()
-        keep = self.catch_up.updates_to_keep(self.membership.may_rejoin({*members, *self.catch_up.learners}), step)
+        continues = step < self.config.profile.steps and not self.stop.ends_training()
+        quiesces = continues and self._layout_should_change()
+        if continues and self.admission.hold_for_learners(self.state.step, layout_changes=quiesces):
+            quiesces = False
+        updated = members if quiesces else {*members, *self.catch_up.learners}
+        keep = self.catch_up.updates_to_keep(self.membership.may_rejoin(updated), step)
         seconds, self.step_started_at = self._step_timer.end(self.membership.now), self.membership.now
         evaluated = self.evaluations.combine(step - 1, votes.values(), self.out.wall) if command.evaluate else None
         held_out, pins = self.counter.held_out_hash(votes), inputs.added_pins(votes, self.log.pins)
         rest = keep, evaluated, held_out, pins, alone, self.counter.tally(votes)
         decision = self.log.decide(m.Decision(command.seq, result, seconds, *rest))
         self.catch_up.decided(decision)
-        continues = step < self.config.profile.steps and not self.stop.ends_training()
-        if continues and not self.admission.hold_for_learners(self.state.step) and self._layout_should_change():
+        if quiesces:
             self.quiesce()  # A `Quiesce` carries the decision too.
         else:
             self._work(decision)
@@ -248,7 +252,14 @@ class CommitProtocol:
         members, rival_is_ahead = self.round.members, self.log.saved > self.state.step + 1
         if rival_is_ahead or self.stop.hand_over_is_due or self.recovery.wants_other_pairs(self.state.step + 2):
             return True
-        return self.admission.wants_quiesce(members)
+        return self.admission.wants_quiesce(members, self.state.step)
+
+    def feed_learners(self) -> None:
+        """Starts the learners' snapshots, if all members hold the agreed state and compute the next step from it."""
+        decision, members = self.round.decision, len(self.round.members)
+        is_agreed = decision is None or decision.result.step == self.state.step
+        if self.catch_up.learners and self.round.phase is Phase.COMPUTING and is_agreed:
+            self.admission.start_snapshots(members, self.state, self.log.unrecorded(), self.round.generation)
 
     def _after_update(self) -> None:
         """Every member has applied the decision. The step is agreed if their hashes match."""
@@ -264,6 +275,7 @@ class CommitProtocol:
         self._publish(agreement.state)
         for learner, command in self.catch_up.agreed(self.state, self.log.unrecorded()).items():
             self.out.send([learner], command)
+        self.feed_learners()
 
     def _publish(self, state: m.StateHashes) -> None:
         """The replicas agree on `state`. Emits the events of the steps up to it."""

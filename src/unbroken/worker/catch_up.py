@@ -3,7 +3,7 @@
 The worker is sent either a snapshot of a layer state, or the updates that it has missed. Either way the result must
 have the hash that the run agreed on. Two kinds of worker catch up like this:
 
-- A learner is a new worker. It gets a snapshot and then one update per step, while the others go on training.
+- A learner is a new worker. It gets a snapshot during a step, and then one update per step until it joins.
 - A rejoining worker was unreachable for a step or two. It gets those updates while it loads its new layout.
 """
 
@@ -47,13 +47,9 @@ class StateTransfer:
     def send_update(self, name: str, receiver: str, step: int, update: Message) -> None:
         self._transport.send(self._generation, receiver, ("update", step, name), update.tensors, update.note)
 
-    def send_to_learner(self, name: str, learner: m.Learner) -> None:
-        """Sends a new learner a snapshot, and any other the update that was just applied."""
-        self._transport.introduce(learner.id, learner.address)
-        if learner.needs_snapshot:
-            self.send_snapshot(name, learner.id)
-        elif step := self._replica.last_step:
-            self.send_update(name, learner.id, step.number, encode_update(step, name))
+    def send_last_update(self, name: str, receiver: str) -> None:
+        if step := self._replica.last_step:
+            self.send_update(name, receiver, step.number, encode_update(step, name))
 
     def receive_snapshot(self, name: str) -> None:
         take, cpu = self._transport.take, torch.device("cpu")

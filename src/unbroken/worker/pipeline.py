@@ -1,7 +1,7 @@
 """Runs one worker's share of a step: its forward passes, backward passes and all-reduces, overlapped."""
 
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -10,6 +10,7 @@ import msgspec
 from unbroken.comm.backend import Backend
 from unbroken.comm.messages import ALL_REDUCE, Assign, Disputed, Link, SequenceNumber
 from unbroken.comm.settings import Settings
+from unbroken.comm.system import do_nothing
 from unbroken.comm.transport import Abandoned, Key, Transport
 from unbroken.numerics.samples import Sampler
 from unbroken.plan.costs import Costs
@@ -65,6 +66,7 @@ class StageRuntime:
         self.layers = layout.layers_of(self.index)
         self.held_layers = layout.layers_held_by(self.worker)
         self.gradient_groups = _gradient_groups(profile, layout, self.worker)
+        self.between_passes: Callable[[], None] = do_nothing
         self._replica, self._transport, self._backend, self._trace = replica, transport, backend, trace
         self._generation, self._repair = command.seq.generation, command.repair
         self._costs = Costs(profile)
@@ -215,6 +217,7 @@ class StageRuntime:
             return scheduler.take(arrived=router, idle=True)
 
         while not_started or in_progress or router.awaited:
+            self.between_passes()
             if self._is_traced:
                 with self._trace("exchange" if scheduler.finished else "bubble", "wait"):
                     work = self._transport.wait(self._generation, next_work)

@@ -209,7 +209,7 @@ class _NetworkThread:
         store: Store,
         emergency_writer: EmergencyWriter,
     ) -> None:
-        self._emergency = emergency_writer
+        self._emergency, self._expedite = emergency_writer, trainer.expedite
         self._store, self._requests = store, ReadThreads()
         self._transport, self._backend = trainer.transport, trainer.backend
         self._writer, self._spot_checks = trainer.writer, trainer.spot_checks
@@ -292,12 +292,18 @@ class _NetworkThread:
                     self._writer.witness(message)
                 case m.CopyShards():
                     self._writer.copy_from_peer(message, self._courier.fetch)
+                case m.Feed():
+                    self._start(self._protocol.feed(message))
                 case m.Quiesce() | m.Assign() | m.Work() | m.Learn():
                     tasks = self._protocol.obey(message)
                     self._transport.begin(self._protocol.seq.generation)
-                    self._training.add(tasks)
+                    self._start(tasks)
                     answered |= not tasks and message.seq == self._protocol.seq
         return answered
+
+    def _start(self, tasks: list[Task]) -> None:
+        self._expedite(tasks)
+        self._training.add(tasks)
 
     def _serve(self, request: m.StoreRequest, connection: Connection[m.ToWorker]) -> None:
         """Runs on a thread of its own. Another coordinator would mistake the reply for one to a request of its own."""

@@ -69,7 +69,16 @@ class Compute(Task):
 
 
 @dataclass(frozen=True, eq=False)
-class SendToLearners(Task):
+class SendSnapshots(Task):
+    """Send learners the present state. It need not wait for a running `Compute`: see `Trainer.expedite`."""
+
+    learners: tuple[m.Learner, ...]
+
+
+@dataclass(frozen=True, eq=False)
+class SendUpdates(Task):
+    """Send learners the update that was just applied."""
+
     learners: tuple[m.Learner, ...]
 
 
@@ -138,6 +147,8 @@ class WorkerProtocol:
         self._witness = ""
         self._is_vetted = False
         """Whether it has trained under a coordinator that had read the ledger, with no mismatch or loss since."""
+        self._fed: set[str] = set()
+        """The learners whose snapshots have had their task in this generation."""
 
     def obey(self, command: m.Command) -> list[Task]:
         """Returns the command's tasks. It is ignored unless it is the next in sequence, or starts a newer sequence."""
@@ -183,6 +194,10 @@ class WorkerProtocol:
             self._answer, self._prepared = outcome.vote, task.seq
         elif self._problem is None and not isinstance(task, Compute):
             self._answer = m.Done()
+
+    def feed(self, message: m.Feed) -> list[Task]:
+        """Returns the message's tasks."""
+        return self._snapshots_for((message.learner,)) if message.generation == self.seq.generation else []
 
     def agreed(self, message: m.Agreed) -> None:
         if message.seq == self._unconfirmed:
@@ -281,19 +296,21 @@ class WorkerProtocol:
                 return [*self._apply(command.decisions), *snapshot, Stop(seq, discard, saved)]
             case m.Assign():
                 self._prepared, self.layout, self._departed = None, command.layout, ()
+                self._fed.clear()
                 self._open_checks, self._witness = command.open_checks, self._witness_in(command.layout)
                 if not command.digests:  # Each replica builds its own layers.
                     self._await_agreement()
                 return [Load(seq, command)]
             case m.Work():
-                tasks = self._apply((command.decision,) if command.decision else ())
+                tasks = self._snapshots_for(command.learners)
+                tasks += self._apply((command.decision,) if command.decision else ())
                 if self._problem:
                     return []
                 self._prepared, self._layout_known_to = None, m.coordinator_of(seq.generation)
                 if command.checkpoint and self._peer.id not in command.cannot_write:
                     tasks.append(Snapshot(seq, command.cannot_write, copy_first=command.copy_first))
                 if command.learners:
-                    tasks.append(SendToLearners(seq, command.learners))
+                    tasks.append(SendUpdates(seq, command.learners))
                 if (train := command.compute) or command.evaluate:
                     tasks.append(
                         Compute(seq, command.rescale, command.quotas, command.evaluate, train, command.disputed)
@@ -302,6 +319,12 @@ class WorkerProtocol:
             case m.Learn():
                 self._prepared = None
                 return [CatchUp(seq, command)]
+
+    def _snapshots_for(self, learners: tuple[m.Learner, ...]) -> list[Task]:
+        own = (learner for learner in learners if self._peer.id in learner.senders.values())
+        new = tuple(learner for learner in own if learner.id not in self._fed)
+        self._fed.update(learner.id for learner in new)
+        return [SendSnapshots(self.seq, new)] if new else []
 
     def _apply(self, decisions: tuple[m.Decision, ...]) -> list[Task]:
         """Gradients are applied only on a decision for exactly the attempt that this worker voted on."""

@@ -1,6 +1,7 @@
 """The training thread: it runs the tasks that protocol.py derives from the coordinator's commands, one at a time."""
 
-from collections.abc import Generator, Mapping, Sequence
+from collections import deque
+from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 
@@ -28,7 +29,8 @@ from unbroken.worker.protocol import (
     Compute,
     Load,
     Outcome,
-    SendToLearners,
+    SendSnapshots,
+    SendUpdates,
     Snapshot,
     SnapshotWithoutLayout,
     Stop,
@@ -71,6 +73,11 @@ class Trainer:
         """For traces. It outlives `stage`, since a decision can arrive after the worker has stopped."""
         self._learner_generation = -1
         """The last generation in which spare memory went to learners, and so was not free for a checkpoint."""
+        self._expedited: deque[SendSnapshots] = deque()
+
+    def expedite(self, tasks: Iterable[Task]) -> None:
+        """The network thread calls this with all tasks before it queues them. Snapshots then go between two passes."""
+        self._expedited.extend(task for task in tasks if isinstance(task, SendSnapshots))
 
     def perform(self, task: Task) -> Outcome:
         """Runs one task. An error becomes a `Problem` in the outcome, for the coordinator to act on."""
@@ -134,8 +141,10 @@ class Trainer:
                 self.replica.verify()
             case Load():
                 self._load(task.command)
-            case SendToLearners() if self.stage:
-                self._send_to_learners(task)
+            case SendSnapshots():
+                self._send_snapshots()
+            case SendUpdates() if self.stage:
+                self._send_to_learners(task, StateTransfer.send_last_update)
             case CatchUp():
                 self._catch_up(task.command)
         return None
@@ -242,18 +251,28 @@ class Trainer:
         if loader.layers:
             backend = ZeroMQBackend(transport) if command.force_zeromq else self.backend
             self.stage = self.runtime(command, replica, transport, backend, self.settings, self.trace)
-            self._stage_index = self.stage.index
+            self._stage_index, self.stage.between_passes = self.stage.index, self._send_snapshots
             transport.connect(generation, command.addresses, loader.peers | self.stage.peers())
             backend.open(generation, replica.model.device.torch_device)
 
-    def _send_to_learners(self, task: SendToLearners) -> None:
+    def _send_snapshots(self) -> None:
+        """Runs the expedited tasks. The coordinator asks for a snapshot only once every sender has that state."""
+        while self._expedited:
+            task = self._expedited.popleft()
+            if self.stage and task.seq.generation == self.transport.generation:
+                self._send_to_learners(task, StateTransfer.send_snapshot)
+
+    def _send_to_learners(
+        self, task: SendSnapshots | SendUpdates, send: Callable[[StateTransfer, str, str], None]
+    ) -> None:
         transfer = StateTransfer(self.replica, self.transport, task.seq.generation)
         for learner in task.learners:
             for name, sender in learner.senders.items():
                 if sender == self.transport.me:
                     self._learner_generation = task.seq.generation
                     self.writer.make_room()
-                    transfer.send_to_learner(name, learner)
+                    self.transport.introduce(learner.id, learner.address)
+                    send(transfer, name, learner.id)
 
     def _catch_up(self, command: m.Learn) -> None:
         self.writer.stop_copying()
