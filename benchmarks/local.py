@@ -73,7 +73,7 @@ def add_storm_flags(parser: ArgumentParser) -> None:
     add("--seeds", type=lambda text: list(map(int, text.split(","))), default=[1, 2, 3], help="(default: 1,2,3)")
     add("--faults", metavar="FILE", help="a list of faults instead of the storm, as `unbroken chaos` takes it")
     add("--steps", type=int, default=250, help="the length of Unbroken's runs (default: 250)")
-    add("--seconds", type=float, help="the length of the peers' runs (default: as Unbroken's, or else ten gaps)")
+    add("--seconds", type=float, help="how much of each run is timed (default: all of Unbroken's, or ten gaps)")
     add("--against", type=Path, metavar="DIR", help="a run without faults to compare bits with (default: make one)")
     add("--beside", type=core_list, metavar="CORES", help="run a twin without faults there; even seeds swap the cores")
     add("--schedule", choices=SCHEDULES, default="1f1b", help="for the peers; no-faults finds the best (default: 1f1b)")

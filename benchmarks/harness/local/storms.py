@@ -1,6 +1,7 @@
 """`local.py storm`: Unbroken and the peers through the same seeded storms, on the same cores. Cuts need root."""
 
 import json
+import math
 import os
 import sys
 import tempfile
@@ -21,8 +22,9 @@ from harness.settings import DEADLINE, Setting, chosen_cores, chosen_setting
 from harness.timing import Event, RunLog, first_reports, mean_trained, run_trainer
 from peers.commands import Peer, time_layers
 from peers.storm import Stuck, run_under_faults
-from unbroken.chaos.analysis import CompletedStep, Timeline
+from unbroken.chaos.analysis import CompletedStep, Timeline, TimeLost, join_times
 from unbroken.chaos.faults import FAULT_LOG, InjectedFault, read_faults, storm
+from unbroken.events import LaidOut
 
 Figures = dict[str, Any]
 _AFTERMATH = 20
@@ -61,12 +63,17 @@ def storm_unbroken(variant: Variant, setting: Setting, seed: int, flags: Namespa
         log.writelines(f"{json.dumps(event)}\n" for event in run_log.events)
     report, steps = run_log.events[-1] if run_log.events else {}, first_reports(run_log.events)
     if run_log.status or report["left_out"] or (control and control.result().status):
-        print(report)
+        print([text for finding in report.get("findings", ()) for text in finding["violations"]] or report)
         return None
-    lost = [(loss["kind"], loss["seconds"]) for loss in report["losses"]]
-    seconds = steps[-1]["time"] - steps[0]["time"]
-    figures = _figures(report["goodput"], report["mean_hosts"], seconds, sum(report["faults"].values()), lost)
     injected = msgspec.json.Decoder(InjectedFault).decode_lines((directory / FAULT_LOG).read_bytes())
+    # With --seconds, every contender is timed through the same faults, however long its steps take.
+    end = steps[0]["time"] + (flags.seconds or math.inf)
+    steps = steps[: 1 + sum(step["time"] <= end for step in steps)]
+    injected = [fault for fault in injected if fault.time < steps[-1]["time"]]
+    timeline = Timeline((CompletedStep(s["time"], s["step"], s["count"]) for s in steps), injected, setting.workers)
+    layouts = [msgspec.convert(event, LaidOut) for event in run_log.events if event["event"] == "layout"]
+    seconds = steps[-1]["time"] - steps[0]["time"]
+    figures = _figures(timeline, seconds, len(injected), timeline.time_lost(join_times(layouts)))
     figures |= against_twin(steps, first_reports(control.result().events), injected, setting.workers) if control else {}
     return figures | between_faults(steps, injected) | {"trained": mean_trained(run_log.events, 1)}
 
@@ -106,16 +113,15 @@ def storm_peer(
     except Stuck as stuck:
         print(f"{peer.name} is stuck: {stuck}. Its logs are in build/logs.")
         return None
-    lost = [(loss.kind, loss.seconds) for loss in losses]
-    return _figures(timeline.goodput(), timeline.mean_capacity(), seconds, len(injected), lost) | {"trained": trained}
+    return _figures(timeline, seconds, len(injected), losses) | {"trained": trained}
 
 
-def _figures(goodput: float, hosts: float, seconds: float, faults: int, lost: Iterable[tuple[str, float]]) -> Figures:
+def _figures(timeline: Timeline, seconds: float, faults: int, losses: Iterable[TimeLost]) -> Figures:
     by_kind: dict[str, list[float]] = {}
-    for kind, loss in lost:
-        by_kind.setdefault(kind, []).append(round(loss, 2))
-    sizes = {"goodput": round(goodput, 1), "hosts": round(hosts, 2), "seconds": round(seconds)}
-    return sizes | {"struck": faults, "lost": by_kind}
+    for loss in losses:
+        by_kind.setdefault(loss.kind, []).append(round(loss.seconds, 2))
+    sizes = {"goodput": round(timeline.goodput(), 1), "hosts": round(timeline.mean_capacity(), 2)}
+    return sizes | {"seconds": round(seconds), "struck": faults, "lost": by_kind}
 
 
 def compare(flags: Namespace, scratch: Path) -> dict[str, Any]:
