@@ -98,7 +98,8 @@ def repair_would_leave_a_two_way_pipeline_too_few_workers(seed: int) -> None:
     script.wait(0.8)
     script.dp_groups()[-1][-1].freeze()
     script.run.add_host(1)
-    script.until_event(events.LaidOut)
+    with mock.patch("unbroken.coordinator.recovery._newcomers_by_stage", return_value=[]):  # As if it came too late.
+        script.until_event(events.LaidOut)
     assert len(script.commands(m.Assign)[-1].layout.workers) == 6, "too few workers"
     script.run.workers["h6-0-0"].kill()
     script.finish()
@@ -220,12 +221,14 @@ def _wait_for_another_host_s_write(real: Any, machine: Coordinator) -> str | Non
 
 
 def _repair_with_too_few(real: Any, recovery: Recovery, *arguments: Any) -> Any:
-    assign = repair._reassign_lost
-    with mock.patch.multiple(
-        repair,
-        can_run_both_ways=lambda *_: True,
-        balance_quotas=lambda micro_batches, speeds, _: balance_quotas(micro_batches, speeds),
-        _reassign_lost=lambda owners, _, *rest: assign(owners, None, *rest),
+    share_out = repair._StageWork.share_out
+    with (
+        mock.patch.object(repair._StageWork, "share_out", lambda work, _: share_out(work, False)),
+        mock.patch.multiple(
+            repair,
+            can_run_both_ways=lambda *_: True,
+            balance_quotas=lambda micro_batches, speeds, _: balance_quotas(micro_batches, speeds),
+        ),
     ):
         return real(recovery, *arguments)
 

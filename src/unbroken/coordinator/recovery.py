@@ -7,7 +7,7 @@ layout, or by restoring a checkpoint (restore.py).
 from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence, Set
 from functools import cache, cached_property, partial
-from itertools import islice, product
+from itertools import chain, islice, product
 from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
@@ -129,6 +129,14 @@ def _without_machine(layout: Layout, stage: int, machine: str) -> Layout | None:
         return None
     quotas[stage] = balance_quotas(micro_batches, [1.0] * size, layout.bidirectional)
     return replace(layout, dp_groups=tuple(groups), quotas=tuple(quotas), witnesses=())
+
+
+def _newcomers_by_stage(layout: Layout, proposal: Layout | None, present: Set[str]) -> list[list[str]]:
+    """The workers that were about to join a stage of `layout` when the fault came. They can help to repair the step."""
+    if proposal is None or (proposal.cuts, len(proposal.dp_groups)) != (layout.cuts, len(layout.dp_groups)):
+        return []
+    new = present - set(layout.workers)
+    return [[worker for worker in dp_group if worker in new] for dp_group in proposal.dp_groups]
 
 
 def _holders(reports: Mapping[str, m.Report], workers: Iterable[str]) -> dict[str, set[str]]:
@@ -540,7 +548,7 @@ class Recovery:
         """A repair of the old layout, the balancer's proposal, or a new plan."""
         held = {worker: up_to_date(report.state_hashes, state) for worker, report in reports.items()}
         new_plan = cache(partial(self._balancer.plan, {worker: held[worker] for worker in workers}))
-        repaired = self._repair(reports, held, state.step + 1, new_plan) if self._may_repair else None
+        repaired = self._repair(workers, reports, held, state.step + 1, new_plan) if self._may_repair else None
         proposal = self._balancer.take_proposal(workers, state.step, repairing=repaired is not None)
         self.restore.needed, self._may_repair = False, True
         chosen = repaired or (proposal or new_plan(), None)
@@ -549,7 +557,12 @@ class Recovery:
         return chosen
 
     def _repair(
-        self, reports: Mapping[str, m.Report], held: Mapping[str, Set[str]], step: int, new_plan: Callable[[], Layout]
+        self,
+        workers: Sequence[str],
+        reports: Mapping[str, m.Report],
+        held: Mapping[str, Set[str]],
+        step: int,
+        new_plan: Callable[[], Layout],
     ) -> RepairPlan | None:
         balancer, survivors = self._balancer, {}
         if (layout := balancer.layout) is None:
@@ -559,8 +572,11 @@ class Recovery:
             for worker in filter(reports.__contains__, dp_group):
                 if isinstance(inventory := reports[worker].answer, m.Inventory) and held[worker] >= needed:
                     survivors[worker] = inventory.progress
-        speeds = {worker: balancer.speeds.of(worker) for worker in survivors}
-        plan = plan_repair(balancer.profile, layout, step, survivors, speeds, lambda: balancer.busiest(new_plan()))
+        newcomers = _newcomers_by_stage(layout, balancer.proposal, set(workers))
+        speeds = {worker: balancer.speeds.of(worker) for worker in chain(survivors, *newcomers)}
+        plan = plan_repair(
+            balancer.profile, layout, step, survivors, speeds, lambda: balancer.busiest(new_plan()), newcomers
+        )
         # The interrupted attempts have gradient sums only for the stages that their workers held.
         if plan is None or self._witnessed(plan.layout).witnesses != layout.witnesses:
             return None
