@@ -27,6 +27,8 @@ SHARD_BYTES = 16 << 20
 """The size limit of a shard, unless one tensor is larger: see large_shards.py."""
 _ENOUGH_WRITERS, _SMALL_SHARE = 16, 1 << 20
 """More than 16 replicas write only if each gets 1 MiB, since many small files slow down every host's start."""
+_SHARDS_PER_SHARE, _SMALL_SHARD = 4, 2 << 20
+"""A lost writer loses the shard that it was uploading. So a share is cut into several, unless those would be small."""
 
 LayerStates = Mapping[str, State]
 """Some or all of the tensors of some layer states."""
@@ -51,9 +53,9 @@ def _pack(
     states: LayerStates, keys: Sequence[tuple[str, str]], sizes: Mapping[tuple[str, str], int]
 ) -> Iterator[LayerStates]:
     shard: dict[str, State] = {}
-    size = 0
+    size, enough = 0, max(sum(sizes[key] for key in keys) // _SHARDS_PER_SHARE, _SMALL_SHARD)
     for owner, name in keys:
-        if shard and size + sizes[owner, name] > SHARD_BYTES:
+        if shard and (size >= enough or size + sizes[owner, name] > SHARD_BYTES):
             yield shard
             shard, size = {}, 0
         shard.setdefault(owner, {})[name] = states[owner][name]
