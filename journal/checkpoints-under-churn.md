@@ -56,6 +56,20 @@ A simulated attempt was lost that way after all its first workers had gone. Now 
 **Another:** that a newcomer should copy everything, in order, from any holder. With 512 hosts all newcomers then had the same first shards, and no orphans, and a checkpoint took up to 213 s.
 Now an order has 16 shards, orphans first, from a holder that has some, and each worker begins at another.
 
+## On real processes
+
+Nine hosts trained a model with 96 MiB of state, in steps of 2.3 to 3 s. Every 20 s the three oldest were killed and replaced, which took the coordinator in most rounds.
+The store took 0.36 MiB/s from each writer, so nine needed 30 s. Each row is one run.
+
+| | seconds between saves | from a worker's start to its place |
+|---|---|---|
+| one shard for each host | 95, and no second save in 85 more. Two extra failovers were our probe's fault | |
+| the same, again | no save in 80 | |
+| **a share in up to four shards** | 57, 41, 53, 47 | 29 of 30 joined when the running step ended, and one a step later. All ten batches joined whole |
+
+The simulation had missed this, since its shares have six shards each. A real share of 11 MiB was one shard, which takes 30 s, and a host that went after 20 s had added nothing.
+The joins are those of [a snapshot during the step](cost-of-a-fault.md).
+
 ## Left as it is
 
 - A stop abandons an older attempt that has lost writers, as it did. `--keep-every` will have to exempt its steps.
