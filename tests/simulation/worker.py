@@ -37,7 +37,7 @@ class Worker(Process):
     def __init__(self, run: "Run", name: str, host: str) -> None:
         super().__init__(run.world, name, host)
         self.run = run
-        self.protocol = WorkerProtocol(m.Peer(name, host, 0, name, run.scenario.memory))
+        self.protocol = WorkerProtocol(m.Peer(name, host, 0, name, run.scenario.memory), takes_head_starts=True)
         self.line: Leader | None = None
         self.tell_host_of_death: Callable[[], None] = lambda: None
         self.transport = Transport(self)

@@ -187,10 +187,14 @@ class Checkpointing:
         """Whether `--keep-every` calls for this very step. Training waits for it, since no later step would do."""
         return self.keep_every > 0 and step % self.keep_every == 0
 
+    def is_due(self, step: int) -> bool:
+        """Whether `--save-every` calls for a checkpoint."""
+        every, waited = self._config.cadence, self._membership.now - self._last_start
+        return self._due or (step % every.steps == 0 if every.steps else waited >= (every.seconds or 0))
+
     def start_if_due(self, step: int, forced: bool, seq: SequenceNumber, writers: Collection[str]) -> bool:
         """Returns whether an attempt starts. One that falls due during another starts at the first step after that."""
-        every, now = self._config.cadence, self._membership.now
-        self._due |= step % every.steps == 0 if every.steps else now - self._last_start >= (every.seconds or 0)
+        self._due, now = self.is_due(step), self._membership.now
         self._due &= self.checkpoint is None or self.checkpoint.step != step
         self._due_since, self._may_adopt = min(self._due_since, now) if self._due else math.inf, False
         if self.checkpoint or not (self._due or forced):

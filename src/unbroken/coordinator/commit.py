@@ -1,7 +1,8 @@
 """The commit protocol. Each generation begins with three commands, and any fault starts the next generation.
 
     Quiesce   Workers stop, apply the step if it was decided, and report their state hashes. A pause is a long quiesce.
-    Assign    Workers take their places in a layout, and load the layer states that they lack.
+    Assign    Workers take their places in a layout, and load the layer states that they lack. If no survivor
+              moves, each begins the step as soon as it has loaded, and waits for no other.
     Work      Repeats for each step. Every worker computes the step and votes. When all votes are in, the coordinator
               decides the step, which is the commit point. The next `Work` carries the decision, and all apply it.
               The step is agreed once the replicas' hashes after the update match.
@@ -47,6 +48,7 @@ from unbroken.coordinator.parties import count_parties
 from unbroken.coordinator.phases import Phase
 from unbroken.coordinator.recovery import Agreement, Recovery, agree
 from unbroken.coordinator.rendezvous import Rendezvous
+from unbroken.coordinator.repair import moves_nobody
 from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog, StepTimer
 from unbroken.coordinator.stopping import Stop
@@ -54,6 +56,7 @@ from unbroken.coordinator.votes import Rescale, Retry, VoteCounter
 from unbroken.coordinator.witnesses import NEEDS_TWO_MACHINES, has_stage_on_one_machine
 from unbroken.errors import UnbrokenError, error_for
 from unbroken.numerics.step_result import StepResult, nondeterminism_error
+from unbroken.plan.layout import Layout
 
 _SMALL_GROUP = 3
 """With up to so many parties, a data-parallel group may well lose all but one along with the coordinator."""
@@ -132,8 +135,8 @@ class CommitProtocol:
 
     # Work: compute, vote, decide, apply.
 
-    def _work(self, decision: m.Decision | None) -> None:
-        """Tells the members to apply `decision`, and then to compute the next step."""
+    def _work(self, decision: m.Decision | None, has_begun: bool = False) -> None:
+        """Tells the members to apply `decision`, and then to compute the next step, unless that `has_begun`."""
         assert decision is None or decision.result.step == self.state.step + 1, "steps are decided one at a time"
         step, seq = decision.result.step if decision else self.state.step, self.round.next_seq()
         is_last = step >= self.config.profile.steps or self.stop.ends_training()
@@ -143,7 +146,7 @@ class CommitProtocol:
         writers = self.round.members - cannot_write
         # The last checkpoint waits for the last evaluation, so that a run whose last step is saved has nothing to do.
         may_save = step > self.log.saved and phase is not Phase.EVALUATING and not self.stop.is_emergency
-        checkpoint = may_save and self.checkpointing.start_if_due(step, must_save, seq, writers)
+        checkpoint = may_save and not has_begun and self.checkpointing.start_if_due(step, must_save, seq, writers)
         if decision is None:
             self.checkpointing.agreed(self.state)
         if compute := phase is Phase.COMPUTING:
@@ -559,11 +562,27 @@ class CommitProtocol:
             repair=repair,
             results=results,
             checks_all=checks_all,
+            head_start=held is not None and self._allows_head_start(layout),
             force_zeromq=self.recovery.failures.groups_given_up,
             open_checks=self.open_checks.current(),
             blame=self.recovery.blame.record(self.out.wall),
         )
         return self.round.start(command, Phase.LOADING)
+
+    def _allows_head_start(self, layout: Layout) -> bool:
+        """A worker that computes frees the state which it has handed over. That must wait until all have loaded."""
+        previous = self.balancer.layout
+        if not (self.laid_out and previous and self.round.members == set(layout.workers)):
+            return False
+        is_plain = self._only_computing_is_next() and not self.checkpointing.is_due(self.state.step)
+        return is_plain and moves_nobody(previous, layout)
+
+    def _only_computing_is_next(self) -> bool:
+        step = self.state.step
+        is_last = step >= self.config.profile.steps or self.stop.is_asked or self.stop.ends_training()
+        must_save = step > self.log.saved and self.checkpointing.is_permanent(step)
+        is_unusual = self.evaluations.is_due(step) or self.counter.input_disputes.of(step + 1) is not None
+        return not (is_last or must_save or is_unusual or self.recovery.loops.is_experimenting)
 
     def _after_load(self) -> None:
         """Every worker has loaded its state. Checks the hashes, and puts the layout in force."""
@@ -581,6 +600,8 @@ class CommitProtocol:
             return None
         assert agreement.state and agreement.state.step == command.step
         self._put_in_force(command, agreement.state)
+        if command.head_start:
+            return self._work(None, has_begun=True) if self._only_computing_is_next() else self.quiesce()
         if self._awaits_kills():
             return self.round.start(m.Work(self.round.next_seq(), self.log.history()), Phase.AWAITING_KILLS)
         return self._work(None)

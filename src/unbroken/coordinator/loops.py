@@ -90,6 +90,10 @@ class LoopDetector:
         return True
 
     @property
+    def is_experimenting(self) -> bool:
+        return self._experiment is not None
+
+    @property
     def suspects_loading(self) -> bool:
         """Whether the workers must wait before they load their next layout."""
         return bool(self._experiment and self._experiment.is_in_loading and not self._experiment.is_over)

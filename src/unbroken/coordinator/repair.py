@@ -89,6 +89,14 @@ def plan_repair(
     return RepairPlan(msgspec.structs.replace(layout, dp_groups=dp_groups, quotas=quotas), repair)
 
 
+def moves_nobody(old: Layout, new: Layout) -> bool:
+    """Whether each worker that is in both layouts holds the same layers in both."""
+    if (old.cuts, len(old.dp_groups), old.witnesses) != (new.cuts, len(new.dp_groups), new.witnesses):
+        return False
+    placed = set(old.workers)
+    return all(placed.intersection(now) <= set(then) for then, now in zip(old.dp_groups, new.dp_groups, strict=True))
+
+
 def _close_gaps(dp_group: tuple[str, ...], present: Container[str]) -> tuple[str, ...]:
     """The last workers take the ranks of the lost. If all moved up instead, most would get new all-reduce peers."""
     count = sum(worker in present for worker in dp_group)

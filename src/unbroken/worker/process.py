@@ -98,7 +98,7 @@ def work(
         settings.checks == "all",
         preflight_seconds=preflight.typical_seconds,
     )
-    protocol, inbox = WorkerProtocol(peer), Inbox()
+    protocol, inbox = WorkerProtocol(peer, takes_head_starts=isinstance(backend, ZeroMQBackend)), Inbox()
     timer = CallTimer(deadline, settings.call_timeout, preflight.call_times, restarted)
     training = _TrainingThread(transport, CallWatchdog(watchdog), timer)
 

@@ -113,7 +113,8 @@ class HeldState:
 
 
 class WorkerProtocol:
-    def __init__(self, peer: m.Peer) -> None:
+    def __init__(self, peer: m.Peer, takes_head_starts: bool = False) -> None:
+        """`takes_head_starts` says that the backend can send to a worker that has not loaded its layout yet."""
         self.seq = m.SequenceNumber(0, 0)
         self.leaving = False
         self.emergency: m.EmergencyProgress | None = None
@@ -147,6 +148,10 @@ class WorkerProtocol:
         self._witness = ""
         self._is_vetted = False
         """Whether it has trained under a coordinator that had read the ledger, with no mismatch or loss since."""
+        self._takes_head_starts = takes_head_starts
+        self._head_start: Compute | None = None
+        """A task that was begun before its command came. Nothing of it is reported, or applied, until that comes."""
+        self._early_outcome: Outcome | None = None
         self._fed: set[str] = set()
         """The learners whose snapshots have had their task in this generation."""
 
@@ -174,7 +179,7 @@ class WorkerProtocol:
         tasks = self._tasks(command, previous)
         self._last_task = tasks[-1] if tasks else None
         self._answer = None if tasks or self._problem else m.Done()
-        return tasks
+        return self._with_head_start(command, tasks)
 
     def finished(self, task: Task, outcome: Outcome) -> None:
         """Records a task's outcome. After a command's last task, the answer to that command is ready."""
@@ -186,6 +191,8 @@ class WorkerProtocol:
         reported = self._writing is not None and self._writing.seq == task.seq  # The writer's thread may come first.
         if isinstance(task, Snapshot) and outcome.state_hashes.digests and not outcome.problem and not reported:
             self.wrote(m.Writing(task.seq))
+        if task is self._head_start:
+            self._early_outcome = outcome
         if task is not self._last_task:
             return
         if self._quiescing:
@@ -280,6 +287,21 @@ class WorkerProtocol:
             witness=self._witness if self._unconfirmed else "",
             unvetted=not self._is_vetted,
         )
+
+    def _with_head_start(self, command: m.Command, tasks: list[Task]) -> list[Task]:
+        """Adds the first step to the tasks of an `Assign` that allows it. The `Work` for that step then adopts it."""
+        begun, outcome = self._head_start, self._early_outcome
+        self._head_start = self._early_outcome = None
+        if isinstance(command, m.Assign) and command.head_start and self._takes_head_starts:
+            self._head_start = Compute(m.SequenceNumber(self.seq.generation, self.seq.number + 1), rescale=False)
+            return [*tasks, self._head_start]
+        if begun and begun.seq == command.seq:
+            assert [vars(task) for task in tasks] == [vars(begun)], "the coordinator keeps its promise"
+            self._last_task = begun
+            if outcome:
+                self.finished(begun, outcome)
+            return []
+        return tasks
 
     def _tasks(self, command: m.Command, previous: m.SequenceNumber) -> list[Task]:
         seq = command.seq

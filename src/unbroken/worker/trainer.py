@@ -239,7 +239,7 @@ class Trainer:
             replica.attempt.generation = generation
         else:
             replica.attempt = None
-        if any(transfer.sender == transport.me for transfer in command.transfers):
+        if any(transfer.sender == transport.me and not transfer.updates for transfer in command.transfers):
             replica.verify()  # A pause can be long, and a bit that flipped in it would be blamed on the receivers.
         loader = LayoutLoader(command, replica, transport, self.settings.memory)
         if held.step != command.step or held.digests.keys() != set(replica.profile.layer_states(loader.layers)):
