@@ -160,7 +160,8 @@ class Rendezvous:
             return min(self._cold_start_patience(len(members)), deadline) if members else deadline / 2
         if not (missing := set(layout.workers) - members):
             return 0
-        if all_here and state_is_held and self._in_a_hurry and len(set(map(host_of, missing))) == 1:
+        is_dispensable = self._in_a_hurry or _MANY_WORKERS * len(missing) <= len(members)
+        if all_here and state_is_held and is_dispensable and len(set(map(host_of, missing))) == 1:
             return _ETCD_POLL_SECONDS  # Probably the previous coordinator's host. If not, going on evicts nobody.
         if all_here and (state_is_held or all(self._membership.evicted_for(w, Reason.CLOSED) for w in missing)):
             return min(_STRAGGLERS * deadline, DISCOVERY_SECONDS)
