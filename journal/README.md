@@ -42,7 +42,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [cuda-probes.md](cuda-probes.md) | A throwaway port on a real GPU: which bits repeat, and what exactness costs. |
 | [evidence.md](evidence.md) | An update counts only with both replicas' hashes, and a run that finds a faulty machine goes back by itself. |
 | [repair.md](repair.md) | After a fault, only the lost micro-batches are recomputed, and new workers catch up in the background. |
-| [cost-of-a-fault.md](cost-of-a-fault.md) | With a large state, a fault costs most where its step starts over. A profile, with no change yet. |
+| [cost-of-a-fault.md](cost-of-a-fault.md) | A fault's aftermath cost more than its repair. Newcomers now join within a step, and nobody waits for another's load. |
 | [failure-detection.md](failure-detection.md) | Telling dead, stuck and cut-off workers from slow ones. |
 | [call-timeout.md](call-timeout.md) | A call into the user's code may outlast the deadline, and a hang is still noticed. |
 | [retries.md](retries.md) | Telling a transient error in the user's code from a bad host and from a bug. |

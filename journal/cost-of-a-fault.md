@@ -1,28 +1,57 @@
-# The cost of a fault with a large state
+# The cost of a fault
 
-**Problem.** The time lost to a fault was known only for local-12, whose state is small. The aim was to halve it on llama-12.
-
-**Result.** This is a profile only. No change was tried, and no storm or peer was timed.
+**Problem.** Goodput under faults had not improved since `11de66a`. The aims were to halve the time lost to a fault on llama-12, where the state is large, and to stop only the workers that a fault concerns.
 
 ## The profile
 
-One run of `unbroken chaos --cold` on llama-12, on 12 cores of a busy machine, with a line printed for each round of the protocol. Each fault struck once, and cuts and slowdowns were left out.
-A step took about 3.1 s on 12 workers. All figures are seconds.
+One run of `unbroken chaos --cold` on llama-12 at `547cbf3b`, on 12 cores of a busy machine, with a line logged for each round and each task. A step took 3.05 s on 12 workers, and 3.2 to 3.6 s on 11. All figures are seconds.
 
-| fault | until the coordinator acts | quiesce and load | the interrupted step | from the host's return to its place |
-|---|---|---|---|---|
-| a crash, in a group of six | 0.2 | 0.2 | repaired, and took 4.8 in all | 16.0 |
-| a freeze, in a group of six | 0.4 | 0.1, and 0.7 for the layout after its eviction | repaired, 4.0 | 6.5 |
-| the coordinator's host | 1.0, with the quiesce | 0.4, and 0.2 after the eviction | started over, 5.5 | 14.5 |
-| two hosts at once | 0.1 | 0.6 | started over, 5.8 | 18.8 |
+| fault | until the quiesce | quiesce and load | the interrupted step | a second layout | from the host's return to its place | stall at the join |
+|---|---|---|---|---|---|---|
+| crash | 0.17 | 0.24 | 4.05 | none | 20.3 | 0.4 |
+| freeze | 0.42 | 0.16 | 4.19 | 0.4, for a V | 5.3 | 0.3 |
+| cut | 0.43 | 0.19 | 3.75 | 0.05 | 9.5 | 1.9, back to two-way |
+| the coordinator's host | 0.29 | 0.77 | 4.82 | 0.6, for a V | 22.4 | 0.3 |
+| two hosts | 0.15 | 0.21 | 3.47 | none | | |
+| half speed for 20 s | 7 | | 4.0 and 4.3 | three, of 1.0, 1.2 and 0.3 | | |
 
-Each return also stalled all workers for 0.3 to 1.0 s, while the learner applied its last update and the layout changed.
+We had guessed that moving state would dominate. An earlier run pointed to steps that start over, at up to 1.6 s each, but here all five were repaired. The losses, largest first:
 
-## What it shows
+1. **A restarting host's checks.** They took 15 to 17 s, on several cores at once, so two or three of the others' steps took 4.7 to 6.1 s.
+2. **Changes of layout.** There were nine with transfers in 190 s. The V that the planner chose for 11 workers was no faster than the two-way layout, and with 12 it was a fifth slower.
+3. **The learner,** which waited for a step's end to get its snapshot, followed a whole step, and then held everyone up for its last update.
+4. **The wait for a dead coordinator's host,** 0.7 s with all workers idle.
+5. **The repair itself.** Its floor is the lost worker's finished work shared among its group, 0.2 s on average here, plus the time to notice a freeze.
 
-- We guessed that moving state would dominate. It does not: no load took over 0.8 s.
-- The largest single loss is the work of a step that starts over: 1.6 s for the two hosts. A repair gains little in a group of two, and the planner's V has several such groups. It does not price that.
-- After the eviction, the quick plan left a two-way layout for a V, and the run stayed with that shape when the worker came back.
-- A restarted host is missing for about five steps, which costs the run about 1.3 s. The last two steps are the learner's: it waits for a step's end to get its snapshot, and then follows one step.
+The first two belong to the preflight and the planner. This entry is about the rest.
 
-Next we would let the planner prefer wide groups where the step times are equal, and send a learner its snapshot during a step, in which the state does not change anyway.
+## What each change gained
+
+Each figure is from single faults in such logged runs, or from the simulation where it says so.
+
+| change | before | after |
+|---|---|---|
+| A learner's snapshot goes between two passes, since no pass changes the state. Its last update comes as for a rejoining worker | it joins at the second step's end after it has built its layers | at the first after its snapshot, which takes 0.3 to 0.8 s on llama-12 and 0.05 s on local-12 |
+| **A head start:** if no survivor changes its stage, each begins the step as soon as it has loaded | a join stalls all for 0.3 to 0.4 s | 0.05 to 0.15 s. A fault gains only 0.02 s with 12 workers |
+| A new coordinator waits 0.1 s for one missing host that has few of the workers | 1.04 s from the crash to the layout | 0.41 s, and 0.37 s on local-12 |
+| A learner that is ready joins in a repair, and takes the lost micro-batches | it waited for the next step's end | not timed |
+| A repair takes unbegun micro-batches from the workers that a frozen one has held up | simulated, 12 and 32 workers: 0.45 s. 135 workers: 0.61 and 1.12 s | 0.44 s. 0.43 and 1.09 s |
+
+The last gains nothing in a small run, since a stall reaches every worker before it is noticed. We kept it for wide groups.
+
+**Why a head start is safe.** The `Assign` promises that the next `Work` asks only for the step. The worker reports nothing of that step until the `Work` comes, so it can be neither voted on nor applied sooner.
+If the coordinator comes to want something else, it quiesces. A worker that computes frees what it has handed over, so there is no head start if anyone gives up a layer. Nor is there one when a checkpoint is due, in a coordinator's first layout, or with `--exchange torch`.
+
+## Stopping only the workers that a fault concerns
+
+A fault still quiesces every worker, but for one round trip in place of two. With 997 workers, the coordinator's state machines need 16 ms for the inventories and 54 ms for the repair, and a worker 4 ms to take its place. That leaves out the network and the coding of messages.
+We reasoned about two further designs, and built neither.
+
+- **Amend the step without a quiesce.** Only the lost worker's group and neighbours would be told. But they must first agree on who holds each offloaded micro-batch, which is a quiesce of that group. The step ends when its slowest worker does, and that is one of them. So the other workers would gain nothing by going on, and only a smaller round would be quicker.
+- **Join without a quiesce.** A generation would then have several layouts, or a worker would have to keep messages of a generation that it has not heard of. One host adds 0.1% to a run of 1,000, so it can as well wait for the next repair.
+
+## Left to try
+
+- A quiesce waits for the longest pass, 0.15 to 0.3 s on llama-12. A worker could answer at once, and check its state later.
+- Every holder copies the update that a learner needs to join, which takes up to 0.1 s. Only its senders need to.
+- In a group of two, a repair takes as long as starting over. Only the planner can help that, by choosing wide groups.
