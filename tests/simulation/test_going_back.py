@@ -118,15 +118,17 @@ def test_a_step_is_skipped_once_a_second_machine_has_got_such_a_number(
 ) -> None:
     def stats(step: Any, fits: bool = True) -> StepStats:
         sound = real(step, fits)
-        if step.number == 8 and getattr(step, "_worker", None) in script.dp_groups()[stage]:
-            return replace(sound, finite=False, non_finite=NonFinite(0, "a layer"))
-        return sound
+        if step.number != 8 or not hasattr(step, "_worker") or layer not in step._worker.trainer.stage.layers:
+            return sound
+        computed_by.add(step._worker.host)
+        return replace(sound, finite=False, non_finite=NonFinite(layer, "a layer"))
 
-    script, real = training(0, stages, hosts=(0, *hosts)), Step.stats
+    script, real, computed_by = training(0, stages, hosts=(0, *hosts)), Step.stats, set[str]()
+    layer = script.commands(m.Assign)[-1].layout.layers_of(stage % len(script.dp_groups()))[0]
     monkeypatch.setattr(Step, "stats", stats)
     log = script.leader.machine.log
     script.until(lambda: any(decision.result.step == 8 for decision in log.decisions.values()))
-    assert all(decision.result.skipped for decision in log.decisions.values())
+    assert all(decision.result.skipped for decision in log.decisions.values()) and len(computed_by) > 1
 
 
 @pytest.mark.usefixtures("skipping")
