@@ -315,8 +315,7 @@ def test_a_seed_with_many_quick_faults_has_only_the_evictions_that_are_owed(seed
     "seed",
     [
         *(47000000743, 47000000823),  # A side is right about the disputed result, and wrong about another.
-        47000000540,  # With the first layout that an older planner gave it, this one failed as the next does.
-        *still_failing("bad-host-that-cannot-be-singled-out", 47000000553),
+        *(47000000540, 47000000553),  # With the faults that they once drew, no bad host could be singled out.
     ],
 )
 @pytest.mark.usefixtures("no_room_for_witnesses")
