@@ -133,7 +133,7 @@ class Watcher:
             self._led_elsewhere.clear()
         if batch.watch and generation == self._coordinator.generation:
             self._take_watch(batch.watch)
-        if batch.catching_up and not self._needs_roll_calls:
+        if batch.catching_up and (not self._needs_roll_calls or self._spoken_for_at == -math.inf):
             self._spoken_for_at = self.now
 
     def _take_watch(self, watch: m.Watch) -> None:
@@ -159,26 +159,28 @@ class Watcher:
     def notice(self, has_relays: bool) -> Notice | None:
         """The notice to post now, if one is due. `board` must get those that etcd returns."""
         self._has_relays = has_relays
-        if not (self._is_astray and self.board.take_turn()):
-            return None
-        return Notice(self._host, self.now, self._known_silences())
+        return self._own_notice() if self._is_astray and self.board.take_turn() else None
 
     @property
     def _is_astray(self) -> bool:
         return self.now - self._spoken_for_at > _ASTRAY * self._deadline and self._is_whole and bool(self.watchers)
 
-    def _known_silences(self) -> dict[str, float]:
+    def _own_notice(self) -> Notice:
         """Only a watcher's table has current times, and only its roll calls reach the hosts behind relays."""
-        if self._has_relays and not self.is_appointed:
-            return {}
-        longest = math.inf if self.is_appointed else self.now - self._spoken_for_at
-        silences = {worker: min(self.now - entry.time, longest) for worker, entry in self.table.present.items()}
-        return {worker: silence for worker, silence in silences.items() if silence > _MISSING * self._deadline}
+        silences = {worker: self.now - entry.time for worker, entry in self.table.present.items()}
+        if self.is_appointed:
+            missed = {worker: silence for worker, silence in silences.items() if silence > _MISSING * self._deadline}
+            return Notice(self._host, self.now, missed)
+        usual = 0.0 if self._has_relays else self.now - self._spoken_for_at
+        seen_since = {worker: silence for worker, silence in silences.items() if silence < usual}
+        return Notice(self._host, self.now, seen_since, usual)
 
     def _evict_by_notices(self) -> None:
         if not (self.board.shows_vacancy() or (self._following and not self.lacks_etcd)):
             return  # A coordinator that this host does not hear may be seeing them all.
-        for worker, silence in sorted(self._known_silences().items()):
+        own = self._own_notice()
+        for worker in sorted(self.table.present if own.usual_silence else own.silences):
+            silence = own.silences.get(worker, own.usual_silence)
             is_due = self._turn < silence / self._deadline < _OUTDATED
             if is_due and self._may_judge(worker) and self.board.shows_loss(worker):
                 self._evict(worker, Reason.SILENT.value.format(silence))

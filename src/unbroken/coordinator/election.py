@@ -86,7 +86,8 @@ class Notice(msgspec.Struct, frozen=True):
     time: float
     """By the host's own clock."""
     silences: dict[str, float]
-    """Seconds for which it has missed these workers. It speaks for all others."""
+    usual_silence: float = 0.0
+    """Seconds for which it has missed those workers, and each of the others."""
 
 
 class Election:
