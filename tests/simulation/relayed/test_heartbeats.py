@@ -34,6 +34,7 @@ def test_no_healthy_worker_is_evicted_in_a_failover_although_first_packets_take_
             network.use_path(host, script.run.listeners[line.address].sockets.owner)
     network.opening_seconds = 0.9 * DEADLINE
     for host in (lost := script.run.hosts[::8]):
+        script.run.faults.injector.touched |= {host.name}
         host.kill(quietly=True)
     for _ in range(2):
         script.wait(DEADLINE)
