@@ -8,8 +8,8 @@ Severity: broken promise. Status: fixed.
 
 **Cause.** A slow first packet looks like a cut. Only a few hosts stand at once, to spare etcd.
 
-**Fix.** A stalled or isolated worker is now evicted by [the watchers](../watchers.md), over connections that are already open, however late the election is. So a worker that they see can be given 1.8 deadlines to reach the new coordinator.
+**Fix.** A stalled or isolated worker is now evicted by [the watchers](../watchers.md), over connections that are already open, however late the election is. A watcher also [stands first](../watchers.md#a-large-runs-gathering), so that the winner's paths are open. Any other winner gives a worker that the watchers see 1.8 deadlines to reach it.
 
-**Test.** `tests/coordinator/test_rendezvous.py::test_a_large_run_evicts_no_worker_that_the_watchers_see_while_its_first_packets_are_slow`
+**Test.** `tests/coordinator/test_rendezvous.py::test_a_large_run_evicts_no_worker_that_the_watchers_see_while_its_first_packets_are_slow`, `tests/simulation/relayed/test_heartbeats.py::test_no_healthy_worker_is_evicted_in_a_failover_although_first_packets_take_most_of_a_deadline`
 
-**Cost.** In a large run, a worker that reaches the other hosts but not the new coordinator is reported only after those 1.8 deadlines. Training waits one deadline for it at most, unless it holds the last copy of a layer.
+**Cost.** If no watcher wins in a large run, a worker that reaches the other hosts but not the new coordinator is reported only after those 1.8 deadlines. Training waits one deadline for it at most, unless it holds the last copy of a layer.
