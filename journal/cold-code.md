@@ -58,11 +58,12 @@ Each figure is a share of the training thread, in one profile before and one aft
 | change | before | after |
 |---|---|---|
 | A known call is announced from C, which writes only the watchdog's page. The timer learns of the call if a tick finds it running (`worker/quick_calls.py`). | 1.4% | 0.3% |
-| Small batches that load quickly are loaded several in a row (`numerics/step_batches.py`). The first stage gains it all. | 2.1% | 1.1% |
+| Small batches that load quickly are loaded several in a row (`numerics/step_batches.py`). The first stage gains it all. This includes announcing the loads from C. | 2.1% | 0.9% |
 | A message is hashed by its address, without NumPy, and checksums are kept in a plain dictionary. | 1.2% | 0.4% |
 | C examines the gradients' types. This includes the kernel. | 1.5% | 1.2% |
 | The check of a gradient's range has a shortcut. This is over 14 steps, of which two have that check. | 1.5% | 0.8% |
-| Shortcuts in flattening the state for its three hashes. | 1.6% | 1.4% |
+| The scheduler uses plain loops instead of generators. | 0.6% | 0.4% |
+| Shortcuts in flattening the state for its three hashes. That is within the noise. | 1.6% | 1.4 to 1.6% |
 
 **Large tensors pass their pages on** (`device/cpu/_pages.c`). Clearing pages fell from 9.1 to 4.1 points of llama-12's account, and much of the rest is a heap that still grew in steps 5 and 6. The ideal keeps such tensors in its heap, and so had this gain already.
 We move single huge pages between malloc's own mappings. A cache of whole blocks would waste memory on ragged batches, and mappings of our own would not use a free stretch of the heap.
@@ -115,4 +116,4 @@ We did not build a replay of recorded passes. It could not see a branch on the d
 | Rotating the cores every 150 ms, or never. | Steps took 1.02 and 1.06 times as long (standard error 0.01), switching from step to step. |
 | Giving the last layer the batch that the first has loaded. Not kept, and not timed. | On one host, the second load is what shows a data set that is not deterministic. |
 
-Not built: hashing only the weights before the vote (0.7% of the Llama, but a flip would show later), letting the first gradient overwrite its sum (0.6%), and sorting ragged micro-batches.
+Not built: reusing the flattened state for the hash before the update (0.3% of local-12, but it would miss a tensor that was replaced), hashing only the weights before the vote (0.7% of the Llama, but a flip would show later), letting the first gradient overwrite its sum (0.6%), and sorting ragged micro-batches.

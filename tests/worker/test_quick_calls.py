@@ -12,6 +12,7 @@ from unbroken.worker import quick_calls
 from unbroken.worker.call_timer import CallTimer
 from unbroken.worker.process import _TrainingThread
 from unbroken.worker.state_access import TaskSpoilt
+from unbroken.worker.trainer import LoadGivenUp
 from unbroken.worker.watchdog import CallWatchdog
 
 DEADLINE = 5
@@ -67,8 +68,20 @@ def test_a_known_call_that_has_become_slow_gets_a_longer_timeout(worker: Worker)
     assert not worker.tick(0) and not worker.tick(1000), "no call is under way"
 
 
-def test_loads_new_layers_and_overdue_heartbeats_need_the_full_way(worker: Worker) -> None:
-    assert all(worker.call(DATA_SET) for _ in range(5))
+def test_only_a_long_load_can_be_given_up(worker: Worker) -> None:
+    for _ in range(3):
+        worker.call(DATA_SET)
+    worker.thread.announce_call(DATA_SET)
+    worker.thread.give_up_load()
+    assert not worker.tick(0) and not worker.tick(0.6 * DEADLINE)
+    with pytest.raises(LoadGivenUp):
+        worker.thread.give_up_load()
+    worker.thread.announce_call(LAYER)
+    assert not worker.tick(0) and not worker.tick(0.6 * DEADLINE)
+    worker.thread.give_up_load()
+
+
+def test_new_layers_and_overdue_heartbeats_need_the_full_way(worker: Worker) -> None:
     assert worker.call(f"{BUILDING} layer 1") and worker.call(LAYER)
     worker.transport.heartbeat_overdue_at = 1e-9
     assert all(worker.call(LAYER) for _ in range(5))

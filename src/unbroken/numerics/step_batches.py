@@ -16,7 +16,7 @@ from unbroken.numerics.model import Model
 
 _SMALL_BYTES = 64 << 10
 """Others are loaded early only after a batch that consists of tensors of this size at most."""
-_AHEAD_SECONDS = 0.002
+_AHEAD_SECONDS = 0.004
 """No early load begins once a pass has waited this long."""
 
 

@@ -15,9 +15,9 @@ The rule cannot deadlock. The in-flight limit admits a queue's lowest-numbered u
 so the lowest of the whole step is always admitted. tests/plan checks that on random layouts.
 """
 
+import math
 from collections import defaultdict, deque
 from collections.abc import Container, Iterable
-from itertools import islice
 
 from unbroken.plan.layout import Layout, Routes
 from unbroken.plan.schedule import TRAITS, Pass, PassKind
@@ -73,9 +73,11 @@ class PassScheduler:
         if (chosen := self._offloaded_backward) is not None:  # At once, so that it never counts as in flight.
             self._offloaded_backward = None
             return chosen
-        memory_is_full = len(self._deferred) + sum(map(len, self._in_flight.values())) > self._most_in_memory
-        chosen = min(self._ready(arrived), key=self._ideal_tick, default=None)
-        if self._deferred and (memory_is_full or (idle and chosen is None)):
+        chosen, earliest = None, math.inf
+        for pass_ in self._ready(arrived):  # Between two passes, plain loops cost far less than generators and `min`.
+            if (tick := self._ideal_tick(pass_)) < earliest:
+                chosen, earliest = pass_, tick
+        if self._deferred and (self._memory_is_full() or (idle and chosen is None)):
             return self._deferred.popleft()
         if chosen is None:
             return None
@@ -128,25 +130,35 @@ class PassScheduler:
     def add_offloaded(self, chunk: int, micro_batch: int) -> None:
         self._offloaded.append(Pass(chunk, micro_batch, FORWARD))
 
+    def _memory_is_full(self) -> bool:
+        return len(self._deferred) + sum(map(len, self._in_flight.values())) > self._most_in_memory
+
     def _ready(self, arrived: Container[Pass]) -> list[Pass]:
-        ready = [
-            pass_
-            for pass_ in self._offloaded
-            if pass_.chunk == 0 or pass_ in arrived
-            if pass_.chunk == self._chunk_count - 1 or pass_._replace(kind=BACKWARD) in arrived
-        ]
-        ready += filter(None, (self._next_forward(chunk, arrived) for chunk in self._waiting))
-        if not (self._forwards_first and any(self._waiting.values())):
-            backwards = (Pass(chunk, m, BACKWARD) for chunk, begun in self._in_flight.items() for m in begun)
-            ready += filter(arrived.__contains__, backwards)
+        ready = []
+        for pass_ in self._offloaded:
+            has_input = pass_.chunk == 0 or pass_ in arrived
+            if has_input and (pass_.chunk == self._chunk_count - 1 or pass_._replace(kind=BACKWARD) in arrived):
+                ready.append(pass_)
+        for chunk in self._waiting:
+            if forward := self._next_forward(chunk, arrived):
+                ready.append(forward)
+        if self._forwards_first and any(self._waiting.values()):
+            return ready
+        for chunk, begun in self._in_flight.items():
+            for micro_batch in begun:
+                if (backward := Pass(chunk, micro_batch, BACKWARD)) in arrived:
+                    ready.append(backward)
         return ready
 
     def _next_forward(self, chunk: int, arrived: Container[Pass]) -> Pass | None:
         in_flight, limit = self._in_flight[chunk], self._chunks[chunk].in_flight_limit
-        for skipped, micro_batch in enumerate(islice(self._waiting[chunk], limit)):
+        for skipped, micro_batch in enumerate(self._waiting[chunk]):
+            if skipped == limit:
+                break
             forward = Pass(chunk, micro_batch, FORWARD)
             if chunk == 0 or forward in arrived:
-                return forward if skipped + sum(m < micro_batch for m in in_flight) < limit else None
+                earlier = skipped + len([other for other in in_flight if other < micro_batch])
+                return forward if earlier < limit else None
         return None
 
     def _ideal_tick(self, pass_: Pass) -> float:

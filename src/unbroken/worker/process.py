@@ -140,7 +140,7 @@ class _TrainingThread:
         self.announce_call = self.quick_calls.announcer(self._announce_in_full)
         """Runs before each call into the user's code with the call's name, and after it with an empty name."""
         self._transport, self._watchdog, self._timer = transport, watchdog, timer
-        self._generation, self._is_loading = 0, False
+        self._generation, self._is_announcing = 0, False
 
     def add(self, tasks: list[Task]) -> None:
         for task in tasks:
@@ -171,11 +171,11 @@ class _TrainingThread:
         if not call:
             self.quick_calls.remember(call)
             self.quick_calls.open(until=self._transport.heartbeat_overdue_at)
-        elif self._timer.in_routine_call and not self._is_loading:
+        elif self._timer.in_routine_call:
             self.quick_calls.remember(call)
 
     def _enter(self, call: str) -> None:
-        self._is_loading = False
+        self._is_announcing = True
         self.quick_calls.close(wait=True)
         if call:
             self._transport.yield_to_heartbeat()
@@ -184,11 +184,11 @@ class _TrainingThread:
                 self._transport.check(self._generation)
                 self.quick_calls.forget_all()  # The new layer's calls will be first calls.
         self._watchdog.write(self._generation, call, self._timer.announce(call))
-        self._is_loading = call in LOADING
+        self._is_announcing = False
 
     def give_up_load(self, *_: object) -> None:
         """A signal handler. A load changes no state, so it can be interrupted anywhere."""
-        if self._is_loading and self._timer.in_long_call:
+        if not self._is_announcing and self._watchdog.read().name in LOADING and self._timer.in_long_call:
             self._enter("")
             raise LoadGivenUp
 
