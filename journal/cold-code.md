@@ -58,7 +58,6 @@ Each figure is a share of the training thread, in one profile before and one aft
 | change | before | after |
 |---|---|---|
 | A known call is announced from C, which writes only the watchdog's page. The timer learns of the call if a tick finds it running (`worker/quick_calls.py`). | 1.4% | 0.3% |
-| Small batches that load quickly are loaded several in a row (`numerics/step_batches.py`). The first stage gains it all. This includes announcing the loads from C. | 2.1% | 0.9% |
 | A message is hashed by its address, without NumPy, and checksums are kept in a plain dictionary. | 1.2% | 0.4% |
 | C examines the gradients' types. This includes the kernel. | 1.5% | 1.2% |
 | The check of a gradient's range has a shortcut. This is over 14 steps, of which two have that check. | 1.5% | 0.8% |
@@ -86,7 +85,7 @@ Tokens a second on an otherwise idle virtual machine of family 25, in three alte
 | GRU, 4 workers | 3,537, 3,354, 3,641 | 3,978, 3,614, 3,718 | 1.02 | 508 to 513, 513 to 515 |
 | convnet, 4 workers | 67, 66, 76 | 79, 76, 78 | 1.03 | 919 to 1,346, 1,189 to 1,392 |
 
-**This series proves no gain.** Other tenants kept the first two "before" runs waiting for 337 and 407 core-seconds, against 31 to 102 in the others. Only the last pair is comparable, and it agrees with the profiles.
+`f555790` also had the early loads, which we then took back. **This series proves no gain.** Other tenants kept the first two "before" runs waiting for 337 and 407 core-seconds, against 31 to 102 in the others. Only the last pair is comparable, and it agrees with the profiles.
 
 ## The most that an executor can gain
 
@@ -114,6 +113,7 @@ We did not build a replay of recorded passes. It could not see a branch on the d
 | Compiling 17 of the worker's modules with mypyc. | It never trained a step: one construct hung, and two raised. Compiled classes would also defeat the tests that plant faults. |
 | malloc's thread cache. | libc's share was 3.0% with it and 2.7% without, in one profile each. |
 | Rotating the cores every 150 ms, or never. | Steps took 1.02 and 1.06 times as long (standard error 0.01), switching from step to step. |
+| Loading small batches several in a row (`c5c50a0`). | Loads fell from 2.1% to 0.9%, but [some jobs got other bits](bugs/early-loads-change-the-bits.md). |
 | Giving the last layer the batch that the first has loaded. Not kept, and not timed. | On one host, the second load is what shows a data set that is not deterministic. |
 
 Not built: reusing the flattened state for the hash before the update (0.3% of local-12, but it would miss a tensor that was replaced), hashing only the weights before the vote (0.7% of the Llama, but a flip would show later), letting the first gradient overwrite its sum (0.6%), and sorting ragged micro-batches.

@@ -220,6 +220,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [In a tie between two hosts on one machine, a restarted host confirms its own wrong update](restart-in-a-tie-on-one-machine.md) | fixed |
 | [Layer-wise decay gave every layer the full rate](layer-wise-decay-flat.md) | fixed |
 | [Layers that `add_param_group` added late were never trained](late-unfreezing-never-happens.md) | fixed |
+| [Loading several batches in a row changed some jobs' bits](early-loads-change-the-bits.md) | fixed |
 | [Machines with different long or dotted host names count as one](long-host-names-forget-a-tie.md) | fixed |
 | [Many later faults make the run forget a tie, and the faulty machine then finishes alone](restart-loop-forgets-a-tie.md) | fixed |
 | [NumPy and PyTorch drew the same random numbers in every call](numpy-and-torch-draw-the-same-numbers.md) | fixed |

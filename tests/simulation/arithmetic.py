@@ -227,9 +227,6 @@ class Step:
     def witness(self, micro_batches: Collection[int]) -> None:
         """All hosts have the same data."""
 
-    def expect_loads(self, micro_batches: Collection[int]) -> None:
-        """Nothing is loaded."""
-
     def load_again(self) -> None:
         """No data is in files."""
 

@@ -10,6 +10,7 @@ from functools import partial
 from pathlib import Path
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 import torch
 from torch import nn
@@ -106,6 +107,18 @@ def test_a_decision_that_arrives_after_a_quiesce_is_applied_once(trainer: Traine
     seq = quiesce(trainer, 2)
     for _ in range(2):
         assert trainer.perform(Apply(seq, decision)).state_hashes == after_one_step()
+
+
+def test_the_loss_follows_the_load_of_its_own_batch(trainer: Trainer) -> None:
+    """`collate` may leave a value in a global for the loss."""
+    replica, model, calls = trainer.replica, trainer.replica.model, list[str]()
+    model.order = msgspec.structs.replace(model.order, micro_batch=1)
+    replica.profile = msgspec.structs.replace(replica.profile, order=model.order)
+    assert trainer.stage
+    trainer.stage.set_quotas(((4,),))
+    model.calls._announce = calls.append
+    decide(trainer, 1)
+    assert [call for call in calls if call in ("collate", "the loss")] == ["collate", "the loss"] * 4
 
 
 def test_a_new_layout_frees_a_step_that_was_voted_on_and_never_decided(trainer: Trainer) -> None:

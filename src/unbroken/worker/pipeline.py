@@ -123,14 +123,9 @@ class StageRuntime:
 
     def loaded(self, step: int) -> list[int]:
         """The micro-batches that this worker will load, unless quotas change or some are offloaded."""
-        own = sorted(set(self.loads_of_passes(step)))
-        return own + sorted(self.witnessed(step, None).difference(own))
-
-    def loads_of_passes(self, step: int) -> list[int]:
-        """The micro-batches of this worker's passes through the first model chunk, merged with those of the last."""
         routes = self._routes_of(step)
-        ends = [routes[chunk] for chunk in {0, len(routes) - 1}]
-        return sorted(number for owners in ends for number, owner in enumerate(owners) if owner == self.worker)
+        own = [number for number, pair in enumerate(zip(routes[0], routes[-1], strict=True)) if self.worker in pair]
+        return own + sorted(self.witnessed(step, None).difference(own))
 
     def begin_step(self, seq: SequenceNumber, number: int, rescale: bool, sampler: Sampler) -> Attempt:
         """Returns the interrupted attempt if this step repairs it, and otherwise a new one with zeroed gradients."""

@@ -40,7 +40,6 @@ def train_step(
     replica.model.device.recycle_memory(True)
     attempt = stage.begin_step(task.seq, number, task.rescale, spot_checks.sampler(number, stage.layers, replica))
     step = attempt.step
-    step.expect_loads(stage.loads_of_passes(number))
 
     # Load the micro-batches, run the forward and backward passes, and all-reduce the gradients as integers.
     times = stage.run_passes(task.seq, attempt)
