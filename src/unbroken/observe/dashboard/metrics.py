@@ -24,7 +24,9 @@ def _lines(view: View) -> Iterator[str]:
     yield from _metric("stages", "Number of pipeline stages.", len(view.layers))
     yield from _metric("step", "The current step.", view.step)
     yield from _metric("last_step", "The step at which the run will finish.", view.steps)
-    yield from _metric("saved_step", "The step of the newest checkpoint.", view.saved)
+    # The status can be ahead of the history, which has the checkpoint's age.
+    saved = view.saved if view.unread else min(view.saved, totals.saved)
+    yield from _metric("saved_step", "The step of the newest checkpoint.", saved)
     yield from _metric("loss", "Loss of the current step.", view.loss)
     yield from _metric("eval_loss", "Loss of the latest evaluation.", view.eval_loss)
     yield from _metric("grad_norm", "Gradient norm of the latest step, before clipping.", view.grad_norm)
