@@ -35,8 +35,8 @@ These are processor times on a busy machine, in three alternating runs. We have 
 | a real coordinator with 1,000 stand-in workers, s for a step of 4.6 s | on 1,000 hosts | on 125 hosts |
 |---|---|---|
 | before, at 5ff34c7f | 0.76, 0.97, 0.87 | 0.62, 0.55, 0.59 |
-| with 2 and 3 | 0.64, 0.68, 0.67 | 0.45, 0.54, @A@ |
-| with 1 as well | 0.62, 0.58, 0.57 | 0.46, 0.46, @B@ |
+| with 2 and 3 | 0.64, 0.68, 0.67 | 0.45, 0.54, 0.48 |
+| with 1 as well | 0.62, 0.58, 0.57 | 0.46, 0.46, 0.49 |
 
 Bursts also let a relay send one batch a period in place of two. The coordinator of 1,000 hosts then handled 315 messages a second, where it had 395.
 
