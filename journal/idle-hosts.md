@@ -21,7 +21,7 @@ The scale of the passes was fitted, so only the other rows test the model. It al
 
 ## The designs, each by itself
 
-Per cent of goodput in the C++ model. Standard errors are 0.2 to 0.6. The middle column has the load of cluster-1000 on 249 hosts.
+Per cent of goodput in the C++ model. Standard errors are 0.2 to 1.0. The middle column has the load of cluster-1000 on 249 hosts.
 
 | | cluster-64 | 249 hosts | short-64 | built? |
 |---|---|---|---|---|
@@ -30,12 +30,16 @@ Per cent of goodput in the C++ model. Standard errors are 0.2 to 0.6. The middle
 | on top of that: results go straight to the next stage | +0.7 | +0.4 | +2.7 | no |
 | both, so that the sender routes to the helper | +0.7 | +3.7 | +3.0 | no |
 | a finished chunk's all-reduce before any pass | +0.1 | +0.5 | 0.0 | no |
+| each layer's slices sent as soon as it is done, if the further messages were free † | -0.4 | +0.6 | +0.4 | no |
+| the same, if their senders pay for them † | -1.9 | -0.3 | -3.2 | no |
 | a staggered update: a worker's second chunk later | +0.4 | +0.3 | | no |
 | every weight gradient deferred | -0.5 | +0.6 | +0.5 | no |
+| a worker that is late defers no more † | -2.3 | -2.2 | -2.2 | no |
 | none deferred | -3.5 | -4.1 | | |
 | a decision that takes no time | +0.7 | +0.6 | +1.5 | |
 | separate quotas for the two directions | +0.3 | -0.1 | | no |
 | every worker sends to all of the next group | +1.6 | -0.5 | -0.1 | no |
+| every worker sends to four of the next group † | +0.2 | +0.7 | +1.2 | no |
 | in-flight limits half as high again | +1.1 | +0.2 | | no: memory |
 | the slowest hosts in the first stages | -5.3 | -4.0 | -5.6 | no |
 | the slowest hosts there, with fewer layers | -4.1 | -2.9 | +1.8 | no |
@@ -43,7 +47,10 @@ Per cent of goodput in the C++ model. Standard errors are 0.2 to 0.6. The middle
 | the fastest hosts in the first stages | -0.6 | +0.7 | +4.8 | yes |
 | **the fastest hosts there, with fewer layers** | | | **+7.8** | yes |
 
-The two designs that need links to a whole neighbouring group do not pay for them: the model leaves out pings, and 26 more links cost 1.3% of a core.
+† On top of the offloading and the layouts that we built. We modelled the early slices roughly: all but the last layer's arrive at once, and an idle receiver has added them up already.
+That gains nothing, since the last worker's only core must still send every byte.
+
+The designs that need links to a whole neighbouring group do not pay for them: the model leaves out pings, and 26 more links cost 1.3% of a core.
 
 ## Small first stages on the fastest hosts
 
