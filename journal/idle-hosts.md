@@ -61,6 +61,10 @@ The planner's formula charged every stage for the whole bubble, and could not se
 We fitted its constants to about 850 random layouts of eight settings in the model. For short-64 its error between layouts fell from 6.1% to 2.6%, and its favourite from 22% behind the best to 1.4%.
 For cluster-64 nothing changed. It predicts short-64's step 12% too short, and that of 16 hosts 6% too long.
 
+On 997 hosts the model prefers such a one-way pipeline to the two-way one: by 13% at the speed of the faster hosts that we measured, and by 2% at that of the slower.
+A group of 250 waits for its slowest member at each of four hops, and that takes 450 ms where one of 125 takes 200. The formula now charges for this, and picks one-way on the faster hosts. **No real run has tested that.**
+A V lost 3 to 10% on short-64, so on many hosts each of its further chunks is charged too.
+
 ## Offloading
 
 Knowledge of the queues is not free, since a load report costs both ends a millisecond. With the old rules, 16 peers lost 3% on large runs. We searched the rules with the reports modelled:

@@ -35,8 +35,12 @@ _SOFT_MAXIMUM = 20
 """The power with which the stages' finishing times are averaged. With jitter, any late stage may be the last."""
 _HIDDEN_ROUNDING = 0.07
 """Between hosts, quotas that rounding leaves this uneven cost nothing, since speeds change by more within a step."""
-_CHUNK_DELAY, _UNDELAYED_CHUNKS = 0.015, 8
-"""The share that each further chunk of a V adds to a step between hosts, since a micro-batch meets more stragglers."""
+_CHUNK_DELAY = 0.015
+"""The share that each further chunk of a stage adds to a step between hosts, as a micro-batch meets more stragglers."""
+_UNDELAYED_CHUNKS, _FEW_WORKERS = 8, 32
+"""Up to this many chunks showed no such delay in a bidirectional pipeline, or with few workers. Otherwise, half."""
+_ALL_REDUCE_DELAY, _SMALL_GROUP = 0.2, 20
+"""A larger group's all-reduce waits for its slowest member at each hop. Each doubling adds this share."""
 _HOST_JITTER = 0.13
 """The relative deviation of a separate host's time for one micro-batch. It adds up over a step as a random walk."""
 _HOST_DRIFT = 0.22
@@ -130,6 +134,7 @@ class CostModel:
             closing[stage] -= seconds * dp_group.makespan
         finishes, fill, drain, round_trip = [], 0.0, 0.0, sum(forwards) + sum(backwards)
         for stage, dp_group in enumerate(dp_groups):  # A stage's first chunk has the stage's number.
+            closing[stage] *= 1 + _ALL_REDUCE_DELAY * max(math.log2(dp_group.size / _SMALL_GROUP), 0)
             round_trip -= forwards[stage] + backwards[stage]
             # With one chunk, a worker may run out of forward passes before its first gradient comes back.
             ahead = forwards[stage] / _REMOTE_BUBBLE_FACTOR * max(self._micro_batches / dp_group.size - 1, 0)
@@ -142,7 +147,9 @@ class CostModel:
         last = max(finishes)
         soft: float = fmean((finish / last) ** _SOFT_MAXIMUM for finish in finishes) ** (1 / _SOFT_MAXIMUM)
         seconds = soft * last + self._straggler_seconds(candidate.world_size, loads)
-        return seconds * (1 + _CHUNK_DELAY * max(len(chunk_seconds) - max(len(dp_groups), _UNDELAYED_CHUNKS), 0))
+        is_wide_v = candidate.world_size > _FEW_WORKERS and not self.is_bidirectional(candidate)
+        undelayed = max(len(dp_groups), _UNDELAYED_CHUNKS // 2 if is_wide_v else _UNDELAYED_CHUNKS)
+        return seconds * (1 + _CHUNK_DELAY * max(len(chunk_seconds) - undelayed, 0))
 
     def loads(self, candidate: CandidateLayout) -> tuple[list[float], list[float]]:
         """The seconds that each stage is busy in a step, and the seconds that each chunk takes for one micro-batch."""
