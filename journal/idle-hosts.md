@@ -94,3 +94,7 @@ The last two rows divide each step's time by the hosts' speed in that step. We l
 
 A host that slows to half for two seconds piles up forward passes and deferred weight gradients, neither of which can be offloaded, and starves the few workers behind it.
 Only routing by the sender would help there, and mostly in large runs. It needs links that cost nothing while they are idle.
+
+## The closing series
+
+The question: how do short-64 and cluster-64 now compare with `11de66a` and the best peer, in three alternating rounds, and what does a fault a minute cost? Only the settings' 64 hosts can say.
