@@ -11,7 +11,18 @@ from unbroken.agent.event_feed import EventFeed
 from unbroken.checkpoint.records.logs import history_log, read_terms
 from unbroken.checkpoint.store import open_store
 from unbroken.checkpoint.store.s3 import S3Store
-from unbroken.events import Event, Evicted, LaidOut, PlacedWorker, Process, Restored, Saved, SeenEvictions, is_repeated
+from unbroken.events import (
+    Event,
+    Evicted,
+    LaidOut,
+    PlacedWorker,
+    Process,
+    Restored,
+    Saved,
+    SeenEvictions,
+    Stepped,
+    is_repeated,
+)
 from unbroken.observe.dashboard.summary import Summary
 from unbroken.observe.history import history
 
@@ -24,6 +35,18 @@ def test_a_stale_coordinator_s_older_checkpoints_are_hidden_but_a_real_restore_i
         feed.put(event)
     feed.close()
     assert shown == [newest, back]
+
+
+def test_a_step_that_only_an_emergency_checkpoint_has_recorded_is_shown_before_that(tmp_path: Path) -> None:
+    shown: list[Event] = []
+    store, steps = open_store(str(tmp_path)), [Stepped(step, step, 1.0, 1.0, 1, "hash", 1.0) for step in (6, 7)]
+    feed, log = EventFeed(store, shown.append), history_log(store, 1 << 40)
+    log.append(steps[1])
+    log.flush()
+    feed.put(steps[0])
+    feed.put(saved := Saved(8, 7, "manifest"))
+    feed.close()
+    assert shown == [*steps, saved]
 
 
 def test_a_store_that_hangs_as_a_gap_is_filled_stops_no_later_event(

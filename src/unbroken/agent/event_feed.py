@@ -81,7 +81,7 @@ class EventFeed:
                 continue
             if isinstance(event, Saved):
                 self._saved = event
-            if isinstance(event, Stepped | Evaluated | Restored | Finished):
+            if isinstance(event, Stepped | Evaluated | Saved | Restored | Finished):
                 if self._step is not None:
                     last_missed = event.step - 1 if isinstance(event, Stepped) else event.step
                     self._fill_steps(range(self._step + 1, last_missed + 1))
