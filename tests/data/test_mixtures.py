@@ -1,6 +1,7 @@
 """`TokenShards` and `Mixture` give the right examples, on a disk or on S3, and whichever process loads them."""
 
 from collections.abc import Callable
+from contextvars import ContextVar
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -14,6 +15,8 @@ from tests.data.test_watch import Worker
 from tests.jobs import mixed
 from tests.support.harness import JOBS, Command, sets, unbroken
 from tests.support.servers import S3Server
+from unbroken import current_step
+from unbroken.agent.load_effects import watch_for_load_effects
 from unbroken.checkpoint.store import open_store
 from unbroken.data import Mixture, TokenShards
 from unbroken.data.memory import DataInMemory
@@ -159,3 +162,22 @@ def test_slow_loads_move_to_a_loader_and_back_with_the_same_bits(folder: Path, t
     (folder / "b/0.bin").write_bytes(encoded(SHARDS["b/0.bin"]))
     line = "--dir", tmp_path / "reference", "--json", *sets(**given, steps=max(run.bits()))
     assert run.bits() == unbroken("reference", JOB, *line).bits()
+
+
+def test_a_load_that_leaves_a_value_for_the_loss_stays_with_the_worker(folder: Path, tmp_path: Path) -> None:
+    log, given = tmp_path / "log", {"first": f"{folder}/a/*", "second": f"{folder}/b/*", "leaks": True}
+    line = "--dir", tmp_path / "run", "--json", *sets(**given, steps=10_000, pause=0.01, log=str(log))
+    with Command("run", JOB, *line, "--workers", 1, "--deadline", 60) as run:
+        run.wait_for("step")
+        while len(log.read_text().partition("ub-loader")[2].split()) < 40:
+            run.wait_for("step", since=len(run.events))
+    assert log.read_text().count("ub-loader") == 1
+    line = "--dir", tmp_path / "reference", "--json", *sets(**given, steps=max(run.bits()))
+    assert run.bits() == unbroken("reference", JOB, *line).bits()
+
+
+def test_a_loader_can_watch_a_loss_that_asks_for_the_step_but_not_one_with_a_context_variable(folder: Path) -> None:
+    job, weight = mixed.job(f"{folder}/a/*", f"{folder}/b/*"), ContextVar("weight", default=1)
+    watch_for_load_effects(replace(job, loss=lambda output, _: (output.sum() * current_step(), 1))).check()
+    with pytest.raises(Refused):
+        watch_for_load_effects(replace(job, loss=lambda output, _: (output.sum() * weight.get(), 1)))

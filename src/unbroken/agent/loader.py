@@ -16,6 +16,7 @@ from functools import partial
 from typing import NoReturn
 
 from unbroken.agent.linux import die_with_parent
+from unbroken.agent.load_effects import watch_for_load_effects
 from unbroken.agent.preflight_runner.runner import open_profiled
 from unbroken.comm.settings import Settings
 from unbroken.data.helper_process import Channel, connection_to_parent
@@ -24,6 +25,7 @@ from unbroken.errors import UnbrokenError
 from unbroken.numerics.batches import load_batch
 from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.names import DATA_FILES
+from unbroken.numerics.update.frozen import Frozen
 from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.preflight.texts.collect import has_other_sources
 from unbroken.worker.batch_codec import encode_batch
@@ -47,15 +49,18 @@ def main() -> None:
     model.calls.retries_loads, model.order = False, preflight.profile.order
     model.loading, model.loads_into_zeros = data.loading, data.plan.loads_into_zeros
     data.each_block = partial(model.calls, DATA_FILES, "in a step", "pins")
+    effects = watch_for_load_effects(job)
     worker.send(READY)
     sys.setswitchinterval(_SWITCH_SECONDS)
     plans = queue.SimpleQueue[Plan]()
     for task in (lambda: plans.put(worker.receive(Plan)), outbox.send_one):
         threading.Thread(target=_until_the_worker_ends, args=(task,), daemon=True).start()
-    _follow(plans, model, data, outbox)
+    _follow(plans, model, data, effects, outbox)
 
 
-def _follow(plans: queue.SimpleQueue[Plan], model: Model, data: DataWatch, outbox: "_Outbox") -> NoReturn:
+def _follow(
+    plans: queue.SimpleQueue[Plan], model: Model, data: DataWatch, effects: Frozen, outbox: "_Outbox"
+) -> NoReturn:
     due, done = deque[Key](), set[Key]()
     while True:
         while not (due and plans.empty()):
@@ -64,7 +69,9 @@ def _follow(plans: queue.SimpleQueue[Plan], model: Model, data: DataWatch, outbo
             done &= set(plan.keys)
             due = deque(key for key in plan.keys if key not in done)
         done.add(key := due.popleft())
-        outbox.put(_load(model, data, key))
+        loaded = _load(model, data, key)
+        effects.check()  # If this ends the loader, the worker loads the batch itself.
+        outbox.put(loaded)
 
 
 def _load(model: Model, data: DataWatch, key: Key) -> Loaded:
