@@ -155,7 +155,7 @@ def test_a_worker_that_is_full_of_frozen_layers_rejoins_at_its_first_try(directo
 def test_a_host_that_is_full_of_frozen_layers_hands_them_over(directory: Path, tmp_path: Path) -> None:
     with EtcdCluster(tmp_path / "etcd", 1) as etcd, ExitStack() as hosts:
         limited = limited_to(*(job := full("frozen wide", 60)))
-        words = (*job, "--workers", 1, "--etcd", etcd.endpoints)
+        words = (*job, "--workers", 1, "--etcd", etcd.endpoints, "--deadline", 10, "--stop-timeout", 60)
         first = hosts.enter_context(start(directory, *words, command="join", prefix=limited))
         first.wait_for("step")
         second = hosts.enter_context(start(directory, *words, command="join", prefix=limited))
