@@ -180,7 +180,8 @@ def _report(worker: str, serial: int, **fields: object) -> m.Report:
 
 
 @pytest.mark.parametrize("vacancy", [0.1, 2.6])
-def test_a_successor_evicts_on_time_while_a_large_run_still_gathers(vacancy: float) -> None:
+@pytest.mark.parametrize("was_watcher", [True, False])
+def test_a_successor_evicts_on_time_while_a_large_run_still_gathers(vacancy: float, was_watcher: bool) -> None:
     """The watchers see all but 1, and lose 2 at the election. 3 never finds the coordinator. The rest arrive slowly."""
     generation, workers = m.first_generation(2, 0), tuple(map(str, range(1000)))
     coordinator = Coordinator(
@@ -192,12 +193,14 @@ def test_a_successor_evicts_on_time_while_a_large_run_still_gathers(vacancy: flo
         None, None, m.RecentHistory(), Layout((Chunk(0, 1, 0, 1),), (workers,), ((1,) * 1000,), "1f1b")
     )
     evicted = {}
-    for tick in range(100):
+    for tick in range(100 if was_watcher else 189):
         coordinator.tick(now := tick / 20, now)
         seen = dict.fromkeys(workers, now) | {"1": -vacancy, "2": 0}
         sightings = m.Sightings(now, {worker: m.Sighting(0, False, time) for worker, time in seen.items()})
         heartbeat = m.HostHeartbeat("a", 0, m.SequenceNumber(0, 0), watcher_address="a:1", watchers={"a": "a:1"})
-        stamp = m.Stamp(generation, now) if tick else None
+        if not was_watcher:
+            heartbeat = m.HostHeartbeat("host", 0, m.SequenceNumber(0, 0))
+        stamp = m.Stamp(generation, now) if tick or not was_watcher else None
         coordinator.hear_host(msgspec.structs.replace(heartbeat, sightings=sightings, stamp=stamp))
         coordinator.hear(_report("0", tick + 1, seq=coordinator.command.seq, answer=inventory))
         for worker in workers[4 : 4 + 12 * tick]:
