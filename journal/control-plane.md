@@ -85,7 +85,7 @@ A deadline of 15 s avoided the first two with stand-ins.
 
 ## 1,000 real workers
 
-`make storm-scale` ran twice, with a reference that was computed beforehand, a few lines of extra logging, and some other work on the machine. Both runs had the reference's bits in all 50 steps.
+`make storm-scale` ran twice, with a reference that was computed beforehand, a few lines of extra logging, and some other work on the machine. Their commits were rebased afterwards, and became `e7f18f19` and its ancestors, which also have a newer planner. Both runs had the reference's bits in all 50 steps.
 
 | | step 1 | layouts before the first fault | coordinator, a calm step of 3.9 s | longest wait | result |
 |---|---|---|---|---|---|
