@@ -163,9 +163,10 @@ def test_a_word_may_come_to_name_a_folder(edit: Edit, tmp_path: Path, monkeypatc
     assert edit('"steps": 7', '"steps": 70').refused == []
 
 
-def test_a_small_library_is_pinned_by_its_files(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("other", ["__init__.py", "other.py"])
+def test_a_small_library_is_pinned_by_its_files(other: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     (package := tmp_path / "site-packages" / "texts_installed").mkdir(parents=True)
-    (package / "__init__.py").write_text("__version__ = '1'")
+    (package / other).write_text("__version__ = '1'")
     (package / "blocks.py").write_text("FACTOR = 0.5")
     monkeypatch.syspath_prepend(package.parent)
     before = JobTexts(library_texts({package.name}))
@@ -183,13 +184,16 @@ def test_a_module_beside_installed_packages_is_the_job_s_own(tmp_path: Path) -> 
 
 
 REGISTRY = """
-import importlib, json, os, torch, unbroken
+import importlib, json, os, sys, torch, unbroken
 
 def build():
+    importlib.import_module("texts_library")
     settings = json.load(open(os.path.dirname(__file__) + "/block.json"))
     return importlib.import_module(settings["module"]).Block(settings["shift"])
 
 def job(steps=2):
+    json.load(open(os.path.dirname(__file__) + "/other/block.json"))
+    sys.path.append(os.path.dirname(__file__) + "/site-packages")
     rows = torch.randn(8, 4)
     return unbroken.Job(
         layers=[build], dataset=torch.utils.data.TensorDataset(rows, rows),
@@ -213,7 +217,9 @@ class Block(torch.nn.Linear):
 
 def test_what_only_a_builder_loads_is_pinned(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     files = {"job.py": REGISTRY, "texts_block.py": BLOCK, "block.json": '{"module": "texts_block", "shift": 0.5}'}
+    files |= {"other/block.json": "{}", "site-packages/texts_library.py": "FACTOR = 0.5"}
     for name, text in files.items():
+        (tmp_path / name).parent.mkdir(exist_ok=True)
         (tmp_path / name).write_text(text)
     words = ["run", tmp_path / "job.py", "--dir", run := tmp_path / "run"]
     unbroken(*words)
@@ -222,7 +228,8 @@ def test_what_only_a_builder_loads_is_pinned(tmp_path: Path, monkeypatch: pytest
         (tmp_path / name).write_text(text.replace("0.5", "0.75"))
     with Command(*words, "--set", "steps=4") as resume:
         errors = resume.wait(2).errors
-    assert "the code of the module texts_block has changed" in errors and "block.json" in errors
+    assert "the code of the module texts_block has changed" in errors and "layer 0's block.json" in errors
+    assert "the code of the library texts_library has changed" in errors
 
     monkeypatch.setattr(sys, "path", [*sys.path])
     monkeypatch.setenv(JOB_FILE_VARIABLE, "")

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 import msgspec
 
 from unbroken.data.job_reads import noting_reads
+from unbroken.data.modules import is_own_module
 from unbroken.numerics.digests import digest
 from unbroken.numerics.model import Model
 from unbroken.numerics.planned_optimizer import plan_of
@@ -63,8 +64,13 @@ def typical_seconds(surveys: Sequence[LayerSurvey]) -> float:
 
 def late_texts(surveys: Sequence[LayerSurvey]) -> LateTexts:
     merged = LateTexts({}, {})
-    for survey in surveys:
-        merged.texts.update(survey.late.texts)
+    for index, survey in enumerate(surveys):
+        has_new_files = not survey.late.sources.keys() <= merged.sources.keys()
+        for name, text in survey.late.texts.items():
+            if text.kind != "file":
+                merged.texts[name] = text
+            elif has_new_files:  # Files in different folders may have one name.
+                merged.texts[f"layer {index}'s {name}"] = text
         merged.sources.update(survey.late.sources)
     return merged
 
@@ -87,6 +93,8 @@ def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[st
         second = inputs[1]
     else:
         second = forward_second_micro_batch(model, index, inputs[1])[0]
+    classes = {base for module in model.layers[index].modules() for base in type(module).__mro__}
+    used = (sys.modules.keys() - modules) | {one.__module__ for one in classes if not is_own_module(one.__module__)}
     survey = LayerSurvey(
         signature=signature,
         definition=definition,
@@ -98,6 +106,6 @@ def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[st
         activations=activation_bytes,
         output=sum(t.nbytes for t in first if t is not None),
         forward_seconds=forward_seconds,
-        late=collect_late(model.job, sys.modules.keys() - modules, read),
+        late=collect_late(model.job, used, read),
     )
     return survey, (first, second)

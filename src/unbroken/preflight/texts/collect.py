@@ -65,10 +65,11 @@ def collect(job: Job, file: JobFile, imported: Iterable[str], read: Collection[s
     return Collected(texts, sources, words.union(split_settings(file.arguments).values()))
 
 
-def collect_late(job: Job, imported: Collection[str], read: Collection[str]) -> LateTexts:
-    """A layer has `imported` these modules, and its builder has `read` these files."""
-    modules, libraries = own_modules(None, [name for name in imported if not name.startswith("torch.")])
-    settings = [path for path in read if path.endswith(SETTINGS_SUFFIXES)]
+def collect_late(job: Job, used: Collection[str], read: Collection[str]) -> LateTexts:
+    """A layer has `used` these modules, and its builder has `read` these files."""
+    modules, libraries = own_modules(None, [name for name in used if not name.startswith("torch.")])
+    libraries |= {name.partition(".")[0] for name in used if name not in modules}
+    settings = [path for path in read if path.endswith((*SETTINGS_SUFFIXES, ".py"))]
     texts, sources = _of_files(modules, files_of_settings(job, settings) if settings else [])
     return LateTexts(texts | library_texts(libraries), sources)
 

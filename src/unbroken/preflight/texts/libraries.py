@@ -10,6 +10,7 @@ from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 
+from unbroken.data.modules import is_own_file
 from unbroken.numerics.digests import digest
 from unbroken.preflight.texts.changes import Text
 
@@ -30,7 +31,9 @@ def library_texts(names: set[str]) -> dict[str, Text]:
 
 
 def _python_files(name: str) -> Iterator[Path]:
-    """Nothing is imported. A folder without `__init__.py` has none, since it may hold the job's own modules."""
-    spec = importlib.util.find_spec(name)
-    if spec and spec.origin and (origin := Path(spec.origin)).suffix == ".py":
-        yield from origin.parent.rglob("*.py") if origin.stem == "__init__" else [origin]
+    """Nothing is imported. The job's own modules are left out, since their comments may change."""
+    if not (spec := importlib.util.find_spec(name)):
+        return
+    for file in [f"{folder}/__init__.py" for folder in spec.submodule_search_locations or ()] or [spec.origin or ""]:
+        if file.endswith(".py") and not is_own_file(name, file):
+            yield from Path(file).parent.rglob("*.py") if spec.submodule_search_locations else [Path(file)]
