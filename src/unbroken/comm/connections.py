@@ -196,7 +196,7 @@ class PeerConnections:
             with suppress(OSError):
                 line = self._streams.dial(address) if peer.is_remote else self._streams.dial_nearby(address)
                 peer.link = OutgoingLink(line, self._secret_for(line))
-            self._advance(peer)
+                self._chores.watch(line, select.EPOLLOUT, partial(self._advance, peer))
 
     def _advance(self, peer: _Peer, events: int = 0) -> None:
         if (link := peer.link) is None:

@@ -8,6 +8,7 @@ Data flows only from the end that dialled. Unlike in Noise, a message after the 
 
 import hashlib
 import hmac
+import os
 from typing import Any
 
 from cryptography.exceptions import InvalidTag
@@ -58,7 +59,7 @@ class Handshake:
     """One end's half of the handshake `-> psk, e` and `<- e, ee`. Every connection needs a new one."""
 
     def __init__(self, secret: bytes) -> None:
-        self._ephemeral = X25519PrivateKey.generate()
+        self._ephemeral = X25519PrivateKey.from_private_bytes(os.urandom(_KEY_BYTES))
         self._hash = self._chaining_key = _PROTOCOL  # The name is exactly as long as a hash.
         self._mix_hash(PROLOGUE)
         self._chaining_key, digest, key = _hkdf(self._chaining_key, secret)
@@ -136,3 +137,7 @@ def _hkdf(chaining_key: bytes, material: bytes) -> tuple[bytes, bytes, bytes]:
     first = hmac.digest(key, b"\x01", "sha256")
     second = hmac.digest(key, first + b"\x02", "sha256")
     return first, second, hmac.digest(key, second + b"\x03", "sha256")
+
+
+# OpenSSL sets itself up in the first handshake. Here that happens once for a host, before its workers are forked.
+Handshake(bytes(_KEY_BYTES)).answer(Handshake(bytes(_KEY_BYTES)).greet())
