@@ -50,8 +50,13 @@ We reasoned about two further designs, and built neither.
 - **Amend the step without a quiesce.** Only the lost worker's group and neighbours would be told. But they must first agree on who holds each offloaded micro-batch, which is a quiesce of that group. The step ends when its slowest worker does, and that is one of them. So the other workers would gain nothing by going on, and only a smaller round would be quicker.
 - **Join without a quiesce.** A generation would then have several layouts, or a worker would have to keep messages of a generation that it has not heard of. One host adds 0.1% to a run of 1,000, so it can as well wait for the next repair.
 
-## Left to try
+## Where the bottleneck has moved
 
+With these changes, a shorter preflight and a planner that prices its changes, we logged the first 90 s of the storm of seed 1 on both settings, once each and on a busy machine.
+A restarted host's worker was up after 7 to 9 s on llama-12, and 5 s on local-12. llama-12 kept its two-way layout from 12 workers down to 9.
+
+- **A join is not priced like other changes.** With two workers slowed, one join also moved a layer. That stalled llama-12 for 1.9 s, and the next step was slow too.
+- **local-12 spends most of a storm with groups of two.** There a repair takes as long as starting over, and a slowed worker costs a quarter of the speed. A two-way layout is predicted to be 4 to 9% faster with 9 to 11 workers, but needs a tenth more memory.
+- A layout that was planned ahead has that moment's quotas, and a new coordinator knows no speeds. Either gives a slowed worker a full share for a step or two.
 - A quiesce waits for the longest pass, 0.15 to 0.3 s on llama-12. A worker could answer at once, and check its state later.
-- Every holder copies the update that a learner needs to join, which takes up to 0.1 s. Only its senders need to.
-- In a group of two, a repair takes as long as starting over. Only the planner can help that, by choosing wide groups.
+- An eviction still brings a quiesce, only for its `layout` event. That usually moves nothing now, and takes about 0.1 s.
