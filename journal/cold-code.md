@@ -71,7 +71,7 @@ So no page moves under such a limit, or after a move has failed.
 
 **The sum's checksum needs no multiplications.** With AVX2, the kernel was bound by arithmetic and not by memory, as we had assumed. It went from about 0.7 to 0.45 ns an element, and stayed level with AVX-512.
 
-Every fast path has a fallback with the same bits: the Python that runs without a C compiler, and the general way through a layer. Tests run both, and spot checks compare them in every run.
+Every fast path has a fallback with the same bits: the Python that runs without a C compiler, and the general way through a layer. Tests compare C with Python, and spot checks recompute sampled passes in the general way.
 
 ## All together
 

@@ -13,6 +13,7 @@ A fork must not change its parent or depend on it, and must start from many host
 | **Write the fork's own checkpoint first** | Chosen. The workers and the coordinator do not know of forks. It also converts older formats. |
 
 The price is one pass over the checkpoint. With 1.2 GB of state, on three cores of a busy machine, `started` came after 10.8 and 10.3 s for a fork, and after 6.2 and 7.4 s for a resume.
+With shared verdicts and 0.3 GB of state, the first step came after 6.7 to 8.4 s for a resume, 8.5 to 10.1 s for a fork, and 11.0 to 11.2 s for a fork with another rate, which gets all checks. Those are three runs each, on two busy cores.
 A scheduler is stepped through the parent's steps for each layer state, which is slow for millions of steps.
 
 ## Many hosts

@@ -22,6 +22,8 @@ The loader is only a cache. If a load raises there, or the process dies, the wor
 | 4 on 9 | 1.98, 1.78, 1.92 | 1.14, 1.14, 1.19 |
 
 So four workers miss the goal of 1.1. That was not profiled. The loader adds pickling to a load that is already as long as a step, and an offloaded micro-batch is loaded again by the worker that takes it.
+On an overloaded machine, a loader later took 150 ms of processor time a step for loads of 137 ms, so it alone would use up the goal there. With warm caches, collating, hashing and encoding take only 1.1 ms of that.
+The checker also loads two batches in every step of a small model, and so needs most of a core.
 One worker on 2 cores of a busy machine got 1.24 and 1.34, since the checker wants the second core too.
 A shorter switch interval in the loader is meant to keep its sending thread from waiting for the GIL. It showed no gain on those 2 cores, and was not timed by itself on more.
 
