@@ -1456,3 +1456,27 @@ By a reader who wrote none of it. It covers the changed assertions, checks, seed
 | The audit's P8 counts the reads of a worker's loader (seed 5302) | As strict. The old check knew no loaders. A checker's reads still do not count, and the weight `0.uses` still shows what went into the updates. |
 | The planted bug "new quotas ignore the memory for repairs" has a script, and five hints in `_TRIED_FIRST` are new | As strict for the check `memory`, which must now catch it with every jitter. Nothing shows any longer that the random runs reach that case. |
 | `test_a_step_is_skipped_once_a_second_machine_has_got_such_a_number` | Stricter. It has more layouts, and either end of the pipeline. |
+
+## Plain links, pinned code and cheaper repairs, from 547cbf3
+
+By a reader who wrote none of it. It covers every changed or deleted test, check and fixture, and `chaos`. New tests were not judged.
+
+### Weaker than before
+
+| test | finding | state |
+|---|---|---|
+| The seeds 47000000540 and 47000000553 | These expected failures now draw other layouts, and pass. They were the only tests of two wrong hosts, and of a tie that repeats beside a third host. | **Weaker.** Those cases of [an open bug](bugs/bad-host-that-cannot-be-singled-out.md) have no test. |
+| `test_a_successor_evicts_on_time_…` | It has its one deadline again, but only for a successor that was a watcher. The case of any other successor had gone. | It runs both. The other still has 1.9 deadlines. |
+| `test_a_host_that_is_full_of_frozen_layers_hands_them_over` | It stands for an audit's script with a fixed limit of 1,000 MiB, in which a worker no longer fits. It had a deadline of 60 s and 200 s to stop, against 10 and 60. | It has those two limits now. **Weaker** in memory: its limit follows `plan`, and so misses a larger footprint. |
+
+### As strict, stricter, or rightly removed
+
+| change | judgement |
+|---|---|
+| `unreported`, `capacity`, two of the three "most" cases, two scripts that had `no_room_for_witnesses`, and the golden case "records" | Stricter than in the section above. Still weaker than at 11de66a are the loss of most hosts in the same moment as etcd, and one more folder for emergency checkpoints. |
+| `PromiseCheck.passed_on`, and the NaN of `test_a_step_is_skipped_once_…` | Stricter. |
+| The tests of connections, fuzzing and security, moved from ZeroMQ to plain sockets | As strict. The three of a hang-up in mid-message are two cases of one, since no linger is left. `test_links.py` has the checks of strangers and replays for the new links. |
+| `test_the_metrics_of_a_live_run_forget_…`, for an audit's script whose resume is now refused | As strict. It has the same trigger, and allows the age 1 s of error where the script allowed 5. |
+| The tests of "sparse rows", for an audit's script that now needs `per_layer` | As strict. Two workers must match the plain loop, and the job must be refused without that field. |
+| The planted bugs "learners never join" and of a two-way repair, the evidence in `test_status.py`, and the two hops in `test_all_reduce.py` | As strict. Each keeps its trigger and assertions. |
+| `test_step_batches.py` | Rightly removed with its code. |
