@@ -220,7 +220,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [In a tie between two hosts on one machine, a restarted host confirms its own wrong update](restart-in-a-tie-on-one-machine.md) | fixed |
 | [Layer-wise decay gave every layer the full rate](layer-wise-decay-flat.md) | fixed |
 | [Layers that `add_param_group` added late were never trained](late-unfreezing-never-happens.md) | fixed |
-| [Loading several batches in a row changed some jobs' bits](early-loads-change-the-bits.md) | fixed |
+| [Loading batches early changed some jobs' bits](early-loads-change-the-bits.md) | fixed |
 | [Machines with different long or dotted host names count as one](long-host-names-forget-a-tie.md) | fixed |
 | [Many later faults make the run forget a tie, and the faulty machine then finishes alone](restart-loop-forgets-a-tie.md) | fixed |
 | [NumPy and PyTorch drew the same random numbers in every call](numpy-and-torch-draw-the-same-numbers.md) | fixed |
@@ -294,6 +294,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A host from before the salted keys is not told why it cannot join](older-host-is-not-told.md) | fixed |
 | [A host of another version was not refused](host-of-another-version-waits-in-silence.md) | fixed |
 | [A host that missed the run's failure stayed paused for ever, and hid the failure](host-misses-the-failure.md) | fixed |
+| [A host that was cut off from all others could keep the run paused for ever](cut-off-host-outlasts-the-others.md) | fixed |
 | [A host that woke after --from-save made the run fail with "the checkpoint is damaged"](old-host-fails-the-run-after-from-save.md) | fixed |
 | [A host waited in silence if its first load of the job hung](first-load-of-the-job-hangs.md) | fixed |
 | [A job that failed to load only in the workers left the run paused for ever](failed-loads-pause-for-ever.md) | fixed |

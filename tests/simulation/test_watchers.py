@@ -16,6 +16,7 @@ from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.checkpoint.records.logs import read_terms
 from unbroken.comm import messages as m
+from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.watchers import Watchers
 from unbroken.plan.layout import LayoutConfig
 
@@ -374,3 +375,18 @@ def test_a_cut_off_coordinator_reports_nobody_if_it_is_back_after_the_run_s_end(
     heal()
     script.wait(2 * DEADLINE)
     assert script.evicted() == {"h0-0-0"}
+
+
+def test_a_paused_run_gives_up_a_host_that_keeps_more_workers_out(seed: int) -> None:
+    """Seed 43000000440. The others are evicted one by one, each for a cut from both of that host's workers."""
+    script = Script(scenario((2, 1, 1, 1), Shape(4, False, 6), LayoutConfig(3, 3), steps=12), seed)
+    script.until_event(events.Saved)
+    script.declare("cut_pair")
+    bad, others, machine = ["h0-0-0", "h0-1-0"], ["h1-0-0", "h2-0-0", "h3-0-0"], script.leader.machine
+    script.cut(bad, others)
+    script.wait(0.35 * DEADLINE)
+    machine.membership._cuts = {(one, other): machine.membership.now for one in bad for other in others}
+    machine.commit.evict(dict.fromkeys(others, Eviction(Reason.CUT_OFF, ", ".join(bad))))
+    script.until_event(events.Paused)
+    script.finish()
+    assert sorted(worker.id for worker in script.events(events.LaidOut)[-1].workers) == others

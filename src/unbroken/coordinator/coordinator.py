@@ -224,6 +224,7 @@ class Coordinator:
         self.commit.evict(membership.stalled(unread=frozen))
         if membership.has_complaints:
             self._evict_cut_off()
+        self.commit.evict(membership.keeping_others_out(is_paused=self.commit.paused is not None))
         self.commit.evict_awaited()
         membership.review_charges()
         self.watchers.review()

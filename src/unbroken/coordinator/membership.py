@@ -140,6 +140,7 @@ class Membership:
         self._cut_charges: dict[str, Charge] = {}
         self._charged_ends: set[str] = set()
         """Both ends of each cut that those charges are about."""
+        self._kept_out_since = math.inf
         self.recalled: set[str] = set()
         """The evicted workers whose state a quiesce waits for. They return despite a backoff or a cut."""
         self.recalls = Counter[str]()
@@ -480,6 +481,22 @@ class Membership:
         elif not stutterers and all(self.now - since < _COMPLAINTS * self._deadline for since in self._cuts.values()):
             return {}
         return self._ends_to_evict(set(self._cuts), stutterers, rank)
+
+    def keeping_others_out(self, is_paused: bool) -> dict[str, Eviction]:
+        """The live workers of a paused run that a larger number of evicted ones cannot reach.
+
+        Cuts are ended one by one, so a host that is cut off from all others can outlast them all.
+        """
+        recent, evicted = self.now - _GAP * self._deadline, self.liveness.workers(Liveness.EVICTED) if is_paused else ()
+        unreached = {w: self._unreached(self._records[w]) for w in evicted if self._records[w].heard_at > recent}
+        kept_out = sorted(worker for worker, peers in unreached.items() if peers)
+        obstacles = sorted({peer for peers in unreached.values() for peer in peers})
+        self._kept_out_since = min(self._kept_out_since, self.now) if len(kept_out) > len(obstacles) else math.inf
+        if self.now - self._kept_out_since < SILENCE * self._deadline:
+            return {}
+        self._cuts |= {(min(w, peer), max(w, peer)): self.now for w in kept_out for peer in sorted(unreached[w])}
+        missed = {peer: [worker for worker in kept_out if peer in unreached[worker]] for peer in obstacles}
+        return {peer: Eviction(Reason.CUT_OFF, ", ".join(workers[:3])) for peer, workers in missed.items()}
 
     def _may_charge(self, cut: tuple[str, str]) -> bool:
         """What looks like a cut may be a stall: one that goes on, or one that ended just before a failover."""
