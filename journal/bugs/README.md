@@ -489,6 +489,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [The logs grow until a small store takes no checkpoint](logs-fill-the-store.md) | fixed |
 | [The trials at late counts sent false entries to a helper process](late-trials-reach-a-helper.md) | fixed |
 | [Two stalls around a failover got a healthy peer evicted as cut off](two-stalls-look-like-a-cut.md) | fixed |
+| [Two stalls with a report between them counted as one](two-stalls-add-up.md) | fixed |
 | [Under an S3 prefix with a backslash, a run seemed to have no history](s3-prefix-with-a-backslash.md) | fixed |
 | [What a data set put into its own objects in only some loads was taken for a cache](attribute-taken-for-a-cache.md) | fixed |
 | [What a layer cached in a data set's objects was taken for other data](cache-in-a-data-set-s-object.md) | fixed |

@@ -22,6 +22,8 @@ CHECK_SECONDS = 1.0
 """Between two calls of `check_connections`."""
 _MAX_DEAF, _MAX_STAMP_AGE = 0.05, 0.1
 """Multiples of --deadline. A report gets a `Ping` if its worker heard nothing for so long, or its stamp is so old."""
+_LATE = 0.12
+"""A multiple of --deadline. A worker that is silent for so long is pinged unasked, until its deadline."""
 _REPEAT = 0.2
 """A multiple of --deadline. A command is not repeated sooner on a connection that is still open."""
 
@@ -39,7 +41,7 @@ class Dispatcher:
         self._serials: dict[str, int] = {}
         self._last_sent: dict[RoutingId, tuple[m.ToWorker, float]] = {}
         self._heard_at: dict[RoutingId, float] = {}
-        self._predecessor = 0
+        self._predecessor, self._pinged_at = 0, 0.0
         self.take_reply: Callable[[m.StoreReply], None] = lambda _: None
         self.take_proof_request: Callable[[m.ProofRequest, Callable[[m.Proof], None]], None] = lambda *_: None
 
@@ -121,8 +123,19 @@ class Dispatcher:
         self.subscribers.flush(now, at_once, self._coordinator.watchers.news)
 
     def flush(self, now: float, at_once: bool) -> None:
+        self._ping_the_late(now)
         self.tell_hosts(now, at_once)
         self._connections.flush(timings.hold(self._coordinator.config.deadline, self._membership.world_size), now)
+
+    def _ping_the_late(self, now: float) -> None:
+        """A worker that wakes must find a fresh stamp. With an old one, its report would not end its silence."""
+        deadline = self._coordinator.config.deadline
+        if now - self._pinged_at < _MAX_DEAF * deadline:
+            return
+        self._pinged_at, ping = now, self._ping()
+        earliest, latest = now - deadline, now - _LATE * deadline
+        for route in [route for route, heard_at in self._heard_at.items() if earliest < heard_at < latest]:
+            self._connections.send(route, ping)
 
     def _take_report(self, route: RoutingId, report: m.Report, now: float) -> bool:
         """Returns False for a report that was delayed in a relay which the worker has since left."""

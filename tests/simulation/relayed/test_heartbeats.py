@@ -40,3 +40,19 @@ def test_no_healthy_worker_is_evicted_in_a_failover_although_first_packets_take_
         script.wait(DEADLINE)
         assert script.evicted() == {f"{host.name}-0-0" for host in lost}
     script.until(lambda: len(script.events(events.LaidOut)[-1].workers) == 104 - len(lost))
+
+
+@pytest.mark.parametrize("phase", [0.0, 0.25, 0.5, 0.75])
+def test_two_stalls_with_one_report_between_them_do_not_add_up(phase: float) -> None:
+    """On a crowded machine, a worker's network thread may get only one turn in seconds."""
+    script = with_relays(0)
+    script.declare("hiccup")
+    (worker,) = relay_and_leaf(script)[1].workers
+    script.wait(phase)
+    for deadlines in (0.38, 0.65):
+        worker.freeze()
+        script.wait(deadlines * DEADLINE)
+        worker.thaw()
+        script.wait(0.001)
+    script.wait(DEADLINE)
+    assert not script.evicted()
