@@ -10,5 +10,6 @@ Severity: broken promise. Status: fixed.
 The successor also took its own table, when a host brought it back, for an inherited one. So it did not await the workers of the last layout.
 
 **Fix.** A worker that the table lacks begins at the coordinator's term times a million. A table counts as inherited only if it is whole, and comes from a host that has not heard this coordinator yet (547cbf3b).
+Seed 6000000764 later showed that a suspect which the last layout had left out was still forgotten. So each `Assign` now names those.
 
-**Test.** `tests/simulation/test_watchers.py::test_a_second_eviction_is_shown_although_every_whole_table_is_lost`
+**Test.** `tests/simulation/test_watchers.py::test_a_second_eviction_is_shown_although_every_whole_table_is_lost`, `tests/simulation/test_watchers.py::test_a_suspect_that_is_in_no_layout_is_reported_although_every_whole_table_is_lost`

@@ -2,7 +2,7 @@
 
 Severity: broken promise. Status: fixed.
 
-**How it showed.** With 1,000 workers on 32 cores, a few healthy ones were evicted around the first layout: "out of touch for up to 5.2 s: only old reports have come". Those runs left no logs. A script gives the same message with stalls of 0.38 and 0.65 deadlines, but we do not know that it has the same cause.
+**How it showed.** With 1,000 workers on 32 cores, a few healthy ones were evicted around the first layout: "out of touch for up to 5.2 s: only old reports have come". Those runs left no logs. A script gives the same message with stalls of 0.25 and 0.7 deadlines, but we do not know that it has the same cause.
 
 **Found by.** A benchmark.
 

@@ -390,3 +390,16 @@ def test_a_paused_run_gives_up_a_host_that_keeps_more_workers_out(seed: int) -> 
     script.until_event(events.Paused)
     script.finish()
     assert sorted(worker.id for worker in script.events(events.LaidOut)[-1].workers) == others
+
+
+def test_a_suspect_that_is_in_no_layout_is_reported_although_every_whole_table_is_lost(seed: int) -> None:
+    """Seed 6000000764."""
+    script = with_relays(seed, hosts=12, steps=200)
+    script.declare("kill_host")
+    (leaf := relay_and_leaf(script)[1]).kill(quietly=True)
+    script.until_event(events.LaidOut)
+    assert not script.evicted(), "the scenario did not come about"
+    for host in [host for host in script.run.hosts if host.connections.is_direct]:
+        script.run.faults.injector.touched |= {host.name, leaf.name}
+        host.kill()
+    script.until(lambda: f"{leaf.name}-0-0" in script.evicted(), within=DEADLINE)

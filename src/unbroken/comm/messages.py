@@ -311,6 +311,8 @@ class Assign(_Message, frozen=True):
     """Whether another machine must repeat every pass before the vote."""
     head_start: bool = False
     """A promise that the next `Work` asks only for the next step. A worker may begin that as soon as it has loaded."""
+    absent: tuple[str, ...] = ()
+    """Silent workers that the layout leaves out, and whose eviction is yet to be reported."""
 
 
 class Learner(msgspec.Struct, frozen=True):
@@ -569,6 +571,8 @@ class Inventory(_Message, frozen=True, omit_defaults=True):
     """One of those peer replicas: of another machine if there was one, or else of another host."""
     unvetted: bool = False
     """Whether the ledger may hold something against this worker: see coordinator/evidence.py."""
+    absent: tuple[str, ...] = ()
+    """`Assign.absent` of that `layout`."""
 
 
 Link = tuple[int, int]

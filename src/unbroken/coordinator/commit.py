@@ -563,6 +563,7 @@ class CommitProtocol:
             results=results,
             checks_all=checks_all,
             head_start=held is not None and self._allows_head_start(layout),
+            absent=self.membership.absent(),
             force_zeromq=self.recovery.failures.groups_given_up,
             open_checks=self.open_checks.current(),
             blame=self.recovery.blame.record(self.out.wall),

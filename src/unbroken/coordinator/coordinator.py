@@ -450,7 +450,7 @@ class Coordinator:
         if (layout := inventory.layout) and (newer or self.balancer.layout is None):
             self.balancer.layout, self._inherited_from = layout, inventory.as_of
             membership.world_size = max(membership.world_size, m.size_of(layout))
-            self.rendezvous.inherit_layout(layout, self.command.seq.generation == generation + 1)
+            self.rendezvous.inherit_layout(layout, inventory.absent, self.command.seq.generation == generation + 1)
         if not self.checkpointing.is_current(report.writing):
             self.checkpointing.lose(report.peer.id)
 

@@ -561,6 +561,10 @@ class Membership:
 
     # Queries.
 
+    def absent(self) -> tuple[str, ...]:
+        """The silent workers whose eviction is yet to be reported."""
+        return tuple(sorted({*self.suspected, *self.awaited, *self.evictions.withheld} - self.leaving))
+
     def outsiders(self, members: Set[str]) -> set[str]:
         """The responsive workers that are not among `members`."""
         others = self.live.keys() - members - self.suspected

@@ -79,12 +79,12 @@ class Rendezvous:
         if self._finished:
             self.found_finished()
 
-    def inherit_layout(self, layout: Layout, first_quiesce: bool) -> None:
+    def inherit_layout(self, layout: Layout, absent: tuple[str, ...], first_quiesce: bool) -> None:
         """Takes the previous coordinator's latest known layout. It stands in for a table while no host has one."""
         # If only newcomers had reported so far, the wait for the workers that hold the state may have ended early.
         self._gathering |= first_quiesce
         if not (self._has_sightings or self._finished):
-            self._membership.wait_for(layout.workers, seen_at=-self._config.vacancy)
+            self._membership.wait_for([*layout.workers, *absent], seen_at=-self._config.vacancy)
 
     def found_finished(self) -> None:
         """The run has ended, so the previous coordinator may have dismissed its workers."""

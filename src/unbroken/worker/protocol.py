@@ -137,6 +137,7 @@ class WorkerProtocol:
         self._layout_known_to = -1
         """The coordinator under which `layout` has trained. It need not be sent the layout at each quiesce."""
         self._departed: tuple[str, ...] = ()
+        self._absent: tuple[str, ...] = ()
         self._as_of = m.SequenceNumber(0, 0)
         self._steps: dict[int, Stepped] = {}
         self._recorded = self._saved = 0
@@ -279,6 +280,7 @@ class WorkerProtocol:
             layout=None if known else self.layout,
             progress=outcome.progress,
             departed=self._departed,
+            absent=() if known else self._absent,
             logged_updates=outcome.logged_updates,
             as_of=self._as_of,
             open_checks=() if known else self._open_checks,
@@ -318,6 +320,7 @@ class WorkerProtocol:
                 return [*self._apply(command.decisions), *snapshot, Stop(seq, discard, saved)]
             case m.Assign():
                 self._prepared, self.layout, self._departed = None, command.layout, ()
+                self._absent = command.absent
                 self._fed.clear()
                 self._open_checks, self._witness = command.open_checks, self._witness_in(command.layout)
                 if not command.digests:  # Each replica builds its own layers.

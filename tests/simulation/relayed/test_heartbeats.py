@@ -49,10 +49,10 @@ def test_two_stalls_with_one_report_between_them_do_not_add_up(phase: float) -> 
     script.declare("hiccup")
     (worker,) = relay_and_leaf(script)[1].workers
     script.wait(phase)
-    for deadlines in (0.38, 0.65):
+    for deadlines in (0.25, 0.7):
         worker.freeze()
         script.wait(deadlines * DEADLINE)
         worker.thaw()
-        script.wait(0.001)
+        script.wait(0.011 * DEADLINE)  # Too short for an answer, which the relay holds up.
     script.wait(DEADLINE)
     assert not script.evicted()
