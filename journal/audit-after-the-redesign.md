@@ -58,3 +58,17 @@ We expected src/ to lose 3,000 lines. It went from 46,425 to 52,275: 10,910 were
 ## No GPU
 
 Five requests for a GPU found none free, so the probes for CUDA have still not run.
+
+## Later runs
+
+The recorded audit, with the watchers. No run had a wrong bit or lost a checkpoint.
+
+| commit | held | late evictions, at a deadline of 2 s |
+|---|---|---|
+| 4bea92b5 | 5301 (directory), 5303 (S3) | 5302 (S3): 2.43 s, with three of six hosts frozen. 5304 (directory): 3.74 s, with five cut off |
+| 547cbf3b | 5311 and 5315 (directory), 5302 and 5314 (S3) | 5313 (directory): 3.5 s, with five cut off. 5312 (S3) gave no verdict |
+
+At 46c83b15, `examples/smollm.py` again had the reference's bits through a kill, a freeze and a lost coordinator, now on `TokenShards`. Its export loaded in transformers.
+
+Of the 186 reproducers of earlier bugs, 171 passed at 547cbf3b, on a machine that another program was running out of memory. Three more passed once it had stopped.
+One showed a real regression, since fixed: a worker was evicted while a spot check copied a frozen table of 2 GiB. The other eleven have [lost their triggers](changed-tests.md).

@@ -100,3 +100,13 @@ A third run on separate hosts, at `d07a98e`, went through to the export, and evi
 [benchmarks/README.md](../benchmarks/README.md#results-on-large-model). The planner by then assumed that state moves at 80 MB/s, and the run still changed its layout
 five times after all hosts had joined. Steps took 24 s where the second run took 17, and all transfers were slower. The run shared its hardware with our 512 busy
 hosts, which is the likely reason for that and for the plan's wrong prediction. The store is the bottleneck: 239 s to resume, and 800 s to verify.
+
+## Through a storm
+
+At 4beb35e0, `unbroken chaos` ran large-model for 24 steps on 22 hosts in network namespaces, which shared 16 cores of a busy machine. It had `--memory 3.25GiB`, and `prlimit` held each process to 4 GiB of data.
+That limits a worker, not a whole host. The storm of seed 1 had a gap of 15 s and ten faults: three crashes, three slowdowns, two freezes and two lost coordinators. It drew no cut and no eighth.
+
+Every step had the reference's bits, and every eviction came within 4.0 s. The fullest worker peaked at 2,956 MiB of its 3,328.
+
+The faults cost 143 s in all, at about 11 s a step. Much of that was one crash during an update, in a group of two. The survivor's result had no second hash, so [it did not count](evidence.md), and the run went back to step 0, since it had no checkpoint yet.
+With two replicas and a long update, that rule is the largest cost of a fault. Keeping the state before the update on one replica would avoid it, but a full worker has no room for that.

@@ -15,7 +15,7 @@ from unbroken.device.arithmetic import Arithmetic
 from unbroken.job import JOB_FILE_VARIABLE, load_job
 from unbroken.numerics.job_file import JobFile
 from unbroken.preflight.definitions import describe_functions
-from unbroken.preflight.texts.changes import Changes, JobTexts, compare
+from unbroken.preflight.texts.changes import Changes, JobTexts, Text, compare
 from unbroken.preflight.texts.collect import collect
 from unbroken.preflight.texts.libraries import library_texts
 
@@ -173,6 +173,14 @@ def test_a_small_library_is_pinned_by_its_files(other: str, tmp_path: Path, monk
     (package / "blocks.py").write_text("FACTOR = 0.7")
     changes = compare(before, JobTexts(library_texts({package.name})))
     assert changes.refused == ["the code of the library texts_installed has changed"]
+
+
+def test_steps_may_move_in_a_file_that_a_builder_reads_too() -> None:
+    def texts(steps: int) -> JobTexts:
+        text = Text("file", essence=str(steps), shape="a number", numbers=(str(steps),))
+        return JobTexts({"a.json": text, "layer 1's a.json": text}, steps)
+
+    assert compare(texts(6), texts(12)).refused == []
 
 
 def test_a_module_beside_installed_packages_is_the_job_s_own(tmp_path: Path) -> None:

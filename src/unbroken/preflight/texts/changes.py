@@ -66,7 +66,9 @@ def compare(run: JobTexts, here: JobTexts) -> Changes:
     edited = [pair for pair in pairs if pair.was.essence != pair.now.essence]
     if not (edited or has_other_files):
         return Changes([])
-    only_steps_moved = run.steps != here.steps and sum(pair.changed_numbers for pair in pairs) == 1
+    # One file has two names if both job() and a builder read it.
+    distinct = {pair._replace(name="") if pair.now.kind == "file" else pair for pair in pairs}
+    only_steps_moved = run.steps != here.steps and sum(pair.changed_numbers for pair in distinct) == 1
     only_steps_moved &= not any(map(_is_reshaped, pairs))
     if refused := [pair for pair in edited if _is_reshaped(pair) or (pair.changed_numbers and not only_steps_moved)]:
         return Changes([pair.describe() for pair in refused])
