@@ -8,22 +8,25 @@ Two things that we had planned, layouts sent as changes and relays that add up v
 
 A proxy in front of S3 and etcd counted one host's requests until its first step, with `examples/gpt.py`.
 
-| | requests to the store | connections to it | connections to etcd |
-|---|---|---|---|
-| a host that finds `--dir` empty, at `547cbf3b` | over 400 | | |
-| with one reading for each stage of the start | 298 | 9 | |
-| a host that joins a live run, at `547cbf3b` | about 125 | 4 | 12 |
-| with one reading for each stage, and counted in the crowd | 82 | 4 | 16 |
+| requests, and connections | to the store at `547cbf3b` | at `83a4d138` | to etcd at `547cbf3b` | at `83a4d138` |
+|---|---|---|---|---|
+| a host that finds `--dir` empty | 450, 9 | 310, 9 | 35, 35 | 49, 4 |
+| a host that joins a live run | 120, 3 | 82, 4 | 12, 12 | 14, 2 |
+| later, in 15 s with one checkpoint: the coordinator's host | 291, 0 | 248, 0 | 173, 173 | 150, 6 |
+| and any other host | 16, 0 | 22, 0 | none | none |
+
+The last two rows' requests differ only by chance. A step makes none by itself. A worker's evidence takes two, every 5 s, or every 12 to 20 s at 1,000 workers.
+A checkpoint takes two for each shard, and about ten on every host. Six of those read the ledger, which all hosts did within a second, and about 32 now do at a time. So 1,000 hosts should make some 300 requests a second.
 
 A host read the ledger 20 times or more. A reading takes 4 requests, or 16 to 20 while there is no ledger, since the run might be in an older format.
 The first host needed seven seconds to begin the ledger, so in a start of all hosts at once nearly all took the dear path: some 400,000 requests, and more as the store slowed down.
 A host also waited only 50 ms for the coordinator's first answer, and then read everything again. And the first layout came with 8 of 304 workers, because the coordinator could not know that more were coming.
 
 - **The crowd.** Each starting host holds a key in etcd (`coordinator/crowd.py`). With more than 32, about six go first, and the others follow once there is a coordinator and the services answer within 0.4 s (`agent/turns.py`).
-  That leaves about 70,000 requests for 1,000 hosts, by the counts above. The first layout waits for the crowd. With 400 workers on 12 cores it had 8 workers before, and all 400 after.
+  That leaves about 80,000 requests for 1,000 hosts, by the counts above. The first layout waits for the crowd. With 400 workers on 12 cores it had 8 workers before, and all 400 after.
 - **One reading** (`checkpoint/one_reading.py`). The checks still ask for what they need, and a stage of the start answers them from one reading.
   A plain cache would be wrong: the ledger's reader asks twice for an absent entry, to tell a race from damage.
-- **A connection to etcd is kept** for 8 s. Before, each request had its own, and a coordinator's host opened 14 a second.
+- **A connection to etcd is kept** for 8 s. Before, each request had its own, and a coordinator's host opened 12 a second.
 
 We rejected a lock for the first host, and numbered tickets. If the holders are killed, everybody waits for their leases. With a random place and a limit that doubles, nobody depends on another host.
 
