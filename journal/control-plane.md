@@ -98,7 +98,35 @@ A deadline of 15 s avoided the first two with stand-ins.
 On a crowded machine a training thread that waits for a core holds the GIL, so its worker sends no heartbeat. During the first load that lasted up to 2.2 s, and in one run of 400 workers the first layout lacked 33.
 A large run now doubles its suspicion timeout while three hosts have just been late. **The price:** a real freeze then holds the run up for 3.5 s and not 1.75, as in most freezes and cuts of these two runs. Evictions are no later.
 
+### Against `11de66a`, on a quiet machine
+
+`storm.py scale --faults 0 --steps 9`, three runs of each commit in turn, on 32 cores:
+
+| | step 1 | the coordinator in a calm step | that step | layouts | healthy workers evicted |
+|---|---|---|---|---|---|
+| `11de66a` | 50, 39 and 36 s | 2.22, 3.03 and 2.41 s | 5.2 to 6.9 s | 4, 4 and 3 | 619, 0 and 0 |
+| `73c2ef45` | 27, 31 and 29 s | 1.33, 1.17 and 1.25 s | 5.7 to 6.0 s | 1, 3 and 2 | **0, 5 and 1** |
+
+So the coordinator needs 0.52 of its former time, and **misses** the target of a third. With real workers on the other cores it took twice as long as with stand-ins, we think for its cold caches.
+No large item is left in its profile. Only relays that answer calm heartbeats themselves would halve it again.
+
+**The six evictions** were for old reports. We did not log those runs, but in ours the first load left workers silent for 2 to 3 s, and two such gaps in a row make a stamp too old.
+We reproduced the gaps with 80 workers on two cores and a large run's timings. They were waits for the GIL and for the transport's lock.
+
+| the longest gap between a worker's reports, in each run | seconds |
+|---|---|
+| as it was | 2.8 and 3.2 |
+| the load at the network thread's priority | 3.3 |
+| that, and dialling one peer at a time | 3.2 |
+| handshakes at the usual priority | 2.7 |
+| no thread of a worker at a higher priority | 3.2 |
+| a random wait of up to 4 s before the load, as a prototype | 1.9 |
+| **that wait as built,** where more than 12 first loads share a core | 1.0 and 1.0 |
+
+The layout came no later, since the cores are the limit either way. **The evictions themselves were not reproduced,** and this fix has not run with 1,000 workers.
+
 ## Wrong guesses
 
+- That the silences in a load were an inversion of priorities. No choice of priorities helped.
 - That computing a layout's routes was a third of a worker's load. That was the profiler's overhead. They take 0.9 ms, and our quicker version took 1.2.
 - That the launcher's forks held up the start on one machine. They did, but the cores were the next limit.

@@ -309,6 +309,8 @@ class Assign(_Message, frozen=True):
     blame: BlameRecord = BlameRecord()
     checks_all: bool = False
     """Whether another machine must repeat every pass before the vote."""
+    crowding: int = 0
+    """The most workers on one machine that have no state yet."""
     head_start: bool = False
     """A promise that the next `Work` asks only for the next step. A worker may begin that as soon as it has loaded."""
     absent: tuple[str, ...] = ()

@@ -22,6 +22,7 @@ The state after step N depends on nothing but N. So it is always safe to continu
 state is held, whoever decided it, and two rival coordinators can waste time but cannot disagree.
 """
 
+from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import chain
@@ -551,6 +552,7 @@ class CommitProtocol:
         self.open_checks.left(left_out, state.step)
         if previous is None:
             self.open_checks.restarted(state.step)
+        newcomers = Counter(r.peer.machine or r.peer.host for r in reports.values() if not r.state_hashes.digests)
         command = m.Assign(
             self.round.next_seq(),
             self.log.history(full=True),
@@ -562,6 +564,7 @@ class CommitProtocol:
             repair=repair,
             results=results,
             checks_all=checks_all,
+            crowding=max(newcomers.values(), default=0),
             head_start=held is not None and self._allows_head_start(layout),
             absent=self.membership.absent(),
             force_zeromq=self.recovery.failures.groups_given_up,

@@ -7,10 +7,12 @@ heartbeats and receiving commands meanwhile.
 import math
 import os
 import queue
+import random
 import signal
 import socket
 import sys
 import threading
+import time
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -64,6 +66,9 @@ _IDLE_WAKE_UPS = 5
 """Per deadline, for a training thread without a task. They show that it has not stalled."""
 _SWITCH_SECONDS = 0.0005
 """The network thread needs the GIL again after each ping, and would by default wait 5 ms each time."""
+_LOADS_PER_CORE, _FIRST_LOAD_SECONDS = 12, 0.1
+"""With more first loads than these on a core, they are spread out. Each takes about so long, with its handshakes."""
+_LONGEST_WAIT_SECONDS = 4.0
 _GIVE_UP_LOAD = signal.SIGRTMIN
 
 
@@ -160,9 +165,22 @@ class _TrainingThread:
                 self._timer.begin_update()
             elif isinstance(task, Load):
                 self._watchdog.count_load()
+                if not trainer.replica.state_hashes.digests:
+                    self._await_turn_to_load(task.command.crowding)
             with self.access.running(task):
                 outcome = trainer.perform(task)
             inbox.post(partial(protocol.finished, task, outcome))
+
+    def _await_turn_to_load(self, crowding: int) -> None:
+        """If dozens of workers loaded on each core at once, each would hold the GIL for seconds, and be evicted."""
+        if (per_core := crowding / len(os.sched_getaffinity(0))) <= _LOADS_PER_CORE:
+            return
+        due = time.monotonic() + random.SystemRandom().uniform(
+            0, min(per_core * _FIRST_LOAD_SECONDS, _LONGEST_WAIT_SECONDS)
+        )
+        while time.monotonic() < due and self._transport.generation == self._generation:
+            self._enter("")
+            time.sleep(_FIRST_LOAD_SECONDS)
 
     def _announce_in_full(self, call: str) -> None:
         if self.access.is_reader_s_call():
