@@ -11,5 +11,6 @@ The successor also took its own table, when a host brought it back, for an inher
 
 **Fix.** A worker that the table lacks begins at the coordinator's term times a million. A table counts as inherited only if it is whole, and comes from a host that has not heard this coordinator yet (547cbf3b).
 Seed 6000000764 later showed that a suspect which the last layout had left out was still forgotten. So each `Assign` now names those.
+And in seed 1002 of `make storm`, a host that had been cut off brought a table from before its own eviction, whose key was then used again. So a worker that returns to the layout under a later coordinator also begins at that one's term.
 
-**Test.** `tests/simulation/test_watchers.py::test_a_second_eviction_is_shown_although_every_whole_table_is_lost`, `tests/simulation/test_watchers.py::test_a_suspect_that_is_in_no_layout_is_reported_although_every_whole_table_is_lost`
+**Test.** `tests/coordinator/test_rendezvous.py::test_a_worker_that_only_an_outdated_table_knew_is_evicted_under_a_new_key`, `tests/simulation/test_watchers.py::test_a_second_eviction_is_shown_although_every_whole_table_is_lost`, `tests/simulation/test_watchers.py::test_a_suspect_that_is_in_no_layout_is_reported_although_every_whole_table_is_lost`

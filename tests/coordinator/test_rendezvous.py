@@ -68,6 +68,18 @@ def test_a_withheld_eviction_goes_by_a_later_table(incarnation: int, is_gone: bo
     assert [event.key for event in membership.sightings.unwritten] == keys
 
 
+@pytest.mark.parametrize("is_gone", [False, True])
+def test_a_worker_that_only_an_outdated_table_knew_is_evicted_under_a_new_key(is_gone: bool) -> None:
+    harness = CoordinatorHarness()
+    membership = harness.machine.membership
+    harness.hear_host(m.Sightings(0, {"w-0-0": m.Sighting(7, is_gone, 0)}))
+    harness.say("w-0-0", None, m.StateHashes())
+    membership.laid_out(["w-0-0"], previous=[])
+    harness.machine.closed(["w-0-0"])
+    (event,) = membership.sightings.unwritten
+    assert int(event.key) == membership.sightings.first_incarnation
+
+
 def test_a_large_run_evicts_no_worker_that_the_watchers_see_while_its_first_packets_are_slow() -> None:
     harness, present = CoordinatorHarness(), [f"h{host}-0-0" for host in range(298)]
     harness.hear_host(unseen_for(dict.fromkeys([*present, "late-0-0", "frozen-0-0"], 0)))

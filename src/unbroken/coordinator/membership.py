@@ -345,6 +345,8 @@ class Membership:
         self.evictions.laid_out(workers, previous)
         self.evictions.announced |= condemned
         self.departed.clear()
+        for worker in sorted(set(workers) - set(previous)):
+            self.sightings.renew(worker)
 
     # Failure detection.
 

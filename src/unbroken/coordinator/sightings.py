@@ -40,7 +40,7 @@ class SightingTable:
         self.merged_at: dict[str, float] = {}
         """For the present workers that a copy has brought: when it did."""
         self.first_incarnation = 0
-        """For a worker that this table lacks. If all tables were lost, it must exceed those that the worker has had."""
+        """The least that this coordinator begins. It exceeds those of earlier terms, whose tables may be lost."""
         self.edition = 0
         """Rises whenever a worker comes or goes."""
         self._deadline = deadline
@@ -59,7 +59,12 @@ class SightingTable:
     def admit(self, worker: str, time: float) -> None:
         """Begins the worker's next incarnation. Only a coordinator does that."""
         last = self.gone.get(worker)
-        self._put(worker, Sighting(last.incarnation + 1 if last else self.first_incarnation, False, time))
+        self._put(worker, Sighting(max(last.incarnation + 1 if last else 0, self.first_incarnation), False, time))
+
+    def renew(self, worker: str) -> None:
+        """For a worker that has been away. The table that named it may have missed its eviction."""
+        if (entry := self.present.get(worker)) and entry.incarnation < self.first_incarnation:
+            self.admit(worker, entry.time)
 
     def remove(self, worker: str, now: float) -> None:
         if entry := self.present.get(worker):
