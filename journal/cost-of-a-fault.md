@@ -58,5 +58,6 @@ A restarted host's worker was up after 7 to 9 s on llama-12, and 5 s on local-12
 - **A join is not priced like other changes.** With two workers slowed, one join also moved a layer. That stalled llama-12 for 1.9 s, and the next step was slow too.
 - **local-12 spends most of a storm with groups of two.** There a repair takes as long as starting over, and a slowed worker costs a quarter of the speed. A two-way layout is predicted to be 4 to 9% faster with 9 to 11 workers, but needs a tenth more memory.
 - A layout that was planned ahead has that moment's quotas, and a new coordinator knows no speeds. Either gives a slowed worker a full share for a step or two.
+- The planner's penalties for a change can keep a poor layout for good. A simulated run that was down to three workers stayed a quarter slower than it could be. A shape with a group of one is no longer favoured, but wider ones still are.
 - A quiesce waits for the longest pass, 0.15 to 0.3 s on llama-12. A worker could answer at once, and check its state later.
 - An eviction still brings a quiesce, only for its `layout` event. That usually moves nothing now, and takes about 0.1 s.

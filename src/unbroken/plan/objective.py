@@ -21,7 +21,10 @@ _PAYBACK_STEPS = 20
 _PAYBACK_SECONDS_AFTER_A_LOSS = 10.0
 """Or sooner if workers were lost, since they usually return, and the state then moves back."""
 _RESHAPE_PENALTY, _FRESH_START = 0.06, 1.5
-"""For other numbers of stages or chunks, which the cost model compares less well. Not if the run grows this much."""
+"""For other numbers of stages or chunks, which the cost model compares less well.
+
+There is none if the run grows this much, or if losses have left the old shape with a group of one.
+"""
 _TRANSFER_PENALTY = 0.02
 """For moving any state at all. It grows with the number of workers that move, as the time to quiesce does."""
 _DRIFT_PENALTY = 0.04
@@ -49,7 +52,8 @@ class Objective:
     ) -> None:
         growth = len(workers) / len(previous.workers) if previous else math.inf
         self.is_fresh_start = growth >= _FRESH_START
-        self._shape = (len(previous.dp_groups), len(previous.chunks)) if previous and not self.is_fresh_start else None
+        is_worth_keeping = previous and not self.is_fresh_start and min(map(len, previous.dp_groups)) > 1
+        self._shape = (len(previous.dp_groups), len(previous.chunks)) if previous and is_worth_keeping else None
         self._drift_penalty = _DRIFT_PENALTY * (len({worker.host for worker in workers}) > 1)
         self._payback_seconds = _PAYBACK_SECONDS_AFTER_A_LOSS if growth < 1 else math.inf
         self._profile, self._costs, self._cost_model = profile, costs, cost_model
