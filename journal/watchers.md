@@ -98,3 +98,14 @@ All of it shared a busy machine. Neither `make simulate`, `make storm` nor `make
 | Five of the storm's runs, with 545 faults at a deadline of 1 s, before a165214 | All passed. Three of them had [failed before](last-long-runs.md). |
 | 320 workers on 12 cores, through two lost coordinators, a freeze and the loss of an eighth | Only struck hosts' workers were evicted, within 4.3 s. We ended it before `verify`. |
 | Three short audits of failovers, splits and newcomers | Two kept every promise. One had the eviction after 2.25 s. |
+
+With the notices, on a machine that was busier still:
+
+| test | result |
+|---|---|
+| 25,000 simulated runs at five commits, the last 10,332 of them at 042b4f3a. That is a quarter of every range but the first, without the runs of 100 workers or more. | Two false evictions, a late one and a hang, all fixed. Seed 47000000755 has [a known issue](bugs/bad-host-that-cannot-be-singled-out.md). |
+| The storm's seeds 0 to 5, just before 637e0000 | Seeds 2 and 5 had false evictions, which are fixed. |
+| Its seeds 2, 5, 6, 7, 1000, 1002 and 2000, at 042b4f3a | Seed 1002 hid an eviction, which is fixed. Seed 1000 had [a false one](bugs/starved-agent-costs-its-worker.md). |
+| The audit's seed 5313, which cuts off five of six hosts | The slowest eviction took 1.89 s at a deadline of 2 s. It had taken 3.51 s. |
+
+All of `make simulate` would take over 20 core-hours. Its profile is flat: 40% is the trainer and 35% the coordinator, and no file has over 6%.

@@ -24,6 +24,6 @@ So can a run of three machines in three stages. [Ten cases](../changed-tests.md)
 **Test.** `tests/simulation/test_bad_hosts.py::test_a_host_that_garbles_tensors_between_stages_is_left_out`, `tests/simulation/test_bad_hosts.py::test_a_garbling_host_that_is_needed_ends_the_run_and_is_named`.
 `tests/simulation/test_known_issues.py::test_the_sound_one_of_two_hosts_goes_on_although_the_other_makes_wrong_updates` is expected to fail.
 The simulation's seeds 47000000540 and 47000000553 failed at 547cbf3b. In the first, two hosts repeated their tie until the run ended, although a third held the other stage.
-They now pass, but only because their layouts and joins have changed.
+They now pass, but only because their layouts and joins have changed. Seed 47000000755 fails as the first did, and is an expected failure.
 
 **Cost.** A vote grows by some 13 bytes for each micro-batch and cut that the worker handles, and the protocol's number is 4. The sound end of a bad link may be left out for a while too.

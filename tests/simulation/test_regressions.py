@@ -321,3 +321,8 @@ def test_a_seed_with_many_quick_faults_has_only_the_evictions_that_are_owed(seed
 @pytest.mark.usefixtures("no_room_for_witnesses")
 def test_a_seed_with_wrong_hosts_finishes_with_the_right_bits(seed: int) -> None:
     assert not (result := simulate(seed)).check, str(result)
+
+
+@pytest.mark.parametrize("seed", still_failing("bad-host-that-cannot-be-singled-out", 47000000755))
+def test_a_seed_with_wrong_hosts_and_witnesses_finishes(seed: int) -> None:
+    assert not (result := simulate(seed)).check, str(result)
