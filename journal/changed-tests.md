@@ -1465,7 +1465,7 @@ By a reader who wrote none of it. It covers every changed or deleted test, check
 
 | test | finding | state |
 |---|---|---|
-| The seeds 47000000540 and 47000000553 | These expected failures now draw other layouts, and pass. They were the only tests of two wrong hosts, and of a tie that repeats beside a third host. | **Weaker.** Those cases of [an open bug](bugs/bad-host-that-cannot-be-singled-out.md) have no test. |
+| The seeds 47000000540 and 47000000553 | These expected failures now draw other layouts, and pass. They were the only tests of two wrong hosts, and of a tie that repeats beside a third host. | Seed 47000000755 now shows the tie. **Weaker** for the other case of [that open bug](bugs/bad-host-that-cannot-be-singled-out.md). |
 | `test_a_successor_evicts_on_time_…` | It has its one deadline again, but only for a successor that was a watcher. The case of any other successor had gone. | It runs both. The other still has 1.9 deadlines. |
 | `test_a_host_that_is_full_of_frozen_layers_hands_them_over` | It stands for an audit's script with a fixed limit of 1,000 MiB, in which a worker no longer fits. It had a deadline of 60 s and 200 s to stop, against 10 and 60. | It has those two limits now. **Weaker** in memory: its limit follows `plan`, and so misses a larger footprint. |
 
