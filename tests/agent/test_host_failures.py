@@ -176,7 +176,7 @@ silent = socket.socket(type=socket.SOCK_DGRAM)
 silent.bind(("127.0.0.1", 53))
 Path("/etc/hosts").write_text("")
 try:
-    etcd.version()
+    Etcd(etcd.endpoints).version()  # The first client has kept its connection, and so looks no name up.
 except EtcdAway as error:
     print(error)
 """

@@ -12,11 +12,10 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
-import zmq
 
 from tests.support.harness import PATIENCE
 from tests.support.launches import RUN, STEPS, TOKEN, StandInCoordinator, enter, host_of, memory_of
-from tests.support.loopback import network_of
+from tests.support.loopback import RawPeer, network_of
 from tests.support.servers import EtcdCluster, eventually
 from unbroken.agent import beacon, launch_search
 from unbroken.agent.beacon import Beacon
@@ -206,10 +205,10 @@ def test_so_does_a_worker_whose_agent_is_frozen(live: StandInCoordinator, watch:
     freeze(live)
     launch = ledger.read(live.store).launch.id if worker == "runs" else "another"
     with network_of(Keys(TOKEN, RUN, launch)) as network, socket.create_server(("127.0.0.1", 0)) as frozen:
-        inbox, address = network.listen(zmq.ROUTER)
+        address = RawPeer(network).address
         live.addresses = (f"127.0.0.1:{frozen.getsockname()[1]}" if worker == "is frozen" else address, "malformed")
         live.write_status()
-        with closing(inbox), pytest.raises(Refused, match="steps is 9") if worker == "runs" else nullcontext():
+        with pytest.raises(Refused, match="steps is 9") if worker == "runs" else nullcontext():
             assert watch(steps=8).look_for(12) is Outcome.LAUNCH
 
 
