@@ -9,6 +9,6 @@ If few batches had left such a value, the run could have been wrong in silence.
 The process that loads slow batches ahead, which is also newer than `11de66a`, had the same effect: it set only its own global.
 
 **Fix.** A worker loads each batch right before its pass again. The loader ends before it hands over a batch whose load has changed anything that the loss or the outer layers can read.
-It cannot see a load that only writes the initial value again. If the worker's own last load has left another, only a spot check finds that.
+It cannot see a load that only writes the initial value again. So after any load of its own, the worker also loads the loader's next batch itself, which puts both in one state.
 
-**Test.** `tests/worker/test_trainer.py::test_the_loss_follows_the_load_of_its_own_batch` and `tests/data/test_mixtures.py::test_a_load_that_leaves_a_value_for_the_loss_stays_with_the_worker`
+**Test.** `tests/worker/test_prefetch.py`, `tests/worker/test_trainer.py::test_the_loss_follows_the_load_of_its_own_batch` and `tests/data/test_mixtures.py::test_a_load_that_leaves_a_value_for_the_loss_stays_with_the_worker`

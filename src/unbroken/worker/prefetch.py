@@ -67,7 +67,9 @@ class Prefetcher:
         self._new_pins: Pins = {}
         self._call = DATA_SET
         """The call into the job that the loader is in."""
-        model.loading, model.loaded_ahead = self._timed(data.loading, self._loads), self._take
+        self._may_have_left_values, self._repeats_the_loader = True, False
+        """An own load may leave a value for the loss. One that the loader has made too is known to leave none."""
+        model.loading, model.loaded_ahead = self._timed(self._own_load, self._loads), self._take
         data.each_block = self._timed(data.each_block, self._hashings)
 
     def before_step(self, stage: StageRuntime, step: int, is_disputed: bool) -> None:
@@ -88,6 +90,10 @@ class Prefetcher:
             if self._loader and self._is_ready:
                 steps = range(step, min(step + 1, self._preflight.profile.steps) + 1)
                 self._plan(self._loader, [(one, micro_batch) for one in steps for micro_batch in stage.loaded(one)])
+
+    def _own_load(self) -> AbstractContextManager[None]:
+        self._may_have_left_values, self._repeats_the_loader = not self._repeats_the_loader, False
+        return self._data.loading()
 
     def _timed(self, scope: Scope, savings: list[float]) -> Scope:
         @contextmanager
@@ -128,6 +134,9 @@ class Prefetcher:
                 while self._loader and key in self._awaited:
                     self._receive(self._loader)
         if not (loaded := self._received.get(key)):
+            return None
+        if self._may_have_left_values:  # This load may reset them, which changes nothing in the loader.
+            self._repeats_the_loader = True
             return None
         self._data.add_loader_s(loaded.pins)
         return decode_batch(loaded.batch)
