@@ -1480,3 +1480,4 @@ By a reader who wrote none of it. It covers every changed or deleted test, check
 | The tests of "sparse rows", for an audit's script that now needs `per_layer` | As strict. Two workers must match the plain loop, and the job must be refused without that field. |
 | The planted bugs "learners never join" and of a two-way repair, the evidence in `test_status.py`, and the two hops in `test_all_reduce.py` | As strict. Each keeps its trigger and assertions. |
 | `test_step_batches.py` | Rightly removed with its code. |
+| `test_so_does_a_worker_whose_agent_is_frozen`, and `test_a_silent_name_server_holds_up_no_call_to_etcd` | As strict. The stand-in speaks the workers' new handshake, and the client needs a new connection to look the name up. |
