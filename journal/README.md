@@ -112,6 +112,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 |---|---|
 | [cluster-64.md](cluster-64.md) | Speed, and the cost of each kind of fault, on 64 hosts. |
 | [real-hosts.md](real-hosts.md) | What the redesigned trainer costs on separate hosts. |
+| [device-layer.md](device-layer.md) | The interface between the trainer and a device. |
 | [scale.md](scale.md) | A thousand workers under one coordinator. |
 | [relays.md](relays.md) | Relays batch the hosts' messages, so that few connections end at the coordinator. |
 | [large-runs.md](large-runs.md) | Planning for large runs: stragglers, returning hosts, needless layouts and too many peers. |

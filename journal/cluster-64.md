@@ -107,7 +107,7 @@ suspected. The trouble was in the measuring.
 
 ## Notes on the runs at 582e738
 
-[benchmarks/](../benchmarks/README.md#results-on-64-hosts) has the shares of the ideal. The peer is PyTorch's own pipelining, with the schedule that won a race of one short run each.
+[The last section](#the-results-at-582e738) has the shares of the ideal. The peer is PyTorch's own pipelining, with the schedule that won a race of one short run each.
 
 - **Runs alternated,** with 8 or 9 timed steps on cluster-64 and 16 or 20 on short-64. One host was lost in the first round of cluster-64, which cost the peer its run; another host took its place.
   In an earlier series on those hosts the peer got 51.3% (50.3 to 52.9) in three runs, and [we had two regressions](two-way.md#two-regressions).
@@ -235,3 +235,25 @@ commit with the fp32 tree begin training on 8 of the 64 hosts, and each attempt 
 `goodput / (ideal * capacity / 64)`. **In these files and in `larkspur.jsonl` (cluster-512, at the same commit), only ideals marked `IDEAL_PRODUCTS` have our GEMM.** To repeat a run, give its `plan` to `cluster.py --plan`. For the time lost:
 
     grep -E '"series":"[pq].","run":"..-(leave|freeze|cut|coord|crash|storm60)' benchmarks/results/cluster-64.jsonl | python benchmarks/report.py time-lost
+
+## The results at 582e738
+
+**Both settings miss their targets, and on short-64 PyTorch's own pipelining is faster.** The hosts were one-core virtual machines (AMD EPYC, family 26)
+that differ in speed by a factor of 2, with one or two coordinator-only hosts. All sides had Unbroken's GEMM, and both versions of Unbroken had the same hashes.
+All 64 workers trained, except in one run of `31758e7`, which evicted a healthy worker. Runs had 8 or 9 timed steps on cluster-64, and 16 or 20 on short-64.
+
+| share of the ideal: median (range), runs | `582e738` | `31758e7` | PyTorch's pipelining | target |
+|---|---|---|---|---|
+| cluster-64 | 56.5% (55.2 to 58.6), 3 | 49.0% (47.9 to 49.0), 3 | 51.3% (50.7 to 51.8), 2, with 1F1B | 70% and 1.5 times the peer: **missed** |
+| short-64 | 30.4% (29.8 to 31.8), 3 | | 34.4% (33.8 to 35.2), 3, interleaved | 42% and 1.2 times the peer: **missed** |
+| short-64 on other hosts, at `ca7d683` | 31.3% (28.8 to 31.3), 3 | 23.1% (22.7 to 25.8), 3 | 33.7% (29.7 to 34.0), 3 | |
+
+| further target at `582e738` | measured | |
+|---|---|---|
+| step 1 at most 5 s later than at `31758e7` | cluster-64: 32 to 36 s against 31 to 36. short-64: 15 to 16 s against 14 | met |
+| a storm at 60 s keeps 92% of the speed per live host | 95.6% over 10 faults, and roughly 98% over 19 on other hosts. One eviction of a worker that may have been healthy is unexplained | met, over **only 29 faults** |
+| `unbroken plan` within 15% of the step | cluster-64: 5.5 s (4.3 to 7.2) for a step of 6.65 s. short-64: 1.45 s (1.2 to 1.8) for 1.9 s | **missed** |
+
+Raw results: [cluster-64](../benchmarks/results/cluster-64.jsonl), [short-64](../benchmarks/results/short-64.jsonl), and [the summaries](../benchmarks/results/cluster-summaries.txt), which have the peer's figures.
+A run's share is `goodput / (ideal * capacity / 64)`, and its `plan` repeats it. The journal has [notes on these runs and on earlier versions](cluster-64.md#notes-on-the-runs-at-582e738), and
+says [where the time goes](network-price.md).
