@@ -14,3 +14,6 @@ Seed 6000000764 later showed that a suspect which the last layout had left out w
 And in seed 1002 of `make storm`, a host that had been cut off brought a table from before its own eviction, whose key was then used again. So a worker that returns to the layout under a later coordinator also begins at that one's term.
 
 **Test.** `tests/coordinator/test_rendezvous.py::test_a_worker_that_only_an_outdated_table_knew_is_evicted_under_a_new_key`, `tests/simulation/test_watchers.py::test_a_second_eviction_is_shown_although_every_whole_table_is_lost`, `tests/simulation/test_watchers.py::test_a_suspect_that_is_in_no_layout_is_reported_although_every_whole_table_is_lost`
+
+**A later repeat.** The fix let a worker be evicted twice. If a peer's report reached a new coordinator before any table, that began a new incarnation for the missing worker, and then took the watchers' eviction for an old one.
+It now adopts such an eviction (`tests/coordinator/test_sightings.py`). We inferred this cause from one failed run's history.

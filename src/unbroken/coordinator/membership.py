@@ -273,7 +273,7 @@ class Membership:
     def merge(self, copy: Sightings, made_at: float) -> list[Evicted]:
         """Takes a host's table. Returns the evictions by watchers or other coordinators that are news."""
         table = self.sightings
-        news = table.merge(copy, made_at, self.elapsed)
+        news = table.adopt(copy, self.awaited, self.elapsed) + table.merge(copy, made_at, self.elapsed)
         seen = (made_at + entry.time - copy.time for entry in copy.workers.values() if not entry.is_gone)
         self.watched_at = max(self.watched_at, *seen, -math.inf)
         for event in news:

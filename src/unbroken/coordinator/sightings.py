@@ -9,7 +9,7 @@ the `evicted` event, so readers show one event however many processes have repor
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 from unbroken.comm.messages import Charge, Sighting, Sightings
 from unbroken.events import Evicted
@@ -75,6 +75,18 @@ class SightingTable:
         self.remove(worker, now)
         self.unwritten = [*self.unwritten[-_MAX_UNWRITTEN:], event]
         return event
+
+    def adopt(self, copy: Sightings, unheard: Container[str], now: float) -> list[Evicted]:
+        """Ends the incarnations that were begun for `unheard` workers before a table showed their evictions."""
+        adopted = []
+        for event in (event for event in copy.unwritten if event.worker in unheard):
+            own, other = self.present.get(event.worker), copy.workers.get(event.worker)
+            was_assumed = own and own.incarnation == self.first_incarnation > int(event.key)
+            if was_assumed and other and other.incarnation in (int(event.key), self.first_incarnation):
+                self.remove(event.worker, now)
+                adopted.append(event)
+        self.unwritten += adopted
+        return adopted
 
     def forget_old(self, now: float) -> None:
         oldest = now - _MEMORY * self._deadline
