@@ -364,7 +364,9 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 |---|---|
 | [A file that another program writes beside shards that are read in C stops the run](bystander-beside-shards-read-in-c.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
+| [After the loss of half of the hosts, a host evicted healthy workers](notices-evict-training-workers.md) | **open** |
 | [An eviction is late if the coordinator fails just before it, and no election fits in the rest of the deadline](election-outlasts-the-rest-of-a-deadline.md) | **open** |
+| [An old checkpoint is reported again, and `verify` then fails a sound run](old-checkpoint-is-reported-again.md) | **open** |
 | [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **open** |
 | [On a crowded machine, a worker was evicted because its agent did not run](starved-agent-costs-its-worker.md) | **open** |
 | [A killer that strikes only within one call is taken for a memory limit](killer-that-acts-as-a-memory-limit.md) | cannot be fixed |

@@ -101,6 +101,8 @@ class Stop:
     def hear(self, report: m.Report) -> None:
         """Takes any worker's report, after the membership has."""
         worker, progress = report.peer.id, report.emergency
+        if progress and progress.step < report.state_hashes.step:
+            progress = None  # The worker has trained on, so there may be later checkpoints.
         if progress and progress.manifest and progress.step > self.log.saved:
             self.evaluations.save_first(progress.step)
             self.log.saved = progress.step
