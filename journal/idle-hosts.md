@@ -76,9 +76,6 @@ Knowledge of the queues is not free, since a load report costs both ends a milli
 Together they gain 3.6% on cluster-64, 3.1% with the load of cluster-1000 on 125 hosts, and 2.8% on short-64.
 Answering reports and offloading in the middle of a pass, which bounds what units of a few layers could give, gained no more than 0.4%.
 
-On one machine these rules lost. Switched from step to step, local-12 computed for 79.3% of a step against 80.7% with the old ones, in 69 steps. The Llama and the convnet were level, on a busy machine.
-So a worker whose passes take under 1.5 s a step now asks as late as before, and keeps one pass. With that local-12 was level too, in 100 steps on a busy machine.
-
 ## The question for 64 real hosts
 
 One machine cannot show these gains, since its cores are equal and its messages nearly free. Do real hosts agree with the model, does a calm run keep its layout, and is short-64 faster with more stages than the planner's five?

@@ -17,8 +17,7 @@ In [the model](idle-hosts.md#the-model), ten runs of 20 steps of short-64 had 1 
 | The first layout took all hosts for equal. | A worker reports its preflight's median forward time. |
 | A slow worker with no micro-batch lost its samples, so a wrong layer time was never found, and slow workers were swapped for ever. | It keeps them. In 14 seeds of that test's case, the most changes in 100 steps fell from 23 to 8. |
 
-A loss or a corrected layer time is known to last, so its challenger is credited in advance, for 20 s and 10 minutes. The times of the first two steps get only 20 s: they are cold, and once gave llama-12 cuts that step 6 undid.
-Groups of 3, 3, 3 and 2 are still cut anew at once.
+A loss or a corrected layer time is known to last, so its challenger is credited in advance, for 20 s and 10 minutes. Groups of 3, 3, 3 and 2 are still cut anew at once.
 Quotas now follow a single slow step if it is far outside the noise, since they are all that a brief slowdown gets. No plan is made between the votes and the decision any more.
 
 ## Does the preflight predict a host's speed?
@@ -31,7 +30,7 @@ In the model, groups that are dealt by speed gain 1% over random ones. The guess
 `LayoutTrial` had only seen made-up times. With simulated steps and a stage that became three times slower, it kept a new layout that we had made 6 s a step slower.
 The speed estimates were still moving one step after the change, and each such jump erased the trial. It now survives that.
 It also counted the time in which messages had a worker's core as work, which favoured layouts that send more, and it weighed slow and fast workers alike.
-No real run has gone back yet.
+No real run has gone back yet, since none has adopted a layout for its speed alone.
 
 ## The balancer's own time, with 1,000 workers
 

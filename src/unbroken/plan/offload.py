@@ -30,8 +30,6 @@ _TOLERANCE = 0.25
 """A helper reports again when its last report is off by this share of its work left. A worker that asks, by twice."""
 _LATE_FACTOR, _MIN_PROGRESS = 1.03, 0.1
 """A worker asks for help if its passes will take this many times their usual time, once this share of them is done."""
-_SHORT_STEP_SECONDS, _SHORT_STEP_PATIENCE = 1.5, 4
-"""In a short step a lag is mostly noise. A worker then asks this many times later, and keeps its most urgent pass."""
 _PEERS_ASKED_AT_ONCE = 8
 _AVERAGING_SHARE = 0.5
 """A worker's speed is averaged over this share of a step's work. With less, work goes to whoever was just lucky."""
@@ -151,15 +149,13 @@ class Offloader:
         self._final_chunks: set[int] = set()
         self._quota_work = self._work_left = speed.work_left(scheduler)
         self._work_done = self._seconds = 0.0
-        self._is_short = speed.usual_seconds < _SHORT_STEP_SECONDS
-        self._min_work = speed.min_progress * self._quota_work * (_SHORT_STEP_PATIENCE if self._is_short else 1)
 
     def record(self, pass_: Pass, split: bool, seconds: float, arrived: Container[Pass]) -> None:
         """Notes a finished pass, and picks peers to ask for help if the step is running late."""
         work = self._speed.record(pass_, split, seconds)
         self._work_done, self._work_left = self._work_done + work, self._work_left - work
         self._seconds += seconds
-        if self._not_asked and self._needs_more_help() and self._offloadable(arrived):
+        if self._not_asked and self._needs_more_help() and self._scheduler.offloadable(arrived):
             for name in self._not_asked[:_PEERS_ASKED_AT_ONCE]:
                 peer = self._involved[name] = self._peers[name]
                 peer.is_asked = True
@@ -201,7 +197,7 @@ class Offloader:
         """A peer, and the next pass of a micro-batch that is worth offloading to it."""
         if not (self._involved and (leads := self._leads())):
             return None
-        for pass_ in reversed(self._offloadable(arrived)):
+        for pass_ in reversed(self._scheduler.offloadable(arrived)):
             gains = [
                 (lead - self._seconds_on(name, pass_), name)
                 for name, lead in leads.items()
@@ -244,13 +240,9 @@ class Offloader:
         self._speed.usual_seconds = min(usual, before or self._seconds) if needed_help else usual
         return busy
 
-    def _offloadable(self, arrived: Container[Pass]) -> list[Pass]:
-        passes = self._scheduler.offloadable(arrived)
-        return passes[1:] if self._is_short else passes
-
     def _needs_more_help(self) -> bool:
         speed, left = self._speed, self._seconds_left()
-        if self._work_done < self._min_work or left <= 2 * _MIN_SECONDS:
+        if self._work_done < speed.min_progress * self._quota_work or left <= 2 * _MIN_SECONDS:
             return False
         is_late = self._seconds + left > _LATE_FACTOR * speed.usual_seconds + _MIN_SECONDS
         return is_late and max(self._leads().values(), default=0.0) <= self._chunk_seconds()

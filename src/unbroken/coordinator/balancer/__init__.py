@@ -177,17 +177,17 @@ class Balancer:
         if not self._calibration.done:
             if profile := self._calibration.observe(times, running, local):
                 self._link = REMOTE_BYTES_PER_SECOND if local else measured_link(profile, layout, votes)
-                self._plan_with(profile, _WORKERS_LAST_SECONDS)  # Steps 1 and 2 are cold, so the times may not last.
+                self._plan_with(profile)
         elif factors := self._drift.observe(self.profile, times, running):
             layers = tuple(layer.scaled(factors.get(index, 1.0)) for index, layer in enumerate(self.profile.layers))
-            self._plan_with(msgspec.structs.replace(self.profile, layers=layers), _LAYER_TIMES_LAST_SECONDS)
+            self._plan_with(msgspec.structs.replace(self.profile, layers=layers))
 
-    def _plan_with(self, profile: JobProfile, foreseeable_seconds: float) -> None:
+    def _plan_with(self, profile: JobProfile) -> None:
         """Takes corrected layer times. The speeds were judged by the wrong ones, so they are measured anew."""
         self.profile, self.planner = profile, Planner(profile, self._config.layout_config, self._link)
         self.speeds = Speeds(profile, self._config.deadline, self._first_speeds.of)
         self._plan_is_stale, self._searched_at, self._challenger = True, (), None
-        self._foreseeable_seconds = foreseeable_seconds
+        self._foreseeable_seconds = _LAYER_TIMES_LAST_SECONDS
 
     def rebalance_quotas(self) -> Quotas:
         """The quotas for the next step. Empty if they stay as they are."""
