@@ -29,7 +29,7 @@ def contribute(checkpoints: emergency.EmergencyCheckpoints, name: str) -> Manife
     prefix = shard_prefix(1, m.SequenceNumber(1, int(name))) + name
     checkpoints.ledger.store.put(path := f"{prefix}.safetensors", b"x")
     shard = m.Shard(path, 1, digest(b"x"), {name: {name: digest(b"x")}})
-    testimony = m.Testimony(name, m.StateHashes(1, {name: _DIGESTS[name]}), None, "", is_vetted=True)
+    testimony = m.Testimony(name, m.StateHashes(1, {name: _DIGESTS[name]}), None, {}, is_vetted=True)
     checkpoints.contribute(prefix, testimony, [((name, 0), shard)])
     return checkpoints.assemble(1, checkpoints.contributions(checkpoints.ledger.read(), 1))
 

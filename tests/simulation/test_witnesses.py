@@ -14,6 +14,7 @@ from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
 from unbroken.coordinator.blame import Blame
 from unbroken.coordinator.ties import Ties
+from unbroken.plan.costs import Costs
 from unbroken.plan.layout import LayoutConfig
 
 _SHAPE = Shape(4, False, 6)
@@ -108,3 +109,26 @@ def test_a_worker_that_has_had_its_say_is_not_asked_to_confirm_a_result_again_an
     blame.note(m.Fault(sound, "wrong", 4, 3, claim=m.DisputedResult(3, "update", "0", "y")))
     ties, names = Ties(blame, workers), [["0", "1"], ["2"]].__getitem__
     assert ties.risk([[third], [sound]], names, 3).rank < ties.risk([[sound, bad], [third]], names, 3).rank
+
+
+@jitters
+@pytest.mark.parametrize("then", ["a quiesce", "a stop without a coordinator"])
+def test_a_witness_needs_no_confirmation_for_its_own_stage_if_that_has_no_witness(
+    seed: int, then: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Either comes before the witness has heard that the hashes of step 9 match."""
+    monkeypatch.setattr(Costs, "can_witness", lambda _, layout, worker, memory: worker == "h1-0-0")
+    script = before_step_9((0, 1, 1), 2, seed, steps=14)
+    workers = list(script.run.workers.values())
+    script.until_command(m.Work)
+    if then == "a quiesce":
+        script.leader.post(script.leader.machine.commit.quiesce)
+        script.finish()
+        assert not script.events(events.Restored)
+        return
+    script.declare("kill_coordinator", "partition", "leave")
+    script.cut(["etcd"], ["h0", "h1", "h2"])
+    script.leader.kill()
+    for worker in workers:
+        worker.leave()
+    script.until(lambda: ledger.read(script.run.storage.files).newest_step == 9, within=4 * DEADLINE)

@@ -15,6 +15,7 @@ from typing import NamedTuple
 import msgspec
 
 from unbroken.checkpoint import attempts, catalog
+from unbroken.checkpoint.confirmation import TWO_MACHINES, needs_of, unconfirmed_layer_states
 from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
 from unbroken.checkpoint.manifest import LARGEST_MANIFEST, Manifest, attempt_of, folder, is_complete, shard_prefix
 from unbroken.checkpoint.records.caught import caught_while_alone
@@ -125,26 +126,14 @@ def new_prefix(state: LedgerState, step: int, seq: m.SequenceNumber) -> str:
 def has_evidence(testimonies: Sequence[m.Testimony], state: LedgerState) -> bool:
     """Whether an update counts although no coordinator is known to have reported it. The `testimonies` agree.
 
-    The coordinator may have seen hashes differ, and died with all who had heard so. So an update that two parties began
-    needs the hashes of both, as after a failover (coordinator/disputes.py). A dispute is left to a coordinator.
+    A dispute is left to a coordinator. The ledger may hold something against a worker that is not vetted.
     """
     step = testimonies[0].state.step
     if any(claim.step >= step for claim in state.mismatches):
         return False
-    holders: dict[str, list[m.Testimony]] = {}
-    for testimony in testimonies:
-        for name in testimony.state.digests:
-            holders.setdefault(name, []).append(testimony)
-    return all(any(_is_confirmed(one, group) for one in group) for group in holders.values())
-
-
-def _is_confirmed(testimony: m.Testimony, replicas: Sequence[m.Testimony]) -> bool:
-    if not testimony.is_vetted:
-        return any(m.machine_of(other.worker) != m.machine_of(testimony.worker) for other in replicas)
-    needed = _independence(testimony.worker, testimony.witness or testimony.worker)
-    return any(_independence(testimony.worker, other.worker) >= needed for other in replicas)
-
-
-def _independence(worker: str, other: str) -> int:
-    """From 0 for the same worker to 3 for workers of two machines."""
-    return sum(party(worker) != party(other) for party in (m.slot_of, m.host_of, m.machine_of))
+    needs: dict[str, dict[str, int]] = {}
+    for one in testimonies:
+        own = needs_of(one.worker, one.witnesses) if one.is_vetted else dict.fromkeys(one.state.digests, TWO_MACHINES)
+        least = needs.setdefault(one.worker, {})  # A worker testifies again if it hears more.
+        least |= {name: min(own.get(name, 0), least.get(name, TWO_MACHINES)) for name in one.state.digests}
+    return not unconfirmed_layer_states(held=needs, needs=needs)

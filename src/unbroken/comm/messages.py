@@ -464,8 +464,8 @@ class Testimony(msgspec.Struct, frozen=True):
     state: StateHashes
     decision: Decision | None
     """The decision that gave it this state. None if it has loaded the state."""
-    witness: str
-    """A replica that began the update too, unless the worker has heard that their hashes match, or has no replica."""
+    witnesses: dict[str, str]
+    """As `Inventory.witnesses`."""
     is_vetted: bool
     """The opposite of `Inventory.unvetted`."""
 
@@ -569,8 +569,11 @@ class Inventory(_Message, frozen=True, omit_defaults=True):
     blame: tuple[BlameRecord, ...] = ()
     unconfirmed_in: int = 0
     """The generation that gave it its state, unless it has heard that its peer replicas have the same. Otherwise 0."""
-    witness: str = ""
-    """One of those peer replicas: of another machine if there was one, or else of another host."""
+    witnesses: dict[str, str] = {}
+    """Until then, one peer replica for each layer that has any: if possible of another machine, or else another host.
+
+    A tied weight needs no entry, since whoever confirms a layer also has the hashes of that layer's tied weights.
+    """
     unvetted: bool = False
     """Whether the ledger may hold something against this worker: see coordinator/evidence.py."""
     absent: tuple[str, ...] = ()

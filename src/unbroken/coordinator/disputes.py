@@ -8,13 +8,13 @@ from dataclasses import dataclass
 from functools import cache, partial
 
 from unbroken import events
+from unbroken.checkpoint.confirmation import TWO_MACHINES, needs_of, unconfirmed_layer_states
 from unbroken.comm import messages as m
 from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.effects import EffectQueue
 from unbroken.coordinator.ending import Ending
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.membership import Membership
-from unbroken.coordinator.parties import Party, lone_holders, party_among
 from unbroken.coordinator.recovery import Agreement, Recovery, disputed
 from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog
@@ -80,20 +80,13 @@ class Referee:
         """
         if held is None or held == agreed or self.log.confirms(held):
             return ()
-        hashes = {worker: own for worker, own in self.round.hashes_to_compare().items() if own.step == held.step}
-
-        @cache
-        def lone(party: Party) -> set[str]:
-            return lone_holders({worker: own.digests for worker, own in hashes.items()}, party)
-
-        found = []
+        hashes, needs = self._hashes_at(held.step), dict[str, dict[str, int]]()
         for worker, inventory in self.round.inventories().items():
-            if inventory.unconfirmed_in and worker in hashes:
-                party = party_among([worker, inventory.witness])
-                is_inherited = m.coordinator_of(inventory.unconfirmed_in) != m.coordinator_of(self.round.generation)
-                if (is_inherited or party is m.machine_of) and worker in lone(party):
-                    found.append(worker)
-        return tuple(found)
+            is_inherited = m.coordinator_of(inventory.unconfirmed_in) != m.coordinator_of(self.round.generation)
+            own = needs_of(worker, inventory.witnesses)
+            needs[worker] = {name: need for name, need in own.items() if is_inherited or need == TWO_MACHINES}
+        names = unconfirmed_layer_states(hashes, needs)
+        return tuple(worker for worker in needs if not names.isdisjoint(hashes.get(worker, ())))
 
     def accepts_quiesce(self, dissenters: tuple[str, ...], held: m.StateHashes | None, agreed: m.StateHashes) -> bool:
         """Whether no replica and no open mismatch speaks against the state that the members have `held`, if any."""

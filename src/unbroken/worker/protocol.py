@@ -146,7 +146,7 @@ class WorkerProtocol:
         """That of the last layout, and that of a later quiesce, whose coordinator may not have learned the first."""
         self._unconfirmed: m.SequenceNumber | None = None
         """The command that gave this worker a state which it has yet to hear that its peer replicas have too."""
-        self._witness = ""
+        self._witnesses: dict[str, str] = {}
         self._is_vetted = False
         """Whether it has trained under a coordinator that had read the ledger, with no mismatch or loss since."""
         self._takes_head_starts = takes_head_starts
@@ -256,9 +256,9 @@ class WorkerProtocol:
         if not state.digests or state.step <= self._saved or self.finding or (isinstance(task, Stop) and task.discard):
             return None
         decision = self._decision if self._decision and self._decision.result.step == state.step else None
-        witness = self._witness if self._unconfirmed else ""
+        witnesses = self._witnesses if self._unconfirmed else {}
         may_be_dropped = isinstance(task, Load | CatchUp) and self._answer is None  # Its witness is forgotten already.
-        testimony = m.Testimony(self._peer.id, state, decision, witness, self._is_vetted and not may_be_dropped)
+        testimony = m.Testimony(self._peer.id, state, decision, witnesses, self._is_vetted and not may_be_dropped)
         return HeldState(testimony, self.seq, self._prepared, self._history(), self.layout)
 
     def take_decision(self, decision: m.Decision) -> list[Task]:
@@ -286,7 +286,7 @@ class WorkerProtocol:
             open_checks=() if known else self._open_checks,
             blame=() if known else self._blame,
             unconfirmed_in=self._unconfirmed.generation if self._unconfirmed else 0,
-            witness=self._witness if self._unconfirmed else "",
+            witnesses=self._witnesses if self._unconfirmed else {},
             unvetted=not self._is_vetted,
         )
 
@@ -322,7 +322,7 @@ class WorkerProtocol:
                 self._prepared, self.layout, self._departed = None, command.layout, ()
                 self._absent = command.absent
                 self._fed.clear()
-                self._open_checks, self._witness = command.open_checks, self._witness_in(command.layout)
+                self._open_checks, self._witnesses = command.open_checks, self._witnesses_in(command.layout)
                 if not command.digests:  # Each replica builds its own layers.
                     self._await_agreement()
                 return [Load(seq, command)]
@@ -365,15 +365,19 @@ class WorkerProtocol:
         return []
 
     def _await_agreement(self) -> None:
-        if self._witness:
+        if self._witnesses:
             self._unconfirmed = self.seq
 
-    def _witness_in(self, layout: Layout) -> str:
-        """For `Inventory.witness`. Empty if this worker has no peer replica."""
-        me = self._peer.id
-        replicas = (worker for group in layout.replica_groups if me in group for worker in group if worker != me)
+    def _witnesses_in(self, layout: Layout) -> dict[str, str]:
+        """For `Inventory.witnesses`. A worker may hold several stages, with other peers in each, or none."""
+        me, found = self._peer.id, dict[str, str]()
         machine, host = m.machine_of(me), m.host_of(me)
-        return min(replicas, key=lambda other: (m.machine_of(other) == machine, m.host_of(other) == host), default="")
+        for stage, group in enumerate(layout.replica_groups):
+            if me in group and len(group) > 1:
+                replicas = (worker for worker in group if worker != me)
+                witness = min(replicas, key=lambda other: (m.machine_of(other) == machine, m.host_of(other) == host))
+                found |= dict.fromkeys(map(str, layout.layers_of(stage)), witness)
+        return found
 
     def _is_own_mismatch(self, fault: m.Fault) -> bool:
         is_open = (fault.kind, fault.status) == ("wrong", m.OPEN)
