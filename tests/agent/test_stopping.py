@@ -589,6 +589,21 @@ def test_a_stop_checkpoints_although_a_hand_over_is_waiting_for_a_builder(tmp_pa
     assert saved_steps(open_store(str(trial.directory))) == [last(host, "step")]
 
 
+@pytest.mark.parametrize("wakes", [True, False])
+def test_a_stop_waits_for_a_frozen_worker_that_alone_holds_the_state(wakes: bool, tmp_path: Path) -> None:
+    with Trial(tmp_path, "--save-every", "1h", "--stop-timeout", PATIENCE if wakes else 2 * DEADLINE) as trial:
+        (worker,) = pids(settled(host := trial.run(1), 1))
+        os.kill(worker, signal.SIGSTOP)
+        host.process.terminate()
+        if wakes:
+            with pytest.raises(subprocess.TimeoutExpired):
+                host.process.wait(2 * DEADLINE)
+            os.kill(worker, signal.SIGCONT)
+        host.wait(TERMINATED)
+    assert saved_steps(open_store(str(trial.directory))) == [last(host, "step")] * wakes
+    assert any("is frozen" in warning["message"] for warning in host.all("warning")) != wakes
+
+
 def test_a_run_whose_updates_outlast_the_stop_timeout_does_not_wait_for_a_stop_to_save(tmp_path: Path) -> None:
     with Trial(tmp_path, "--save-every", "1h", "--call-timeout", "1h", "--stop-timeout", 3) as trial:
         settled(host := trial.run(1), 1)

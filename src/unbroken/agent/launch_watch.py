@@ -9,6 +9,7 @@ import math
 import random
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from typing import NoReturn
 
@@ -82,15 +83,23 @@ class LaunchWatch:
         self._has_left = True
         REAL_SYSTEM.start("leave", self._note if self.error else self.look).join(_LEAVE_SECONDS)
 
-    def newest_save(self) -> Save | None:
-        """For a host that stops without a coordinator. None also if the store does not answer soon."""
-        found: list[Save] = []
+    @property
+    def saved_step(self) -> int:
+        """Of the newest checkpoint at the last look."""
+        return state.newest_step if (state := self._ledger.last_read) else 0
+
+    def newest_save(self, wait_until: Callable[[Callable[[], bool]], object]) -> Save | None:
+        """For a host that stops without a coordinator. None also if the store fails, or `wait_until` gives up on it."""
+        found, has_answered = list[Save](), threading.Event()
 
         def read() -> None:
             with suppress(UnbrokenError):
                 found.extend(self._ledger.append().checkpoints)  # Only a durable entry may be reported.
+            has_answered.set()
 
-        REAL_SYSTEM.start("newest-save", read).join(_LEAVE_SECONDS)
+        REAL_SYSTEM.start("newest-save", read)
+        if not has_answered.wait(_LEAVE_SECONDS):
+            wait_until(has_answered.is_set)
         return found[-1] if found else None
 
     def _follow_a_missed_election(self) -> None:

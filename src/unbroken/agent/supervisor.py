@@ -100,6 +100,8 @@ class Supervisor:
         """The recent ones, with their times."""
         self._step = 0
         self._saved = self.candidacy.started.from_step if self.candidacy.started else 0
+        self._holders: set[str] = set()
+        """The workers of the last layout. Any of them may have the last copy of some state."""
         self._paused, self._unpaused_at = False, 0.0
         self._checks, self._marked_at = HostChecks(), math.inf
 
@@ -127,13 +129,13 @@ class Supervisor:
     def _shut_down(self) -> None:
         self.client.connections.may_relay = False
         handed_over = bool(self._ended) or self._hand_over()
-        self.client.may_stand = False
+        self.client.may_stand, obstacles = False, self.workers.obstacles()
         self.workers.dismiss()
-        self.workers.kill_frozen()
+        self.workers.kill_stuck()
         self._run_until(lambda: not self.workers.children, 1.2 * self._deadline)
         self._finish_checks()
         self._retire_coordinator()
-        self._warn_if_unsaved(handed_over)
+        self._warn_if_unsaved(handed_over, obstacles)
         self._run_until(lambda: not self.client.connections.in_use, _RELAY_DRAIN * self._deadline)
 
     def _hand_over(self) -> bool:
@@ -147,7 +149,8 @@ class Supervisor:
         def done() -> bool:
             self.workers.ask_to_leave()
             if self._clock.now - start > self._deadline:
-                self.workers.kill_frozen()
+                is_saved = self._step <= max(self._saved, self.watch.saved_step)
+                self.workers.kill_stuck(spared=() if is_saved else self._holders)
             is_pointless = self.client.silence > 2 * self._deadline and not self.workers.may_hold_state
             return bool(self._ended or self.watch.error) or not self.workers.children or is_pointless
 
@@ -159,18 +162,19 @@ class Supervisor:
         self._run_until(lambda: False, 0.1)  # Collect the last events.
         return not self.workers.children and not self.client.is_lost
 
-    def _warn_if_unsaved(self, handed_over: bool) -> None:
+    def _warn_if_unsaved(self, handed_over: bool, obstacles: list[str]) -> None:
         goes_on = handed_over and not (self._paused or self.candidacy.owns_etcd)
         if self._ended or goes_on or self._step <= self._saved:
             return
         self._run_until(lambda: self._step <= self._saved, 0.1)  # The coordinator's last events may be unread.
-        if self._step > self._saved and (save := self.watch.newest_save()) and save.step > self._saved:
+        if self._step > self._saved and (save := self.watch.newest_save(self._run_until)) and save.step > self._saved:
             self._handle_event(events.Saved(time.time(), save.step, save.manifest))
         if self._step > self._saved:
-            self.feed.warn(
+            loss = (
                 f"This host stops at step {self._step}, and knows of no checkpoint after step {self._saved}. "
                 "Unless other hosts go on, a resume computes the steps in between again."
             )
+            self.feed.warn(" ".join([loss, *obstacles[:1]]))
 
     def _finish_checks(self) -> None:
         """Waits for the checkers' last answers. A failed check must be marked, and should be the run's last event."""
@@ -310,6 +314,7 @@ class Supervisor:
             self._step, self.finish.last_step = event.step, event
             self.workers.setbacks.stepped(event.step)
         if isinstance(event, events.LaidOut):
+            self._holders = {worker.id for worker in event.workers}
             self.client.mark_run_started()
             self.workers.setbacks.attempt_began = time.monotonic()
         if isinstance(event, events.Finished | events.Failed):

@@ -6,7 +6,7 @@ import secrets
 import signal
 import socket
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -49,6 +49,7 @@ class _Slot:
     backoff: float = _FIRST_BACKOFF
     overrun: int = 0  # How many whole timeouts the worker's current call had taken at the last check.
     start_timeouts: int = 1  # How many a start may take. It doubles with each that was killed, which may just be slow.
+    obstacle: str = ""  # The last `CallWatchdog.obstacle`, which outlives the worker.
     rates_file: int = field(default_factory=lambda: os.memfd_create("unbroken-rates"))  # See numerics/own_rates.py.
 
     @property
@@ -132,10 +133,17 @@ class WorkerProcesses:
         for child in self.children:
             child.hang_up()
 
-    def kill_frozen(self) -> None:
-        for child in self.children:
-            if child.frozen:
-                child.kill()
+    def kill_stuck(self, spared: Container[str] = ()) -> None:
+        """Kills the workers that are frozen or hung, and so will not exit by themselves."""
+        for slot in self._slots:
+            if slot.child and slot.worker not in spared and (slot.child.frozen or slot.overrun >= _HUNG_TIMEOUTS):
+                slot.child.kill()
+
+    def obstacles(self) -> list[str]:
+        """Sentences on what has kept the workers from saving their state."""
+        frozen = [f"Worker {slot.worker} is frozen." for slot in self._slots if slot.child and slot.child.frozen]
+        hung = [f"Worker {worker} hangs in {call}." for worker, call in self.hung_calls().items()]
+        return [*frozen, *hung, *(slot.obstacle for slot in self._slots if slot.obstacle)]
 
     def _may_restart(self, slot: _Slot) -> bool:
         limit = self._settings.max_restarts
@@ -167,7 +175,7 @@ class WorkerProcesses:
             slot.loads, slot.load_began = loads, slot.seen
         if (ticks := watchdog.ticks) != slot.ticks:
             slot.ticks, slot.ran_at = ticks, slot.seen
-        slot.seen = now
+        slot.seen, slot.obstacle = now, watchdog.obstacle
         if status == DataNotReproducible.worker_status and slot.starts == 1 and not call.name:
             raise child.error or DataNotReproducible("")
         if call.generation or (watchdog.has_started and now - slot.started > _SHORT_LIFE):
@@ -190,7 +198,7 @@ class WorkerProcesses:
         if not watchdog.has_started:
             self._end_slow_start(slot, child, now)
             return []
-        if overrun >= _HUNG_TIMEOUTS and (self._may_restart(slot) or not self._restarting):
+        if overrun >= _HUNG_TIMEOUTS and self._may_restart(slot):
             child.kill()
         return [Incident(slot.name, call.name or BETWEEN_CALLS, call.generation, overrun)]
 

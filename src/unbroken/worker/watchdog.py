@@ -17,12 +17,15 @@ _STEP = struct.Struct("Q")
 """Written by the training thread."""
 _LOADS = struct.Struct("Q")
 """Written by the training thread: a counter."""
+_OBSTACLE = struct.Struct("600s")
+"""Written by the network thread."""
 _POLLS = struct.Struct("Q")
 """Written by the agent: a counter."""
 _RECORD_AT = _TICK.size + struct.calcsize("QQ")
 _STEP_AT = _TICK.size + _CALL.size
 _LOADS_AT = _STEP_AT + _STEP.size
-_SIZE = _LOADS_AT + _LOADS.size + _POLLS.size
+_OBSTACLE_AT = _LOADS_AT + _LOADS.size
+_SIZE = _OBSTACLE_AT + _OBSTACLE.size + _POLLS.size
 _OVERRUN = 0.97
 """The fraction of `Call.may_block` at which a call that holds the GIL is reported."""
 
@@ -111,6 +114,15 @@ class CallWatchdog:
 
     def count_load(self) -> None:
         _LOADS.pack_into(self._page, _LOADS_AT, self.loads + 1)
+
+    @property
+    def obstacle(self) -> str:
+        """What last kept the worker from saving an emergency checkpoint, as a sentence."""
+        return bytes(_OBSTACLE.unpack_from(self._page, _OBSTACLE_AT)[0]).rstrip(b"\0").decode(errors="replace")
+
+    @obstacle.setter
+    def obstacle(self, text: str) -> None:
+        _OBSTACLE.pack_into(self._page, _OBSTACLE_AT, text.encode(errors="replace"))
 
     def restart_clock(self) -> None:
         self._seen = (0, 0)
