@@ -33,7 +33,7 @@ import experts
 
 class Paced(list):
     def __getitem__(self, index):
-        time.sleep(0.04 if open("/proc/self/comm").read().strip() in ("ub-worker", "ub-loader") else 0)
+        time.sleep(0.04 if open("/proc/self/comm").read().strip() == "ub-worker" else 0)
         return super().__getitem__(index)
 
 def job(steps=60):

@@ -1,7 +1,6 @@
-"""`TokenShards` and `Mixture` give the right examples, on a disk or on S3, and whichever process loads them."""
+"""`TokenShards` and `Mixture` give the right examples, on a disk or on S3."""
 
 from collections.abc import Callable
-from contextvars import ContextVar
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -15,14 +14,10 @@ from tests.data.test_watch import Worker
 from tests.jobs import mixed
 from tests.support.harness import JOBS, Command, sets, unbroken
 from tests.support.servers import S3Server
-from unbroken import current_step
-from unbroken.agent.load_effects import watch_for_load_effects
 from unbroken.checkpoint.store import open_store
 from unbroken.data import Mixture, TokenShards
 from unbroken.data.memory import DataInMemory
 from unbroken.errors import Refused
-from unbroken.numerics.batches import Batch
-from unbroken.worker.batch_codec import decode_batch, encode_batch
 
 JOB = JOBS / "mixed.py"
 SHARDS = {"a/0.bin": range(33), "a/1.bin": range(0), "a/2.bin": range(10, 34), "b/0.bin": range(63, 0, -1)}
@@ -129,55 +124,18 @@ def test_a_mixture_from_s3_survives_chaos_and_a_new_version_is_refused(
             remote.dataset.datasets[0][0]
 
 
-def test_a_batch_reaches_the_worker_unchanged_or_not_at_all() -> None:
-    tensors = torch.rand(3, 1, 5).bfloat16().permute(2, 1, 0), torch.tensor(7, dtype=torch.uint16), torch.empty(0, 2)
-    target = {"names": ["a", ("tensor", None)], 3: [1.0, 1, False]}
-    sent = Batch(tensors, target, (4, 2), 2**64 - 1, frozenset({(0, 1, -1)}))
-    received = decode_batch(encode_batch(sent))
-    assert repr(replace(received, inputs=())) == repr(replace(sent, inputs=()))
-    torch.testing.assert_close(received.inputs, tensors, rtol=0, atol=0, check_stride=True)
-    for other in (torch.ones(2).requires_grad_(), torch.eye(2).to_sparse(), numpy.ones(2), torch.Size([1]), 2**70):
-        assert encode_batch(replace(sent, target=[other])) is None
-
-
-def test_slow_loads_move_to_a_loader_and_back_with_the_same_bits(folder: Path, tmp_path: Path) -> None:
-    def wait_for_loads_by(name: str) -> None:
-        while log.read_text().split()[-20:].count(name) < 10:
-            run.wait_for("step", since=len(run.events))
-
-    log, given = tmp_path / "log", {"first": f"{folder}/a/*", "second": f"{folder}/b/*"}
-    line = "--dir", tmp_path / "run", "--json", *sets(**given, steps=10_000, pause=0.01, log=str(log))
+def test_a_shard_that_is_edited_under_a_replaced_worker_ends_the_run(folder: Path, tmp_path: Path) -> None:
+    given = {"first": f"{folder}/a/*", "second": f"{folder}/b/*"}
+    line = "--dir", tmp_path / "run", "--json", *sets(**given, steps=10_000, pause=0.01)
     with Command("run", JOB, *line, "--workers", 1, "--deadline", 60) as run:
         (worker,) = run.wait_for("layout")["workers"]
-        wait_for_loads_by("ub-loader")
-        psutil.Process(worker["pid"]).children()[0].kill()
-        wait_for_loads_by("ub-worker")
-        assert not run.all("evicted")
+        run.wait_for("step", lambda event: event["step"] == 20)
         psutil.Process(worker["pid"]).kill()
-        log.write_text("")
-        wait_for_loads_by("ub-loader")
-        (folder / "b/0.bin").write_bytes(encoded(range(63)))
+        run.wait_for("step", lambda event: event["step"] >= 30, since=run.events.index(run.wait_for("evicted")))
+        with (folder / "b/0.bin").open("r+b") as file:
+            file.write(encoded(range(63)))
         assert "b/0.bin" in run.wait_for("failed")["message"]
         run.wait(2)
     (folder / "b/0.bin").write_bytes(encoded(SHARDS["b/0.bin"]))
     line = "--dir", tmp_path / "reference", "--json", *sets(**given, steps=max(run.bits()))
     assert run.bits() == unbroken("reference", JOB, *line).bits()
-
-
-def test_a_load_that_leaves_a_value_for_the_loss_stays_with_the_worker(folder: Path, tmp_path: Path) -> None:
-    log, given = tmp_path / "log", {"first": f"{folder}/a/*", "second": f"{folder}/b/*", "leaks": True}
-    line = "--dir", tmp_path / "run", "--json", *sets(**given, steps=10_000, pause=0.01, log=str(log))
-    with Command("run", JOB, *line, "--workers", 1, "--deadline", 60) as run:
-        run.wait_for("step")
-        while len(log.read_text().partition("ub-loader")[2].split()) < 40:
-            run.wait_for("step", since=len(run.events))
-    assert log.read_text().count("ub-loader") == 1
-    line = "--dir", tmp_path / "reference", "--json", *sets(**given, steps=max(run.bits()))
-    assert run.bits() == unbroken("reference", JOB, *line).bits()
-
-
-def test_a_loader_can_watch_a_loss_that_asks_for_the_step_but_not_one_with_a_context_variable(folder: Path) -> None:
-    job, weight = mixed.job(f"{folder}/a/*", f"{folder}/b/*"), ContextVar("weight", default=1)
-    watch_for_load_effects(replace(job, loss=lambda output, _: (output.sum() * current_step(), 1))).check()
-    with pytest.raises(Refused):
-        watch_for_load_effects(replace(job, loss=lambda output, _: (output.sum() * weight.get(), 1)))

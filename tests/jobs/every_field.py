@@ -34,7 +34,7 @@ def job(shards: str, folder: str) -> Job:
     """Workers are slow until `folder` has a file named `hurry`."""
 
     def collate(examples: list[tuple[Tensor, Tensor]]) -> tuple[Tensor, Tensor]:
-        if Path("/proc/self/comm").read_text() in ("ub-worker\n", "ub-loader\n") and not Path(folder, "hurry").exists():
+        if Path("/proc/self/comm").read_text() == "ub-worker\n" and not Path(folder, "hurry").exists():
             time.sleep(0.3)
         tokens, targets = torch.utils.data.default_collate(examples)
         return tokens.masked_fill(tokens == current_step(), int(Path(folder, "mask").read_text())), targets

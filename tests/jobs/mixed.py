@@ -13,24 +13,18 @@ from unbroken.data import Mixture, TokenShards
 SEQUENCE, VOCABULARY, SWITCH = 8, 64, 100
 
 
-def job(first: str, second: str, steps: int = 30, pause: float = 0.0, log: str = "", leaks: bool = False) -> Job:
-    """Each load takes `pause` seconds, and notes its process's name in `log`. One that `leaks` weights the loss."""
-    left = {"weight": 1}
+def job(first: str, second: str, steps: int = 30, pause: float = 0.0) -> Job:
+    """Each load of a worker takes `pause` seconds."""
 
     def collate(examples: list[tuple[Tensor, Tensor]]) -> tuple[Tensor, Tensor]:
-        if (name := Path("/proc/self/comm").read_text()) in ("ub-worker\n", "ub-loader\n"):
+        if Path("/proc/self/comm").read_text() == "ub-worker\n":
             time.sleep(pause)
-        if log:
-            with open(log, "a") as file:
-                file.write(name)
         tokens, targets = torch.utils.data.default_collate(examples)
-        if leaks:
-            left["weight"] = int(targets.sum())
         return tokens * (torch.rand(tokens.shape) > 0.1), targets
 
     def loss(logits: Tensor, targets: Tensor) -> tuple[Tensor, int]:
         total = nn.functional.cross_entropy(logits.flatten(0, 1), targets.flatten(), reduction="sum")
-        return left["weight"] * total, targets.numel()
+        return total, targets.numel()
 
     sources = [TokenShards(pattern, SEQUENCE, "uint16") for pattern in (first, second)]
     return Job(

@@ -19,7 +19,6 @@ class Channel:
 
     def __init__(self, connection: Connection) -> None:
         self._connection = connection
-        self.poll, self.close = connection.poll, connection.close
 
     def send(self, message: object) -> None:
         self._connection.send_bytes(msgspec.msgpack.encode(message))

@@ -47,13 +47,6 @@ def anchors_of(paths: Iterable[str]) -> dict[str, int]:
     return {printable(path): status.st_size for path, status in statuses if status}
 
 
-def _either(one: Pin, other: Pin) -> Pin:
-    """The pin of a file that two loads have used."""
-    if WRITTEN in (one, other):
-        return WRITTEN
-    return other if one.contents == other.contents else _UNKNOWN
-
-
 class DataWatch:
     """It watches nothing until `begin`."""
 
@@ -61,7 +54,6 @@ class DataWatch:
         self.plan, self._run_directory = plan or DataPlan(), run_directory
         self.each_block: Callable[[], AbstractContextManager[object]] = nullcontext
         """Goes around each read. A worker makes it a call of its own, so that a large file is not taken for a hang."""
-        self.on_confirm: Callable[[Mapping[str, Pin]], None] = lambda _: None
         self._finder: FileFinder | None = None
         self._as_on_host = FileNames()
         self._of_run: Pins = dict(self.plan.pins)
@@ -69,7 +61,6 @@ class DataWatch:
         """What this process has hashed, with the stamps of its own copy."""
         self._unconfirmed: Pins = {}
         """The data set may cache what it has read, so a pin is reported until a step with it has been decided."""
-        self._of_loader: Pins = {}
         self._loading_since: float | None = None
         self._changed_meanwhile = False
 
@@ -102,16 +93,8 @@ class DataWatch:
             load_again()
             self._unconfirmed.update(self.pins_of(self.take_used()))
         self._unconfirmed.update(self.pins_of_keys(key for key in disputed if key not in self._unconfirmed))
-        for key, pin in self._of_loader.items():
-            self._unconfirmed[key] = _either(self._unconfirmed.get(key, pin), pin)
-        self._loading_since, self._of_loader = None, {}
+        self._loading_since = None
         return DataUsed(dict(self._unconfirmed), min(changed_keys(self._of_run, self._unconfirmed), default=""))
-
-    def add_loader_s(self, pins: Pins) -> None:
-        """Those of a batch that another process has loaded. A file that had two contents in one step matches no pin."""
-        for key, pin in pins.items():
-            earlier = self._of_loader.get(key, pin)
-            self._of_loader[key] = _either(earlier, pin)
 
     def pins_for_samples(self) -> Pins:
         """Those of the last `report`. If a file has changed meanwhile, the passes may have had other contents."""
@@ -127,11 +110,6 @@ class DataWatch:
     def confirm(self, new: Mapping[str, Pin]) -> None:
         """Call it with each decision's pins."""
         self._unconfirmed.clear()
-        self.on_confirm(new)
-        self.learn(new)
-
-    def learn(self, new: Mapping[str, Pin]) -> None:
-        """Adds to the run's pins."""
         add_pins(self._of_run, dict(islice(new.items(), max(MOST_REMEMBERED - len(self._of_run), 0))))
 
     def know(self, pins: Mapping[str, Pin]) -> None:

@@ -46,8 +46,6 @@ def held_out(job: Job) -> HeldOut | None:
 
 
 def load_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> Batch:
-    if batch := model.loaded_ahead(step, micro_batch):
-        return batch
     when, indices, examples = f"at step {step}", [], []
     with at_step(step), model.loading(), _memory(model):
         for position in order.positions(step, micro_batch):

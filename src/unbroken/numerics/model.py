@@ -5,7 +5,6 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from functools import cached_property, partial
-from typing import TYPE_CHECKING
 
 import torch
 from torch import Tensor, nn
@@ -35,9 +34,6 @@ from unbroken.numerics.update.sealed import SealedUpdate
 from unbroken.numerics.update.surroundings import Surroundings
 from unbroken.torch_private import hook_numbers, is_persistent, remove_hooks, restart_variant_count
 
-if TYPE_CHECKING:
-    from unbroken.numerics.batches import Batch
-
 
 def tie_names(job: Job) -> dict[tuple[int, str], str]:
     """For each use of a tied weight, the name of its layer state: the full name of its first use."""
@@ -64,8 +60,6 @@ class Model:
         self.hash_batch = batch_hash
         self.loading: Callable[[], AbstractContextManager[None]] = nullcontext
         """Goes around the calls of the data sets and of `collate`, for `DataWatch` to see which files they read."""
-        self.loaded_ahead: Callable[[int, int], Batch | None] = lambda *_: None
-        """Gives a step's micro-batch if another process has loaded it: see worker/prefetch.py."""
         self.loads_into_zeros = False
         """Whether new memory is zeroed while a batch is loaded, so that uninitialised padding is alike everywhere."""
         self.rates = RateHashes()

@@ -121,12 +121,6 @@ class StageRuntime:
         own = {micro_batch for micro_batch, pair in enumerate(pairs) if self.worker in pair}
         return own.union(disputed.batches if disputed else ())
 
-    def loaded(self, step: int) -> list[int]:
-        """The micro-batches that this worker will load, unless quotas change or some are offloaded."""
-        routes = self._routes_of(step)
-        own = [number for number, pair in enumerate(zip(routes[0], routes[-1], strict=True)) if self.worker in pair]
-        return own + sorted(self.witnessed(step, None).difference(own))
-
     def begin_step(self, seq: SequenceNumber, number: int, rescale: bool, sampler: Sampler) -> Attempt:
         """Returns the interrupted attempt if this step repairs it, and otherwise a new one with zeroed gradients."""
         replica = self._replica

@@ -49,7 +49,6 @@ from unbroken.worker.coordinator_connection import CoordinatorConnection
 from unbroken.worker.courier import Courier
 from unbroken.worker.emergency import EmergencyWriter
 from unbroken.worker.loading import CheckpointReader
-from unbroken.worker.prefetch import Prefetcher
 from unbroken.worker.protocol import Apply, Load, Task, WorkerProtocol
 from unbroken.worker.quick_calls import QuickCalls
 from unbroken.worker.replica import Numerics, Replica
@@ -111,7 +110,7 @@ def work(
     model = Model(job, Calls(job.seed, device, training.announce_call), device)
     model.calls.retries_loads, model.allowed_uses = False, profile.allowed_uses
     model.rates, model.rates_file = preflight.rates, rates_file
-    model.loads_into_zeros = data.plan.loads_into_zeros
+    model.loading, model.loads_into_zeros = data.loading, data.plan.loads_into_zeros
     data.each_block = partial(model.calls, DATA_FILES, "in a step", "pins")
     model.sparse_dims, model.order = profile.sparse_dims, profile.order
     model.held_out_size = profile.held_out.size if profile.held_out else 0
@@ -120,7 +119,7 @@ def work(
     spot_checks = SpotChecks(profile, transport, agent, inbox.post)
     reader = CheckpointReader(store, deadline)
     trainer = Trainer(settings, Replica(model, profile, Numerics()), transport, backend, reader, writer, spot_checks)
-    trainer.data, trainer.prefetcher = data, Prefetcher(model, data, preflight, settings)
+    trainer.data = data
 
     def found_decision(decision: m.Decision) -> None:
         inbox.post(lambda: training.add(protocol.take_decision(decision)))

@@ -22,7 +22,6 @@ from unbroken.worker.attempt import for_vote
 from unbroken.worker.catch_up import StateTransfer, advance_learner, become_learner
 from unbroken.worker.loading import CheckpointReader, LayoutLoader
 from unbroken.worker.pipeline import StageRuntime
-from unbroken.worker.prefetch import Prefetcher
 from unbroken.worker.protocol import (
     Apply,
     CatchUp,
@@ -64,7 +63,6 @@ class Trainer:
         self.trace = Trace()
         self.data = DataWatch()
         """A real worker replaces it with one that has begun."""
-        self.prefetcher: Prefetcher | None = None
         self.stage: StageRuntime | None = None
         """None while the worker has no place in a layout."""
         self._prepared: Generator[m.Vote, m.Decision, None] | None = None
@@ -158,8 +156,6 @@ class Trainer:
         if task.quotas:
             stage.set_quotas(task.quotas)
             self.transport.watch(task.seq.generation, stage.peers())
-        if self.prefetcher:
-            self.prefetcher.before_step(stage, replica.state_hashes.step + 1, task.disputed is not None)
         step = train_step(task, stage, replica, self.data, self.spot_checks, self.writer, self.trace)
         vote = next(step)  # Runs all the passes and all-reduces.
         self._prepared = step

@@ -9,7 +9,6 @@ import hashlib
 import os
 import signal
 import socket
-import sys
 import time
 from collections.abc import Iterable
 from functools import partial
@@ -80,8 +79,7 @@ class Examples:
 
     def __getitem__(self, index: int) -> tuple:
         if self.logged:
-            is_loader = "unbroken.agent.loader" in sys.orig_argv
-            log(f"read {int(index)} for {os.getppid()}" if is_loader else f"read {int(index)}")
+            log(f"read {int(index)}")
         x = self.x[index] + (os.environ.get("AUDIT_STALE") == str(int(index)))
         return (x + 0.3 * torch.randn(16), torch.tensor(int(index))), x[:4].argmax()
 

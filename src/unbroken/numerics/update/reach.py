@@ -94,10 +94,8 @@ class Reach:
             self.computes_names, self._globals = False, set()
             self._settle()
 
-    def refuse_what_is_outside(self, unless_used_by: str | None = None) -> None:
+    def refuse_what_is_outside(self) -> None:
         for user, what in self._outside:
-            if user == unless_used_by:
-                continue
             raise Unsealed(
                 f"`{user}` uses {what}, whose state no checkpoint can hold. To log, time or save, use `after_update`. "
                 "If you only read numbers from it, copy them to variables first. Keep state in tensors, numbers and "

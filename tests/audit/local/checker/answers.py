@@ -125,11 +125,8 @@ class Answers(Record):
             if len(set(known)) != len(known) or not set(known) <= set(range(EXAMPLES)):
                 self.broken("P8", self.close, f"history uses an example twice in epoch {start // EXAMPLES}")
         read = set()
-        workers = {w["pid"] for w in self.workers.values()}
-        for pid, lines in self.logs.items():
-            # A loader's lines end with the process of the worker that it loads for. A checker's reads do not count.
-            reads = [line for line in lines if line[1] == "read"]
-            indices = [int(line[2]) for line in reads if (int(line[4]) if line[4:] else pid) in workers]
+        for w in self.workers.values():
+            indices = [int(line[2]) for line in self.logs.get(w["pid"], []) if line[1] == "read"]
             read.update(zip(*(indices[n:] for n in range(MICRO_BATCH)), strict=False))
         for step, indices in self.examples.items():
             if len(indices) != BATCH or any(
