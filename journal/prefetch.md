@@ -27,6 +27,27 @@ The checker also loads two batches in every step of a small model, and so needs 
 One worker on 2 cores of a busy machine got 1.24 and 1.34, since the checker wants the second core too.
 A shorter switch interval in the loader is meant to keep its sending thread from waiting for the GIL. It showed no gain on those 2 cores, and was not timed by itself on more.
 
+### The loader was deleted
+
+It is last in `e10640cc`. "Only a cache" was the wrong guess: a load is the job's own code, and the job may rely on the process in which it runs.
+Three watches were added in turn, and an independent tester got [wrong bits past all of them](bugs/loader-trains-wrong-bits.md) with ordinary jobs.
+
+| option | outcome |
+|---|---|
+| Watch the worker too, for what the loss and the layers write, and watch the environment | Rejected. Each watch so far had left a way round it, and none sees state in C or in another process. |
+| Have the worker repeat a share of the loader's loads | Rejected. That samples, and a job may depend on one batch in a hundred steps. |
+| A loader that only reads `TokenShards`, and runs none of the job's code | Exact, but not built. Those loads take about 4 ms a step on a disk. It would pay on S3. |
+| A flag by which a job declares its loads pure | Rejected. A wrong declaration would train wrong bits in silence. |
+| No loader | Chosen. |
+
+The cost is the whole time of the loads, so a step whose loads are as slow as its passes takes twice as long, as in the column "before" above. The worker also hashes new blocks of data itself.
+`benchmarks/step_time.py benchmarks/jobs/slow_data.py --workers 4 --set seconds=0.003` has 48 ms of loads in each worker's step. On 10 cores of a 32-core EPYC, in turns, with other benchmarks on the other cores:
+
+| | ms a step |
+|---|---|
+| with the loader | 254, 253, 243 |
+| without | 302, 305, 292 |
+
 ## Token shards
 
 Finding the touched pages of 10,000 mapped shards took 10 ms a step in one system call. `TokenShards` therefore maps nothing: it reads with `pread`, and says which bytes it has read.
@@ -39,7 +60,7 @@ These are milliseconds of one thread for the loads of a step of 64 examples, on 
 | tensors in memory | 2.8 | 3.3 | |
 | the same, with the shuffle's round keys cached | 1.9 | 2.6 to 3.1 | |
 
-The hashing of new blocks counts towards starting a loader, which then does it. A job that maps its own 10,000 files still pays the scan.
+A job that maps its own 10,000 files still pays the scan.
 A tiny GPT's step showed no change beyond the noise: 61, 60 and 45 ms before, and 57, 48 and 50 ms after.
 An audit hook that runs no Python while nobody listens saved 0.07 microseconds an event, and was dropped before any commit.
 

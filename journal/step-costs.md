@@ -30,6 +30,20 @@ On llama-12, the wait before the vote fell from 94 ms in the first stage to 1 ms
 | Copy them after the vote. | The last worker to vote has no wait to fill, and its update is on the critical path too. |
 | Skip a sample whenever the checker is busy. | No bound would be left on the time to find a fault. |
 
+### The budget was undone
+
+It is last in `e10640cc`. The run goes back by itself to a checkpoint from before the steps in doubt, which is right only if those steps hold enough samples.
+With the budget, that checkpoint was [wrong in up to one run in 3](bugs/budget-lets-a-bad-machine-escape.md). Every layer is sampled in every step again, and the second thread stays.
+Eight times as many steps in doubt would have given the same odds, but each finding would then cost 800 steps. No flag keeps the budget, since it gains so little.
+
+These are milliseconds a step from `benchmarks/step_time.py`, with one core for each worker and none to spare, on a 32-core EPYC. The two versions ran in turns, and the two jobs side by side.
+Each figure is the mean of only about three steps.
+
+| job | with the budget | without | medians |
+|---|---|---|---|
+| llama-12 | 4,469, 4,494, 4,135 | 4,768, 4,804, 4,332 | 7% slower |
+| `examples/gpt.py` with 8 blocks of width 512 and 16 micro-batches, on 8 workers in 4 stages | 4,249, 4,346, 3,405 | 4,304, 4,338, 4,290 | 1% slower, but 26% in the last pair |
+
 ## The sum and the hashes against the roofline
 
 Nanoseconds a parameter, for 20 million parameters on one core, as the best of seven runs. Memory gives one core about 32 GB/s for reading, and 46 GB/s for reading and writing together.

@@ -8,7 +8,6 @@ If few batches had left such a value, the run could have been wrong in silence.
 **Cause.** For speed, a worker loaded further micro-batches before it ran the pass of the first, so the loss read another batch's value.
 The process that loads slow batches ahead, which is also newer than `11de66a`, had the same effect: it set only its own global.
 
-**Fix.** A worker loads each batch right before its pass again. The loader ends before it hands over a batch whose load has changed anything that the loss or the outer layers can read.
-It cannot see a load that only writes the initial value again. So after any load of its own, the worker also loads the loader's next batch itself, which puts both in one state.
+**Fix.** A worker loads each batch right before its pass again. The loader was made to watch what its loads changed, which [was not enough](loader-trains-wrong-bits.md), and is now deleted.
 
-**Test.** `tests/worker/test_prefetch.py`, `tests/worker/test_trainer.py::test_the_loss_follows_the_load_of_its_own_batch` and `tests/data/test_mixtures.py::test_a_load_that_leaves_a_value_for_the_loss_stays_with_the_worker`
+**Test.** `tests/worker/test_trainer.py::test_the_loss_follows_the_load_of_its_own_batch` and `tests/worker/test_slow_loads.py`

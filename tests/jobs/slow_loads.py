@@ -12,7 +12,7 @@ from torch import Tensor, nn
 
 from unbroken import Job
 
-HABITS = ("global", "cache", "attribute", "variable", "hash seed", "kept pool", "new pool", "late opening")
+HABITS = ("global", "cache", "attribute", "variable", "hash seed", "kept pool", "new pool")
 notes: dict[str, Any] = {}
 listeners: list["Gain"] = []
 
@@ -40,15 +40,8 @@ def pool_of(_process: int) -> ProcessPoolExecutor:
     return ProcessPoolExecutor(1)
 
 
-@cache
-def open_once(_process: int, seconds: float) -> None:
-    time.sleep(seconds)
-
-
 def rows_of(habit: str, pause: float, numbers: list[int]) -> list[list[float]]:
     time.sleep(pause)
-    if habit == "late opening":
-        open_once(os.getpid(), 400 * pause)
     if habit == "kept pool":
         return list(pool_of(os.getpid()).map(decode, numbers))
     if habit == "new pool":
