@@ -4,7 +4,9 @@ import threading
 import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from itertools import islice
+from operator import contains
 from pathlib import Path
 
 import pytest
@@ -12,6 +14,7 @@ import torch
 from torch import nn
 
 from tests.support.fault_trial import Trial, pids, settled
+from tests.support.servers import eventually
 from unbroken.comm.distributed.backend import HopGroups, TorchBackend
 from unbroken.comm.distributed.group import GroupFailed
 from unbroken.comm.settings import Cadence, Settings
@@ -117,14 +120,19 @@ def test_buckets_with_the_same_members_share_a_group_in_whatever_order_they_star
         assert list(threads.map(sum_both, holders)) == [[111] * 5 + [222] * 2] * 3
 
 
-def test_one_member_that_was_inside_a_collective_makes_all_form_anew(holders: list[Holder]) -> None:
+@pytest.mark.parametrize("last_is_late", [False, True])
+def test_one_member_that_was_inside_a_collective_makes_all_form_anew(holders: list[Holder], last_is_late: bool) -> None:
+    """A run yields only for a message that has not arrived, so each is advanced to one that has not even been sent."""
     generation(1, holders)
-    runs = [holder.all_reduce.run(1) for holder in holders]
-    for run in runs:
-        next(run)  # All have said that they are here, and two go on to the barrier's way back.
-    for run in runs[1:]:
-        next(key for key in run if "out" in key)
-    next(key for key in runs[0] if "summed" in key)
+    first, second, last = (holder.all_reduce.run(1) for holder in holders)
+    *arrival, _ = next(first)
+    next(second)
+    for sender in holders[:2] if last_is_late else ():
+        eventually(partial(contains, holders[2].transport, (*arrival, sender.transport.me)), "an arrival")
+    for run in (last, second):
+        next(key for key in run if "out" in key)  # They wait for the first, on the barrier's way back.
+    next(key for key in first if "summed" in key)
+    assert [holder.all_reduce._groups.busy for holder in holders] == [True, False, False]
     assert generation(2, holders) == {2}
 
 

@@ -21,7 +21,9 @@ def test_a_slow_worker_is_relieved_until_it_recovers(tmp_path: Path) -> None:
 
             eventually(lambda: fits(share()), what)
 
-        trial.arm("forward", "sleep", 0.008, only=slow, again=True)
+        slowed = trial.arm("forward", "sleep", 0.008, only=slow, again=True).fired()
+        # On a busy machine its share may be small already, so only the steps from now on count.
+        run.wait_for("step", lambda step: step["time"] - step["seconds"] > slowed.time)
         await_share(lambda share: 0 < share <= SHARE - 2, "the slow worker to get fewer micro-batches")
         trial.disarm("forward")
         await_share(lambda share: share >= SHARE, "the worker to get its share back")
