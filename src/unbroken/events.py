@@ -137,6 +137,8 @@ class Evicted(_Event, frozen=True, tag="evicted"):
     reason: str
     key: str = ""  # Two events with the same worker and key are one eviction: see coordinator/sightings.py.
     is_copy: bool = False  # Whether it is in the log of a later coordinator than the one that reported it.
+    generation: int = 0  # In which a coordinator made it. 0 if a host did.
+    as_of: int = 0  # The worker was admitted in this generation at the latest, as far as the reporter knows.
 
     def brief(self) -> "Evicted":
         return Evicted(self.time, self.worker, self.reason)
@@ -211,22 +213,35 @@ def is_overtaken(event: Event, shown: Saved | None) -> bool:
 
 
 SeenEvictions = dict[str, tuple[str, float] | None]
-"""Has "WORKER KEY" for each eviction. "WORKER" has the key and time of the last, until a layout has that worker."""
+"""Has "WORKER KEY" for each eviction, with its time and the generation that the run is known to have had by then.
+
+"WORKER" has the key and time of its last eviction, until a layout has that worker.
+"""
+_LAST_LAYOUT = ""  # The entry with the last layout's generation and time.
 
 
 def is_repeated(event: Event, seen: SeenEvictions, limit: int = _REMEMBERED_EVICTIONS) -> bool:
     """Whether `event` is an eviction that is among those `seen`. Adds it to them. Pass the layouts too."""
-    for worker in event.workers if isinstance(event, LaidOut) else ():
-        seen.pop(worker.id, None)
+    if isinstance(event, LaidOut):
+        for name in (_LAST_LAYOUT, *(worker.id for worker in event.workers)):
+            seen.pop(name, None)
+        seen[_LAST_LAYOUT] = str(event.generation), event.time
     if not (isinstance(event, Evicted) and event.key):
         return False
     name, last = f"{event.worker} {event.key}", seen.get(event.worker)
-    repeated, seen[name] = name in seen or bool(last and _is_same_eviction(event, *last)), None
+    repeated = name in seen or bool(last and _is_same_eviction(event, *last))
+    if last and event.as_of:  # The reporter may know the worker only from before its last eviction.
+        repeated |= event.as_of <= _generation_in(seen, f"{event.worker} {last[0]}")
+    seen.setdefault(name, (str(max(event.generation, _generation_in(seen, _LAST_LAYOUT))), event.time))
     if not repeated:
         seen[event.worker] = event.key, event.time
     while len(seen) > 2 * limit:
         del seen[next(iter(seen))]
     return repeated
+
+
+def _generation_in(seen: SeenEvictions, name: str) -> int:
+    return int(entry[0]) if (entry := seen.get(name)) else 0
 
 
 def _is_same_eviction(event: Evicted, key: str, time: float) -> bool:

@@ -124,3 +124,10 @@ def test_an_eviction_under_another_key_is_a_repeat_only_if_one_report_was_outdat
 ) -> None:
     seen: SeenEvictions = {}
     assert [is_repeated(event, seen) for event in (Evicted(5, "w", "", "10.10"), *then)][-1] == repeated
+
+
+@pytest.mark.parametrize(("as_of", "repeated"), [(31, True), (32, True), (33, False)])
+def test_a_host_that_has_seen_no_layout_drops_an_eviction_from_an_older_one(as_of: int, repeated: bool) -> None:
+    seen: SeenEvictions = {}
+    assert not is_repeated(Evicted(1, "w", "", "4000000", generation=32), seen)
+    assert is_repeated(Evicted(5, "w", "", "5000000", generation=50, as_of=as_of), seen) == repeated

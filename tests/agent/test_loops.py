@@ -375,7 +375,9 @@ def join(tmp_path: Path, etcd: EtcdCluster, env: dict[str, str], *flags: object)
     return Command(*words, env=UNHURRIED | {"UNBROKEN_TOKEN": "the secret of a test"} | env)
 
 
-@pytest.mark.parametrize("where", [AT_EACH_STEP, ("coordinator:Coordinator", "tick")], ids=["in a step", "at once"])
+@pytest.mark.parametrize(
+    "where", [AT_EACH_STEP, ("coordinator:Coordinator", "advance_clock")], ids=["in a step", "at once"]
+)
 def test_a_coordinator_that_keeps_crashing_fails_the_run(where: tuple[str, str], tmp_path: Path) -> None:
     host = unbroken("run", JOB, "--dir", tmp_path / "run", "--json", status=1, env=planted(tmp_path, *where))
     message = host.all("failed")[0]["message"]

@@ -255,3 +255,18 @@ def test_a_name_keeps_its_last_address_while_the_name_server_is_silent(monkeypat
     monkeypatch.setattr("unbroken.comm.names._FRESH_SECONDS", 0)
     with silent_name_server(monkeypatch):
         assert eventually(lambda: names.numeric("localhost:2"), "the old address") == "127.0.0.1:2"
+
+
+def test_a_standby_connection_makes_itself_known_after_each_handshake(network: Network) -> None:
+    router, address = network.listen(zmq.ROUTER)
+    before, line = descriptors(), network.standby_line(address, Ping)
+    for _ in range(2):
+        ((route, greeting),) = eventually(lambda: line.receive() or drain(router), "the greeting")
+        router.send_multipart([route, encode(Ping())])
+        assert greeting == b"" and eventually(line.receive, "the message") == [Ping()]
+        assert descriptors() - before == 3  # Both ends of the connection, and the socket's mailbox.
+        endpoint = router.last_endpoint
+        router.unbind(endpoint)
+        eventually(lambda: line.receive() or drain(router) or descriptors() == before, "the hang-up")
+        router.bind(endpoint)
+    line.close()

@@ -1,8 +1,13 @@
 """Regression tests for problems found on 64 hosts and with 1,000 workers, each reduced to a small case."""
 
 import math
+import queue
 import random
+import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count
+from unittest.mock import MagicMock, Mock
 
 import msgspec
 import pytest
@@ -15,12 +20,14 @@ from unbroken.checkpoint.shards import cut
 from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.settings import Cadence
-from unbroken.comm.sockets import encode
+from unbroken.comm.sockets import Codec, encode
 from unbroken.comm.transport import Transport
 from unbroken.coordinator.balancer.speeds import Speeds
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.coordinator import Coordinator
+from unbroken.coordinator.dispatcher import Dispatcher
 from unbroken.coordinator.effects import Emit
+from unbroken.coordinator.liveness import Liveness
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.rendezvous import Rendezvous
 from unbroken.events import Evicted, Process, Stepped
@@ -261,3 +268,81 @@ def test_a_large_run_suspects_later_while_several_hosts_are_late(late_hosts: int
         assert membership.unresponsive(workers[-1:]) == suspects
     membership.now = 4.05
     assert membership.stalled().keys() == set(workers[late_hosts:])
+
+
+@pytest.mark.parametrize("backlog", [0, 1000])
+def test_a_busy_coordinator_reads_the_waiting_reports_before_it_evicts(backlog: int) -> None:
+    """Each turn takes 1.5 s. Both workers' reports cross a command twice. Then `a` takes it, and `b` does not."""
+    run, waiting, serials = LongStep(), list[tuple[bytes, bytes]](), count(100)
+    listener = MagicMock(receive=lambda most: [waiting.pop(0) for _ in waiting[:most]])
+    dispatcher = Dispatcher(Mock(relays=(), hosts=1), run.coordinator, Mock(), listener, "here")
+    dispatcher.tick(0.0, time.time, busy=0.0)
+    old = run.coordinator.command.seq
+    run.coordinator.commit.quiesce()
+    for now, taken_by_a in ((1.5, old), (3.0, old), (4.5, old), (6.0, run.coordinator.command.seq)):
+        waiting += [(b"c", b"junk")] * (backlog if taken_by_a != old else 0)
+        for worker, seq in (("a", taken_by_a), ("b", old)):
+            waiting.append((worker.encode(), encode(_report(worker, next(serials), seq=seq))))
+        dispatcher.tick(now, time.time, busy=1.5)
+        dispatcher.take_messages(now)
+    assert len(waiting) >= backlog // 2, "a turn must be short, since no relay is answered before its end"
+    for turn in range(1, 50):
+        dispatcher.tick(now + turn / 100, time.time, busy=0.01)
+        dispatcher.take_messages(now + turn / 100)
+    assert run.coordinator.membership.live.keys() == {"a"}
+
+
+def test_no_dial_gets_ahead_of_a_heartbeat() -> None:
+    """The network thread wakes during the first of a new layout's dials, and must wait for only that one."""
+    with network_of(KEYS) as network, ThreadPoolExecutor(1) as training:
+        transport, dialled = Transport(network, "a", 5), queue.SimpleQueue[str]()
+        addresses, is_first = dict.fromkeys("bcd", "127.0.0.1:1"), iter([True])
+
+        def dial(name: str, address: str) -> None:
+            if next(is_first, False):
+                transport.right_of_way.acquire()
+            dialled.put(name)
+
+        transport._connections.dial = dial
+        connecting = training.submit(transport.connect, 0, addresses, addresses)
+        dialled.get()
+        transport.receive(0)
+        further_dials = dialled.qsize()
+        transport.right_of_way.release()
+        connecting.result()
+        assert further_dials == 0 and transport.watched == set("bcd")
+
+
+@pytest.mark.parametrize("starved_seconds", [3, 4.5, 6])
+@pytest.mark.parametrize("turn_seconds", [0.5, 0.7, 1.1])
+def test_a_starved_coordinator_blames_no_worker_for_its_own_late_answers(
+    turn_seconds: float, starved_seconds: float
+) -> None:
+    """From second 2 on its turns are long, and reports pile up. Worker 0 stalls when that ends."""
+    config = CoordinatorConfig(
+        _PROFILE, LayoutConfig(), Cadence(50), 5, 1 << 30, m.first_generation(2, 0), Process("host", 1)
+    )
+    coordinator, workers, serials = Coordinator(config), list(map(str, range(260))), count(1)
+    waiting, answers = list[tuple[bytes, bytes]](), list[tuple[bytes, bytes]]()
+    listener = MagicMock(receive=lambda most: [waiting.pop(0) for _ in waiting[:most]])
+    listener.send, listener.__contains__ = lambda *answer: answers.append(answer), lambda *_: True
+    dispatcher = Dispatcher(Mock(relays=(), hosts=1), coordinator, Mock(), listener, "here")
+    heard: dict[str, tuple[float, m.Stamp | None]] = dict.fromkeys(workers, (0.0, None))
+    codec, turn_began, recovery = Codec[m.Ping](m.Ping), 0.0, 2 + starved_seconds
+    for tick in range(round(20 * (recovery + 4.6))):
+        now = tick / 20
+        if not 2 < now < min(turn_began + turn_seconds - 0.01, recovery):
+            heard |= {route.decode(): (now, ping.stamp) for route, data in answers if (ping := codec.decode(data))}
+            answers.clear()
+            for _ in range(1 if 2 <= now < recovery else 1 + len(waiting) // 16):
+                dispatcher.tick(now, time.time, busy=now - turn_began)
+                dispatcher.take_messages(now)
+                turn_began = now
+            dispatcher.flush(now, at_once=False)
+        for worker in workers[tick % 10 :: 10]:
+            state = {"seq": coordinator.command.seq, "coordinator_silence": now - heard[worker][0]}
+            if worker != "0" or now < recovery:
+                report = _report(worker, next(serials), stamp=heard[worker][1], **state)
+                waiting.append((worker.encode(), encode(report)))
+        assert coordinator.membership.liveness.workers(Liveness.EVICTED) <= {"0"}
+    assert coordinator.membership.liveness.of("0") is Liveness.EVICTED

@@ -2,8 +2,10 @@
 
 import pytest
 
+from unbroken.comm.messages import first_generation
 from unbroken.coordinator.membership import Membership
-from unbroken.coordinator.sightings import SightingTable
+from unbroken.coordinator.sightings import INCARNATIONS_PER_TERM, SightingTable
+from unbroken.events import is_repeated
 
 
 @pytest.mark.parametrize("has_returned", [False, True])
@@ -18,3 +20,14 @@ def test_a_worker_that_an_old_layout_names_is_not_evicted_again(has_returned: bo
     assert membership.merge(watcher.copy(6.0), 0.0) == ([] if has_returned else [eviction])
     assert ("frozen-0-0" in membership.awaited) == has_returned
     assert membership.merge(watcher.copy(6.0), 0.0) == []
+
+
+@pytest.mark.parametrize(("readmitted_in", "repeated"), [(10, True), (12, False), (13, False)])
+def test_a_deposed_coordinator_cannot_make_a_death_count_twice(readmitted_in: int, repeated: bool) -> None:
+    table, seen = SightingTable(5.0), {}
+    table.first_incarnation = 10 * INCARNATIONS_PER_TERM
+    table.admit("dead-0-0", 0.0)
+    assert not is_repeated(table.evict("dead-0-0", "silent", 4.0, 4.0, first_generation(12, 7)), seen)
+    table.first_incarnation = readmitted_in * INCARNATIONS_PER_TERM
+    table.admit("dead-0-0", 5.0)
+    assert is_repeated(table.evict("dead-0-0", "silent", 9.0, 9.0, first_generation(13, 7)), seen) == repeated

@@ -2,6 +2,7 @@
 
 import argparse
 import bisect
+import gc
 import multiprocessing
 import os
 import sys
@@ -14,6 +15,8 @@ from tests.simulation.scenario import RELAYED, TARGETED, workers_for
 
 _SIZES = (8, 64, 400, 1000)
 _SHOWN = 8
+_GC_THRESHOLDS = 200_000, 2, 10
+"""A run's objects mostly live until its end, so frequent collections find nothing."""
 
 
 def main() -> int:
@@ -30,6 +33,8 @@ def main() -> int:
         print(*result.transcript, result.detail or "No violation.", sep="\n")
         return bool(result.check)
     seeds, start = range(flags.first, flags.first + flags.runs), time.monotonic()
+    gc.freeze()  # Or each full collection would walk through all of PyTorch.
+    gc.set_threshold(*_GC_THRESHOLDS)
     with multiprocessing.Pool(flags.jobs) as pool:
         large = [pool.apply_async(simulate, [seed]) for seed in seeds if workers_for(seed) >= 100]
         small = pool.imap_unordered(simulate, [seed for seed in seeds if workers_for(seed) < 100], chunksize=10)

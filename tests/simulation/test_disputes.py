@@ -301,8 +301,8 @@ def test_a_job_whose_update_differs_on_every_worker_fails_and_does_not_pause(
     assert "at step 9" in script.events(events.Failed)[0].message
 
 
-def spoil(script: Script, is_wrong: Callable[[str, int], bool], monkeypatch: pytest.MonkeyPatch) -> None:
-    """Spoils the updates for whose worker and step `is_wrong` holds, each in the same way."""
+def spoil(script: Script, is_wrong: Callable[[str, int], int], monkeypatch: pytest.MonkeyPatch) -> None:
+    """Spoils the updates for whose worker and step `is_wrong` holds. Equal answers give the same mistake."""
 
     def after_update(trainer: InstrumentedTrainer) -> None:
         trainer._miscomputed = False
@@ -310,6 +310,17 @@ def spoil(script: Script, is_wrong: Callable[[str, int], bool], monkeypatch: pyt
 
     script.declare("miscompute", "kill_host", "kill_coordinator")
     monkeypatch.setattr(InstrumentedTrainer, "after_update", after_update)
+
+
+@jitters
+def test_two_sound_replicas_single_out_two_that_each_make_another_mistake(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = Script(scenario((0, 1, 1, 1, 1), _SHAPE, LayoutConfig(1, 1), steps=10), seed)
+    script.until_event(events.Saved)
+    spoil(script, lambda worker, _: {"h1": 1, "h2": 2}.get(m.host_of(worker), 0), monkeypatch)
+    script.finish()
+    assert script.leader.machine.recovery.blame.doubted(script.run.workers) == {"h1-0-0", "h2-0-0"}
 
 
 def host_of(script: Script, worker: Worker) -> Host:

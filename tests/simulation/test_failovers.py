@@ -791,3 +791,8 @@ def test_a_host_that_had_no_time_to_find_one_coordinator_gets_time_to_find_the_n
     script.world.after(0.3, None, heal_h3)
     script.wait(2 * DEADLINE)
     assert not script.evicted()
+
+
+@pytest.mark.parametrize("seed", [21610, 26634])
+def test_a_winner_that_nobody_has_found_reports_nobody_without_etcd(seed: int) -> None:
+    assert not (result := simulate(seed)).check, result

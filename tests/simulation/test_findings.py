@@ -175,9 +175,9 @@ def test_a_coordinator_whose_claim_lapsed_doubts_its_leadership_although_no_riva
     etcd = Etcd(world, Network(world))
     lease = Lease(ElectionClient(etcd, etcd), Claim(m.first_generation(2, 0), "here"), 5)
     assert lease.win(0)
-    assert lease.doubt() == 0
+    assert lease.possible_rival() == 0
     world.now += 10
-    assert (lease.rival(), lease.doubt()) == (0, 2)
+    assert (lease.rival(), lease.possible_rival()) == (0, 2)
 
 
 def _working(workers: str) -> CoordinatorHarness:

@@ -69,6 +69,25 @@ def test_most_hosts_are_reported_although_etcd_is_lost_in_the_same_moment(seed: 
     expect(happens(script, lambda: len(script.evicted()) == 2, within=1.7 * DEADLINE), "they were not reported")
 
 
+def doubters_die(seed: int) -> Script:
+    """Most hosts die just after the coordinator has made way for them. The caller times their evictions."""
+    script = training(seed, (1, 1, 1))
+    script.declare("partition", "kill_host")
+    heal = script.cut(["h0"], ["h1", "h2"])
+    script.until(lambda: not script.leader.lease.confirmed)
+    for host in script.run.hosts[1:]:
+        host.kill(quietly=True)
+    heal()
+    script.run.checks.promise._judge = lambda _: None
+    script.run.checks.unreported.tick = lambda _: None
+    return script
+
+
+def test_hosts_are_evicted_in_time_although_the_coordinator_had_made_way_for_them(seed: int) -> None:
+    script = doubters_die(seed)
+    expect(happens(script, script.evicted, within=DEADLINE), "nobody was evicted within the deadline")
+
+
 def expect_that_unreported_needs_no_excuse(script: Script) -> None:
     script.run.checks.unreported._may_be_cut_off = lambda *_: False
     try:
@@ -115,6 +134,18 @@ def test_the_sound_one_of_two_hosts_goes_on_although_the_other_makes_wrong_updat
 ) -> None:
     script = training(seed, (0, 1, 1), steps=12)
     spoil(script, lambda worker, _: m.host_of(worker) == "h1", monkeypatch)
+    allow_failure(script)
+    script.until(script.run.is_over)
+    expect(script.events(events.Finished), "the run ended with an error")
+
+
+def test_two_sound_hosts_go_on_although_the_replica_of_each_makes_wrong_updates(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = Script(scenario((0, 1, 1, 1, 1), _SHAPE, LayoutConfig(2, 2, "1f1b"), steps=10), seed)
+    script.until_event(events.Saved)
+    mistakes = {group[0].name: 1 + stage for stage, group in enumerate(script.dp_groups())}
+    spoil(script, lambda worker, _: mistakes.get(worker, 0), monkeypatch)
     allow_failure(script)
     script.until(script.run.is_over)
     expect(script.events(events.Finished), "the run ended with an error")

@@ -96,6 +96,49 @@ def test_that_needs_the_notices_of_the_majority(seed: int, monkeypatch: pytest.M
         test_a_minority_evicts_nobody_who_reaches_etcd(1, 0, seed)
 
 
+def test_hosts_whose_relays_froze_with_all_watchers_get_the_time_to_find_a_successor(seed: int) -> None:
+    """The only tables that are left are a deadline old."""
+    script = with_relays(seed, hosts=12, steps=400, fan_in=2)
+    script.declare("freeze_host", "kill_coordinator")
+    script.wait(DEADLINE)
+    watchers = [host for host in script.run.hosts if host.watcher.is_appointed]
+    for process in (process for host in watchers for process in (host, *host.workers)):
+        process.freeze()
+    script.leader.kill()
+    script.wait(DEADLINE)
+    assert script.evicted() == workers_of(watchers)
+
+
+def test_workers_that_train_stay_when_the_last_relays_are_given_up(seed: int) -> None:
+    script = with_relays(seed, hosts=6, steps=400, fan_in=2)
+    script.declare("kill_host", "freeze_host")
+    lost, sleepers = script.run.hosts[:3], script.run.hosts[3:]
+    processes = [process for host in sleepers for process in (host, *host.workers)]
+    for process in processes:
+        process.freeze()
+    script.wait(2 * DEADLINE)
+    assert script.evicted() == workers_of(sleepers)
+    for host in lost:
+        host.kill()
+    for process in processes:
+        process.thaw()
+    script.wait(2 * DEADLINE)
+    assert {event.worker for event in script.events(events.Evicted)[3:]} == workers_of(lost)
+
+
+def test_a_worker_that_the_coordinator_sees_stays_although_its_host_cannot_post(seed: int) -> None:
+    script, watchers, others = eight_hosts(seed)
+    script.declare("etcd_away")
+    lost = [script.run.hosts[0], *watchers]
+    for host in lost:
+        host.kill()
+    script.elect(others[0])
+    script.until(lambda: others[1].watcher.pulse.following == script.leader.machine.config.generation)
+    script.cut([others[1].name], ["etcd"])
+    script.wait(1.5 * DEADLINE)
+    assert script.evicted() == workers_of(lost)
+
+
 def test_hosts_that_stay_without_a_coordinator_stop_writing_to_etcd(seed: int) -> None:
     script, watchers, _ = eight_hosts(seed)
     assert not script.world.paths["notice posted"]

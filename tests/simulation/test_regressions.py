@@ -293,17 +293,15 @@ def test_a_dead_worker_is_reported_although_only_a_frozen_one_knew_of_it(checkpo
     assert {"h0-0-0", "h0-1-0"} <= script.evicted()
 
 
-def still_failing(bug: str, *seeds: int) -> list[object]:
-    """A marked seed that passes has probably drawn other faults. Find another that fails before you drop its mark."""
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{bug}.md")
-    return [pytest.param(seed, marks=mark) for seed in seeds]
-
-
 @pytest.mark.parametrize(
     "seed",
     [
         *(6000000764, 8000000583, 8000002322, 10000001634),
         *(6000000340, 8000004552, 8000008065, 22000000177, 48000000535),
+        *(7622, 8377, 9423),  # Workers that take no commands.
+        37907,  # A worker that is cut off one way asks to leave.
+        41649,  # A worker is in touch after a stall, and then misses its pings for a moment.
+        40000001026,  # The run goes back between a worker's fault and its eviction.
     ],
 )
 @pytest.mark.usefixtures("with_and_without_witnesses")
@@ -323,6 +321,14 @@ def test_a_seed_with_wrong_hosts_finishes_with_the_right_bits(seed: int) -> None
     assert not (result := simulate(seed)).check, str(result)
 
 
-@pytest.mark.parametrize("seed", still_failing("bad-host-that-cannot-be-singled-out", 47000000755))
+@pytest.mark.parametrize("seed", [47000000755, 47000003158, 47000003574, 47000004462, 47000005266])
 def test_a_seed_with_wrong_hosts_and_witnesses_finishes(seed: int) -> None:
+    """Three machines, of which the third cannot hold the whole pipeline. The other two kept repeating their tie."""
+    assert not (result := simulate(seed)).check, str(result)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/seeds-with-late-evictions.md")
+@pytest.mark.parametrize("seed", [26924, 36318, 6000002030, 6000002784, 6000002898])
+def test_a_seed_with_overlapping_faults_has_its_evictions_in_time(seed: int) -> None:
+    """A seed that passes has probably drawn other faults. Find another that fails before you drop it."""
     assert not (result := simulate(seed)).check, str(result)

@@ -7,6 +7,7 @@ from tests.simulation.relayed.test_regressions import relay_and_leaf, with_relay
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.test_known_issues import (
     cut_off_etcd,
+    doubters_die,
     expect,
     expect_that_unreported_needs_no_excuse,
     happens,
@@ -306,6 +307,22 @@ def test_a_second_eviction_is_shown_although_every_whole_table_is_lost(seed: int
     assert evictions_in_the_history(script).count(worker.name) == 2
 
 
+def test_a_death_is_shown_once_although_the_next_winner_has_only_a_layout_from_before_it(seed: int) -> None:
+    script = with_relays(seed, hosts=7, steps=200)
+    script.declare("partition", "kill_host")
+    away, dead, *_ = (host for host in script.run.hosts if not host.connections.is_direct)
+    others = [host for host in script.run.hosts if host is not away]
+    heal = script.cut([away.name], ["etcd", *(host.name for host in others)])
+    script.wait(DEADLINE)
+    dead.kill()
+    script.wait(DEADLINE)
+    for host in others:
+        host.kill(quietly=True)
+    heal()
+    script.until(lambda: "h0-0-0" in evictions_in_the_history(script))
+    assert evictions_in_the_history(script).count(f"{dead.name}-0-0") == 1
+
+
 def test_a_new_watcher_gives_the_hosts_time_to_learn_of_it(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
     """Seed 31000000067. The first coordinator dies before it has appointed any."""
     with monkeypatch.context() as patch:
@@ -403,3 +420,67 @@ def test_a_suspect_that_is_in_no_layout_is_reported_although_every_whole_table_i
         script.run.faults.injector.touched |= {host.name, leaf.name}
         host.kill()
     script.until(lambda: f"{leaf.name}-0-0" in script.evicted(), within=DEADLINE)
+
+
+def test_a_leaving_worker_that_dies_with_the_coordinator_before_its_hand_over_is_evicted(seed: int) -> None:
+    script = training(seed, (0, 1, 1, 1))
+    script.declare("kill_host", "leave")
+    first, leaver, *_ = script.run.hosts
+    leaver.stop()
+    script.until_command(m.Quiesce)
+    leaver.kill(quietly=True)
+    script.wait(0.15 * DEADLINE)
+    first.kill()
+    expect(happens(script, lambda: "h1-0-0" in script.evicted(), within=0.85 * DEADLINE), "it was not evicted in time")
+
+
+def test_a_death_is_reported_in_time_although_etcd_and_half_of_the_hosts_are_away_by_then(seed: int) -> None:
+    script = training(seed, (1, 1, 1, 1))
+    script.declare("kill_host", "freeze_host", "etcd_away")
+    first, winner, _, sleeper = script.run.hosts
+    first.kill()
+    died_at = script.world.now
+    script.elect(winner)
+    script.wait(0.25 * DEADLINE)
+    for process in (sleeper, *sleeper.workers):
+        process.freeze()
+    cut_off_etcd(script)
+    script.wait(died_at + DEADLINE - script.world.now)
+    assert script.evicted() == {"h0-0-0"}
+
+
+def test_a_winner_that_was_cut_off_does_not_evict_the_last_hosts_to_come_over(seed: int) -> None:
+    """Seed 6000000722."""
+    script = training(seed, (0, 1, 1, 1, 1))
+    script.declare("partition", "etcd_away")
+    script.wait(DEADLINE)
+    first, *hosts = script.run.hosts
+    winner = next(host for host in hosts if not host.watcher.is_appointed)
+    others = [host.name for host in (first, *hosts) if host is not winner]
+    heal = script.cut([winner.name, "etcd"], others)
+    script.elect(winner)
+    script.until(lambda: script.leader.machine.membership.evictions.withheld)
+    heal()
+    script.world.after(0.05 * DEADLINE, None, script.cut(["etcd"], others[-1:]))
+    script.wait(DEADLINE)
+    assert script.evicted() <= {f"{winner.name}-0-0"}
+
+
+def test_a_restore_need_not_wait_for_the_evictions_of_hosts_that_died_with_their_relays(seed: int) -> None:
+    run = scenario((1,) * 12, Shape(4, False, 12), LayoutConfig(2, 2), fan_in=3, shortest_sleep=0.5, steps=200)
+    script = Script(run, seed, relayed=True)
+    script.wait(DEADLINE)
+    script.declare("kill_host", "etcd_away")
+    own = next({worker.host for worker in group} for group in script.dp_groups() if "h0" in (w.host for w in group))
+    spared = next(host for host in script.run.hosts if host.name in own and not host.connections.is_direct)
+    cut_off_etcd(script)
+    for host in script.run.hosts[1:]:
+        if host is not spared:
+            host.kill()
+    expect(happens(script, lambda: script.events(events.Restored), within=0.75 * DEADLINE), "the restore was late")
+
+
+def test_a_coordinator_does_not_make_way_for_ever_for_hosts_that_have_died(seed: int) -> None:
+    """Their evictions are still late: see test_known_issues.py."""
+    script = doubters_die(seed)
+    script.until(lambda: len(script.evicted()) == 2, within=3 * DEADLINE)

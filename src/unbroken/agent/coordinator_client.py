@@ -4,6 +4,9 @@ A coordinator's *claim* is its entry in etcd. A host that hears nothing marks th
 coordinator clears the mark. A coordinator marks its own claim as *weak* if it is paused or has lost most workers.
 standing.py says when a host replaces a live coordinator whose claim is not weak.
 
+In a failover, `tend` notices the loss, and `_poll_etcd` reads the claim and asks `_is_dead`. `_consider` then connects
+to a new coordinator, or calls `_stand`. A *challenge* is a candidacy against a coordinator that is still alive.
+
 A coordinator that lacks etcd cannot see that another has been elected, so its hosts watch etcd in its place.
 """
 
@@ -27,7 +30,16 @@ from unbroken.comm import timings
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.knocking import Knock, knock
 from unbroken.comm.system import REAL_SYSTEM, Inbox
-from unbroken.coordinator.election import Candidacy, Claim, Election, Leadership, Notice, lease_seconds
+from unbroken.coordinator.election import (
+    Candidacy,
+    Claim,
+    Elected,
+    Election,
+    Leadership,
+    Notice,
+    Resigned,
+    lease_seconds,
+)
 from unbroken.errors import Refused, WentBack
 from unbroken.events import Event, LaidOut, Paused, workers_of
 
@@ -35,7 +47,7 @@ from unbroken.events import Event, LaidOut, Paused, workers_of
 _HEARTBEAT = 0.1
 _WEAK_DOUBT_LIMIT = 0.7
 """After this much silence a weak claim is not doubted, since the coming challenge needs the entry unchanged."""
-_EARLY_CHALLENGE = 0.8
+_EARLY_CHALLENGE = 0.8  # The silence before a challenge, for a host that `Standing.goes_first`.
 _LOCAL_SILENCE_LIMIT = 0.6  # After this much silence, a coordinator on this same host is replaced.
 _WATCH_INTERVAL = 0.01  # Between two looks for a rival. Training goes on meanwhile, so they must cost little.
 _BACKOFF_RESET = 12  # After this long without challenging a live coordinator, the challenge backoff resets.
@@ -45,6 +57,8 @@ _KEEPALIVE_SECONDS = 20
 """Between idle polls of etcd in a large run. On some networks, a path that is idle for 30 s takes seconds to reopen."""
 _CANDIDATE_INTERVAL = 0.5  # Seconds between two candidates of one host, which gives the first time to win.
 _INCUMBENT_SECONDS = 5.0  # At most so long, a starting host waits for a coordinator that has no claim.
+
+_FROM_CANDIDATE = msgspec.msgpack.Decoder(Elected | Resigned)
 
 
 class CoordinatorClient:
@@ -72,7 +86,7 @@ class CoordinatorClient:
         self._deadline = candidacy.settings.deadline
         self._watcher = connections.watcher
         self._connected_to = ""  # The address that last answered, until its connection closes.
-        self._answered = ""  # The same, but also after that.
+        self._answered = ""  # The coordinator's address that last answered, even if its connection has closed.
         self._incumbent = ""  # The address of a coordinator that may be alive without a claim.
         self._has_warned = False
         self.standing = Standing()
@@ -178,7 +192,7 @@ class CoordinatorClient:
 
         def follow() -> None:
             if self.lacks_etcd:
-                self._record_term(claim)
+                self._record_term(claim.generation)
                 self._connect(claim.address)
 
         self._inbox.post(follow)
@@ -215,30 +229,36 @@ class CoordinatorClient:
         self._etcd_is_away = False  # It is asked anew at the next loss.
 
     def _tend_candidates(self) -> None:
-        """Reads from this host's candidates. Each sends its claim when it wins, and an empty address if it resigns."""
+        """Reads the messages of this host's candidates, and removes the candidates that have exited."""
         for child in list(self.candidates):
             while data := child.listen():
-                claim = msgspec.msgpack.decode(data, type=Claim)
-                if claim.refusal:
-                    raise Refused(claim.refusal)
-                self._record_term(claim)
-                if claim.address and self._follows_newer(claim):
-                    child.kill()  # If this host switched to the older one, only etcd could lead it back.
-                elif claim.address:
-                    self.connections.own_coordinator, self._winner = claim.address, child
-                    self._connect(claim.address)
-                elif claim.weak:
-                    self._warn("This host cannot write to the store, so another host will run the coordinator.")
-                    self._stand_at = self._now + 2 * self._doubt_timeout
+                match _FROM_CANDIDATE.decode(data):
+                    case Elected() as elected:
+                        self._follow_own(child, elected)
+                    case Resigned() as resigned:
+                        self._take_resignation(resigned)
             if (status := child.poll()) is not None:
                 self.candidates.remove(child)
                 if status and (child is self._winner or not child.gave_up):
                     self.crashed.append(child)
 
-    def _follows_newer(self, claim: Claim) -> bool:
-        """Whether this host follows a newer coordinator than `claim`. Two candidates can both win if etcd is wiped."""
+    def _follow_own(self, candidate: Child, elected: Elected) -> None:
+        """Unless this host follows a newer coordinator already. Two candidates can both win if etcd is wiped."""
+        self._record_term(elected.generation)
         route = self.connections.route
-        return route is not None and route.generation > claim.generation and not self._lost.is_set()
+        if route is not None and route.generation > elected.generation and not self._lost.is_set():
+            candidate.kill()  # If this host switched to the older one, only etcd could lead it back.
+        else:
+            self.connections.own_coordinator, self._winner = elected.address, candidate
+            self._connect(elected.address)
+
+    def _take_resignation(self, resigned: Resigned) -> None:
+        if resigned.refusal:
+            raise Refused(resigned.refusal)
+        self._record_term(resigned.generation)
+        if resigned.lacks_store:
+            self._warn("This host cannot write to the store, so another host will run the coordinator.")
+            self.abstain(turns=1)
 
     def _start_etcd_poller(self) -> Inbox:
         inbox = Inbox()
@@ -313,7 +333,7 @@ class CoordinatorClient:
     def _leave_for(self, claim: Claim, left: int, replace_at: int | None = None) -> None:
         """The workers stay with the coordinator of generation `left` until the next one answers."""
         if not self._lost.is_set() and claim.address != self.connections.coordinator and self.seen.generation == left:
-            self._record_term(claim)
+            self._record_term(claim.generation)
             self._connect(claim.address)
             self._lost.set()
             if replace_at is not None:
@@ -337,7 +357,7 @@ class CoordinatorClient:
         return knock(address) is Knock.REFUSED
 
     def _accepts(self, address: str) -> bool:
-        """Likewise."""
+        """A method for the same reason as `_refuses`."""
         return knock(address) is Knock.ACCEPTED
 
     def _stays_in_doubt(self, leadership: Leadership) -> bool:
@@ -350,6 +370,7 @@ class CoordinatorClient:
         return self._doubt_stands(claim, leadership.revision, self._heard)
 
     def _doubt_stands(self, claim: Claim, revision: int, earliest: float) -> bool:
+        """Doubts the claim. True if the doubt has stood for its whole timeout, counted from `earliest` or later."""
         if not claim.doubted:
             self._election.doubt(claim, revision, self._side)
         # A wiped etcd restarts its revisions, so the doubt that this host recorded may be an earlier one.
@@ -359,6 +380,7 @@ class CoordinatorClient:
         return self._now - self._doubted_since > self._doubt_timeout
 
     def _may_challenge(self, claim: Claim) -> bool:
+        """A host with no workers, and no memory of a run, challenges a weak coordinator only if that has none."""
         brings_nothing = not (self.standing.workers or self._candidacy.settings.workers)
         return (claim.weak and not (brings_nothing and claim.workers)) or self.standing.outranks(claim)
 
@@ -374,7 +396,7 @@ class CoordinatorClient:
         if claim is None and self._incumbent and self.silence < min(self._deadline, _INCUMBENT_SECONDS):
             return self._connect(self._incumbent)
         if claim is not None:
-            self._record_term(claim)
+            self._record_term(claim.generation)
             self._incumbent = ""
             if not self.connections.route:
                 self._record_hosts(claim.hosts)
@@ -422,10 +444,10 @@ class CoordinatorClient:
         )
         self.candidates.append(self._fork_client.start(CandidateRole(candidacy)))
 
-    def _record_term(self, claim: Claim) -> None:
-        if m.timeline_of(claim.generation) > self._candidacy.timeline:
+    def _record_term(self, generation: int) -> None:
+        if m.timeline_of(generation) > self._candidacy.timeline:
             raise WentBack  # This host's own candidate says so once the ledger has fenced it.
-        term = max(self._candidacy.term, m.term_of(claim.generation))
+        term = max(self._candidacy.term, m.term_of(generation))
         self._candidacy = msgspec.structs.replace(self._candidacy, term=term)
 
     def _record_hosts(self, hosts: int) -> None:

@@ -391,3 +391,6 @@ def detach(parent: int) -> None:
     die_with_parent(parent)
     for stop in STOP_SIGNALS:
         signal.signal(stop, signal.SIG_IGN)
+    # If the process group is stopped and continued during a fork, Linux gives the child only the SIGSTOP, unless the
+    # parent blocks or handles SIGCONT. A blocked SIGCONT still continues a process.
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])

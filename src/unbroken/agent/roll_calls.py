@@ -8,7 +8,7 @@ from unbroken.agent.relay import RelayProcess
 from unbroken.agent.watcher import Watcher
 from unbroken.comm import messages as m
 from unbroken.comm.listener import Listener
-from unbroken.comm.sockets import Codec, Connection, Network, encode, pack
+from unbroken.comm.sockets import Codec, Network, StandbyConnection, encode, pack
 
 _BATCH = 256
 _KEEPALIVE_SECONDS = 20  # On some networks, a path that is idle for 30 s takes seconds to reopen.
@@ -26,7 +26,7 @@ class RollCalls:
         self.address = address
         self._watcher, self._network, self._poller, self._listener = watcher, network, poller, listener
         self._codec = Codec[m.Attendance](m.Attendance)
-        self._lines: dict[str, Connection[m.RollCall]] = {}
+        self._lines: dict[str, StandbyConnection[m.RollCall]] = {}
         self._used_at: dict[str, float] = {}
         self._expected_since = math.inf
         self._redial_seconds = max(_REDIAL * deadline, _MIN_REDIAL_SECONDS)
@@ -68,10 +68,9 @@ class RollCalls:
                 del self._used_at[address]
         for address in sorted(wanted):
             if address not in self._lines:
-                self._lines[address] = self._network.line(address, m.RollCall)
+                self._lines[address], self._used_at[address] = self._network.standby_line(address, m.RollCall), now
                 self._poller.register(self._lines[address].socket, zmq.POLLIN)
-            # A listener learns of a connection only from a message.
-            if self._lines[address].dropped() or now - self._used_at.get(address, -math.inf) > _KEEPALIVE_SECONDS:
+            if now - self._used_at[address] > _KEEPALIVE_SECONDS:
                 self._send(address, m.Attendance(address))
 
     def _send(self, address: str, attendance: m.Attendance) -> None:

@@ -1,10 +1,10 @@
 """When a host that cannot follow a live coordinator should replace it, although the claim is not weak.
 
-A coordinator marks its claim as weak if it misses most workers. But it knows only of the workers that its own have
-trained with. A host that was cut off from the others, and has trained alone since, misses nobody if it wins an
-election. So each host remembers how large the run was, and the larger side keeps the leadership.
+A coordinator marks its claim as weak if it misses most workers. But it knows only its own workers, and those with which
+they have last trained. A host that was cut off from the others, and has trained alone since, misses nobody if it wins
+an election. So each host remembers how large the run was, and the larger side keeps the leadership.
 
-That comes to an end: a host that wins and is not followed then remembers only its own small run.
+Such elections cannot go on for ever: a host that wins and is not followed then remembers only its own small run.
 """
 
 from typing import NamedTuple
@@ -17,11 +17,11 @@ class Standing(NamedTuple):
     """The run as this host last saw it, in a `layout` or `paused` event."""
 
     generation: int = 0
-    """The coordinator's first."""
+    """The first generation of the coordinator that reported the event."""
     workers: int = 0
 
     def outranks(self, claim: Claim) -> bool:
-        """For a coordinator that this host cannot reach."""
+        """Whether this host, which cannot reach the coordinator of `claim`, speaks for a larger side of the run."""
         if self._is_known_to(claim):
             return False  # Its claim is weak if it misses most of the run.
         if claim.predecessor < self.generation:

@@ -46,6 +46,9 @@ _OUTDATED = 1.2
 _NOTICE = 2
 """For so long a host still answers a watcher that was replaced. That may not know it, and would miss this host."""
 
+_RECONNECTION_SECONDS = 1.5
+"""After a cut, TCP may bring a host's agent back so much later than its worker, whatever the deadline."""
+
 
 class Watcher:
     """Every host has one, but only those of the appointed hosts call the roll. Call `tick` before any other method."""
@@ -65,7 +68,9 @@ class Watcher:
         self._coordinator = m.Stamp(0, 0.0)
         """The coordinator that was last heard, and what its clock showed."""
         self._heard_at = self._spoken_for_at = self._appointed_at = -math.inf
-        self._needs_roll_calls = self._is_whole = self._has_relays = False
+        self._needs_roll_calls = self._is_whole = False
+        self._refreshed_at = self._had_relays_at = -math.inf
+        """When a coordinator last sent its sightings, and when this host last knew of relays."""
         self._news_at = self._told_at = -math.inf
         """When the table last got something that the coordinator may lack, and the last heartbeat that it answered."""
         self._called_at = -math.inf
@@ -114,9 +119,13 @@ class Watcher:
     # The coordinator.
 
     def add_to(self, heartbeat: m.HostHeartbeat, address: str, is_lost: bool) -> m.HostHeartbeat:
-        """The heartbeat of a host that `is_lost` may reach a coordinator that knows nothing yet."""
+        """The heartbeat of a host that `is_lost` may reach a coordinator that knows nothing yet.
+
+        The coordinator answers a table with its own, which a host needs before it judges by notices.
+        """
         heartbeat = replace(heartbeat, sent=self.now, pulse=self.pulse, watcher_address=address)
-        if not ((self._is_whole or self.table.unwritten) and (is_lost or self._news_at > self._told_at)):
+        is_due = is_lost or self._news_at > self._told_at or self._unwatched_seconds > _ASTRAY * self._deadline
+        if not ((self._is_whole or self.table.unwritten) and is_due):
             return heartbeat
         generation, time = self._coordinator
         stamp = m.Stamp(generation, time + self.now - self._heard_at)
@@ -144,7 +153,7 @@ class Watcher:
         self.watchers, self.lacks_etcd, self._needs_roll_calls = watch.watchers, watch.lacks_etcd, watch.misses_workers
         if not watch.is_whole:  # Nobody would tell this host what becomes of the other hosts' workers.
             self.table = SightingTable(self._deadline)
-        self._is_whole = watch.is_whole
+        self._is_whole, self._refreshed_at = watch.is_whole, self._told_at
         table, copy, shift = self.table, watch.sightings, self._told_at - self._coordinator.time
         # The coordinator's stream of events brings its evictions, so they are not shown from here.
         table.merge(copy, min(copy.time + shift, self._told_at + _UNCONFIRMED * self._deadline, self.now), self.now)
@@ -158,26 +167,34 @@ class Watcher:
 
     def notice(self, has_relays: bool) -> Notice | None:
         """The notice to post now, if one is due. `board` must get those that etcd returns."""
-        self._has_relays = has_relays
+        if has_relays:
+            self._had_relays_at = self.now
         return self._own_notice() if self._is_astray and self.board.take_turn() else None
 
     @property
     def _is_astray(self) -> bool:
         return self.now - self._spoken_for_at > _ASTRAY * self._deadline and self._is_whole and bool(self.watchers)
 
+    @property
+    def _unwatched_seconds(self) -> float:
+        """For how long every host has had to speak for itself. Those behind relays never do."""
+        return self.now - max(self._spoken_for_at, self._had_relays_at)
+
     def _own_notice(self) -> Notice:
-        """Only a watcher's table has current times, and only its roll calls reach the hosts behind relays."""
+        """Only a watcher's table always has current times."""
         silences = {worker: self.now - entry.time for worker, entry in self.table.present.items()}
         if self.is_appointed:
             missed = {worker: silence for worker, silence in silences.items() if silence > _MISSING * self._deadline}
             return Notice(self._host, self.now, missed)
-        usual = 0.0 if self._has_relays else self.now - self._spoken_for_at
+        usual = self._unwatched_seconds
         seen_since = {worker: silence for worker, silence in silences.items() if silence < usual}
         return Notice(self._host, self.now, seen_since, usual)
 
     def _evict_by_notices(self) -> None:
-        if not (self.board.shows_vacancy() or (self._following and not self.lacks_etcd)):
-            return  # A coordinator that this host does not hear may be seeing them all.
+        """A coordinator may be seeing any worker. So there must be none, or this host must have its sightings."""
+        is_current = self.now - self._refreshed_at < _FOLLOWING * self._deadline
+        if not (self.board.shows_vacancy() or (is_current and not self.lacks_etcd)):
+            return
         own = self._own_notice()
         for worker in sorted(self.table.present if own.usual_silence else own.silences):
             silence = own.silences.get(worker, own.usual_silence)
@@ -312,7 +329,7 @@ class Watcher:
 
         To a new watcher all workers may look so, and their hosts have yet to learn that they should answer it.
         """
-        is_new = self.now - self.table.merged_at[worker] < _ANSWER_LASTS * self._deadline
+        is_new = self.now - self.table.merged_at[worker] < max(_ANSWER_LASTS * self._deadline, _RECONNECTION_SECONDS)
         is_new |= self.now - self._appointed_at < _PROBATION * self._deadline
         return not is_new and m.host_of(worker) not in self._led_elsewhere
 

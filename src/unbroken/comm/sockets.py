@@ -145,6 +145,9 @@ class Network:
     def line(self, address: str, incoming: Any) -> "Connection[Any]":
         return Connection(self, address, incoming)
 
+    def standby_line(self, address: str, incoming: Any) -> "StandbyConnection[Any]":
+        return StandbyConnection(self, address, incoming)
+
     def close(self) -> None:
         """Also closes the sockets that are still open."""
         self.on_close.close()
@@ -183,17 +186,54 @@ def pack(message: msgspec.Struct, is_for_all: bool = False) -> bytes:
     return data if len(data) <= limit else _COMPRESSED + zlib.compress(data, 4)
 
 
-class Connection(Generic[T]):
+class _Client(Generic[T]):
+    """A socket that connects to a listener once the listener's name has been looked up."""
+
+    def __init__(self, network: Network, address: str, incoming: Any) -> None:
+        self.address, self._codec = address, Codec[T](incoming)
+        self.socket, self._names, self._endpoint = network.dialler(zmq.DEALER), network.names, ""
+        self.socket.sndhwm = _BACKLOG
+
+    def receive(self) -> list[T]:
+        self._connect()
+        messages = [self._codec.decode(frames[0]) for frames in drain(self.socket)]
+        return [message for message in messages if message is not None]
+
+    def close(self) -> None:
+        self.socket.close()
+
+    def _connect(self) -> bool:
+        if not self._endpoint and (numeric := self._names.numeric(self.address)):
+            self._endpoint = f"tcp://{numeric}"
+            self.socket.connect(self._endpoint)
+        return bool(self._endpoint)
+
+
+class StandbyConnection(_Client[T]):
+    """A connection on which the listener speaks first. After each handshake, an empty message makes it known there.
+
+    It thus needs no monitor, which would take as many file descriptors again.
+    """
+
+    def __init__(self, network: Network, address: str, incoming: Any) -> None:
+        super().__init__(network, address, incoming)
+        self.socket.probe_router = self.socket.immediate = 1  # Without `immediate`, only the first handshake counts.
+        self._connect()
+
+    def send(self, message: msgspec.Struct) -> None:
+        """Drops the message while the connection is down."""
+        with suppress(zmq.Again):
+            self.socket.send(pack(message), zmq.NOBLOCK)
+
+
+class Connection(_Client[T]):
     """A connection to the coordinator, or to a relay."""
 
     def __init__(self, network: Network, address: str, incoming: Any) -> None:
-        self.address = address
-        self.socket, self._names, self._endpoint = network.dialler(zmq.DEALER), network.names, ""
-        self.socket.sndhwm = _BACKLOG
+        super().__init__(network, address, incoming)
         self._unsent: deque[bytes] = deque(maxlen=_BACKLOG)
         """What is sent while the name is being looked up."""
         self._monitor = self.socket.get_monitor_socket(zmq.EVENT_DISCONNECTED | zmq.EVENT_HANDSHAKE_SUCCEEDED)
-        self._codec = Codec[T](incoming)
         self._closed = self._dropped = False
         self._connect()
 
@@ -204,8 +244,7 @@ class Connection(Generic[T]):
 
     def receive(self) -> list[T]:
         self._flush()
-        messages = [self._codec.decode(frames[0]) for frames in drain(self.socket)]
-        return [message for message in messages if message is not None]
+        return super().receive()
 
     def dropped(self) -> bool:
         """Whether the connection has closed since the last call."""
@@ -216,13 +255,7 @@ class Connection(Generic[T]):
     def close(self) -> None:
         self.socket.disable_monitor()
         self._monitor.close(linger=0)
-        self.socket.close()
-
-    def _connect(self) -> bool:
-        if not self._endpoint and (numeric := self._names.numeric(self.address)):
-            self._endpoint = f"tcp://{numeric}"
-            self.socket.connect(self._endpoint)
-        return bool(self._endpoint)
+        super().close()
 
     def _flush(self) -> None:
         while self._connect() and self._unsent:

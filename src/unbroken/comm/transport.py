@@ -127,6 +127,8 @@ class Transport:
         self._codec = Codec[_Head](_Head)
         self._lock = threading.RLock()
         """Guards all fields, and the sockets."""
+        self.right_of_way = threading.Lock()
+        """Held by the network thread while it has work. No new dial or handshake then gets ahead of its heartbeat."""
         self._wake_fd, self._asleep, self._epoll = os.eventfd(0), False, select.epoll()
         for source in (self._wake_fd, self._connections.arrivals, self._shared):
             if source is not None:
@@ -160,16 +162,20 @@ class Transport:
 
     def connect(self, generation: int, addresses: Mapping[str, str], peers: Iterable[str]) -> None:
         """Connects to the peers that this generation depends on, and watches them for silence."""
+        watched, graces = set(peers) - {self.me}, {}
+        for peer in watched:
+            self._give_way()
+            with self._lock:
+                self.check(generation)
+                graces[peer] = self._grace(peer)
+                self._disconnect_if_stale(peer)
+                self._connect(peer, addresses[peer])
         with self._lock:
             self.check(generation)
-            watched = set(peers) - {self.me}
-            for peer in watched:
-                grace = self._grace(peer)
-                self._disconnect_if_stale(peer)
+            for peer, grace in graces.items():
                 # A new peer's silence counts from now. A known peer's goes on counting.
                 heard = self._heard.get(peer, self._now)
                 self._heard[peer] = heard if peer in self._watched else max(heard, self._now + grace)
-                self._connect(peer, addresses[peer])
             self.addresses, self._watched, self._probed = addresses, watched, {}
             self._presumed, self._connected_at = set(watched), self._now
 
@@ -214,6 +220,7 @@ class Transport:
         """Waits until an overdue heartbeat is sent. A series of calls that hold the GIL can starve its thread."""
         while time.monotonic() > self.heartbeat_overdue_at:
             time.sleep(0.001)
+            self._give_way()
 
     def send(
         self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"", brief: bool = False
@@ -279,8 +286,8 @@ class Transport:
 
     def begin(self, generation: int) -> None:
         """Drops the messages of earlier generations, and makes the training thread abandon its wait."""
-        with self._lock:
-            if generation != self.generation:
+        if generation != self.generation:
+            with self._lock:
                 self.generation, self.lost_from = generation, ""
                 for records in (self._messages, self._pieces, self._early, self._sent, self._received):
                     records.clear()
@@ -342,9 +349,14 @@ class Transport:
     def _heard_within(self, peer: str, fraction: float) -> bool:
         return peer in self._heard and self._now - self._heard[peer] < fraction * self._deadline
 
+    def _give_way(self) -> None:
+        with self.right_of_way:
+            pass
+
     def _do_chores(self) -> None:
         while not self._connections.is_closed:
             self._connections.chores.poll(maxevents=1)
+            self._give_way()
             with self._lock:
                 self._connections.do_chores()
                 self._collect()

@@ -137,7 +137,10 @@ class CommitProtocol:
     # Work: compute, vote, decide, apply.
 
     def _work(self, decision: m.Decision | None, has_begun: bool = False) -> None:
-        """Tells the members to apply `decision`, and then to compute the next step, unless that `has_begun`."""
+        """Tells the members to apply `decision`, and then to compute the next step.
+
+        `has_begun` says that they began that step with a head start, so it is too late to checkpoint the one before.
+        """
         assert decision is None or decision.result.step == self.state.step + 1, "steps are decided one at a time"
         step, seq = decision.result.step if decision else self.state.step, self.round.next_seq()
         is_last = step >= self.config.profile.steps or self.stop.ends_training()
@@ -199,7 +202,7 @@ class CommitProtocol:
                 self._retry(outcome)
 
     def _workers_in_pairs(self) -> list[str]:
-        """The workers in groups of two parties, which must show that they still respond before a decision.
+        """The workers in groups of two parties (parties.py). They must show that they still respond before a decision.
 
         After a decision, both hashes of a pair are needed to check the update, so the run would have to wait for a
         stalled worker until its eviction. Before the decision, the run can continue without that worker at once.
@@ -227,7 +230,7 @@ class CommitProtocol:
 
     def _decide(self, result: StepResult) -> None:
         """Commits the step, in memory only. The decision travels in the next command, which saves a round trip."""
-        step, members, command, votes = result.step, self.round.members, self.round.work, self.round.votes()
+        step, members = result.step, self.round.members
         assert self.balancer.layout and members == set(self.balancer.layout.workers), "the whole layout has voted"
         self.recovery.completed(step, members)
         alone = lone_steps.extend(self.log.lone_steps(step - 1), step, members, self.recovery.blame)
@@ -240,17 +243,34 @@ class CommitProtocol:
         if continues and self.admission.hold_for_learners(self.state.step, layout_changes=quiesces):
             quiesces = False
         updated = members if quiesces else {*members, *self.catch_up.learners}
-        keep = self.catch_up.updates_to_keep(self.membership.may_rejoin(updated), step)
-        seconds, self.step_started_at = self._step_timer.end(self.membership.now), self.membership.now
-        evaluated = self.evaluations.combine(step - 1, votes.values(), self.out.wall) if command.evaluate else None
-        held_out, pins = self.counter.held_out_hash(votes), inputs.added_pins(votes, self.log.pins)
-        rest = keep, evaluated, held_out, pins, alone, self.counter.tally(votes)
-        decision = self.log.decide(m.Decision(command.seq, result, seconds, *rest))
+        log_updates = self.catch_up.updates_to_keep(self.membership.may_rejoin(updated), step)
+        decision = self.log.decide(self._new_decision(result, log_updates, alone))
         self.catch_up.decided(decision)
         if quiesces:
             self.quiesce()  # A `Quiesce` carries the decision too.
         else:
             self._work(decision)
+
+    def _new_decision(
+        self, result: StepResult, log_updates: tuple[str, ...], alone: tuple[events.LoneSteps, ...]
+    ) -> m.Decision:
+        """Stops the step's timer, and adds what the votes say beside the result. `Decision` describes the fields."""
+        command, votes, now = self.round.work, self.round.votes(), self.membership.now
+        seconds, self.step_started_at = self._step_timer.end(now), now
+        evaluated = None
+        if command.evaluate:
+            evaluated = self.evaluations.combine(result.step - 1, votes.values(), self.out.wall)
+        return m.Decision(
+            voted_seq=command.seq,
+            result=result,
+            seconds=seconds,
+            log_updates=log_updates,
+            evaluated=evaluated,
+            held_out=self.counter.held_out_hash(votes),
+            pins=inputs.added_pins(votes, self.log.pins),
+            alone=alone,
+            tally=self.counter.tally(votes),
+        )
 
     def _layout_should_change(self) -> bool:
         members, rival_is_ahead = self.round.members, self.log.saved > self.state.step + 1
@@ -337,7 +357,7 @@ class CommitProtocol:
             self.log.history(full=True),
             decisions=tuple(self.log.decisions.values()),
             discard=tuple(sorted(self.recovery.corrupt)),
-            departed=tuple(sorted(self.membership.departed | self.membership.leaving)),
+            departed=tuple(sorted(self.membership.departed)),
             finding=self.ending.finding,
             writers=writers or {},
             blame=self.recovery.blame.record(self.out.wall),
@@ -418,7 +438,8 @@ class CommitProtocol:
         is_enough = len(outsiders) <= len(members) and self.balancer.usable(staying)
         if state and is_enough and not self.recovery.wants_other_pairs(state.step + 1):
             return False
-        return self._accept_newcomers(outsiders if state else self.membership.live.keys() - members)
+        others = self.membership.live.keys() - members
+        return self._accept_newcomers(outsiders if state else others - self.membership.lost_with_relays(others))
 
     def _accept_newcomers(self, outsiders: set[str]) -> bool:
         """Adds the `outsiders` to the quiesce, and every worker that reports later. True if any is added now."""
@@ -615,7 +636,7 @@ class CommitProtocol:
         if (restored := self.recovery.restore.finish(command.step)) and (command.step or previous):
             out.emit(restored)
         self.state, self.balancer.layout, self.round.members = state, layout, set(layout.workers)
-        self.dismiss(self.membership.leaving - self.round.members)
+        self.dismiss(self.membership.leaving - self.round.members - self.membership.suspected)
         self.counter.input_disputes.laid_out(layout.workers, command.step)
         self.membership.laid_out(layout.workers, previous.workers if previous else ())
         if self.laid_out is None and command.step > self.log.saved:
@@ -634,10 +655,11 @@ class CommitProtocol:
     # Faults.
 
     def evict(self, evictions: dict[str, Eviction]) -> None:
-        """Evicts workers, and abandons the round if it loses a member. A leaving non-member gets no event."""
+        """Evicts workers, and abandons the round if it loses a member. An idle leaver gets no event."""
         disturbed = not self.round.members.isdisjoint(evictions)
         for worker, eviction in evictions.items():
-            if worker in self.round.members or worker not in self.membership.leaving:
+            is_idle = worker not in self.round.members and worker not in self.membership.suspected
+            if not (is_idle and worker in self.membership.leaving):
                 self.membership.evictions.announce(worker, eviction)
                 self.balancer.follow_eviction()
             self.membership.evict(worker, eviction)
@@ -650,7 +672,7 @@ class CommitProtocol:
         membership, known = self.membership, len(self.membership.evictions.announced)
         membership.give_up(filter(membership.is_dead, membership.awaited), Eviction(Reason.RESTARTED))
         membership.give_up(self.rendezvous.overdue(), Eviction(Reason.NEVER_REPORTED))
-        membership.evictions.release(membership.is_returning)
+        membership.evictions.release(self.rendezvous.may_be_arriving)
         if len(membership.evictions.announced) > known and isinstance(self.round.command, m.Work):
             self.balancer.follow_eviction()
 

@@ -32,6 +32,8 @@ _DELAYED = 0.1
 class Connections:
     def __init__(self, listener: Listener, deadline: float) -> None:
         self.listener = listener
+        self.has_backlog = False
+        """Whether the last `receive` has reached its limit."""
         self._codec = Codec[m.ToCoordinator | UpstreamBatch](m.ToCoordinator | UpstreamBatch)
         self._relayed: dict[RoutingId, tuple[RoutingId, RoutingId]] = {}
         """For each connection that ends at a relay: the route to that relay, and the route from there on."""
@@ -43,7 +45,9 @@ class Connections:
         self._deadline, self._newest = deadline, -math.inf
 
     def receive(self, most: int) -> Iterator[tuple[RoutingId, Incoming]]:
-        for route, data in self.listener.receive(most):
+        received = list(self.listener.receive(most))
+        self.has_backlog = len(received) == most
+        for route, data in received:
             message = self._codec.decode(data)
             if isinstance(message, UpstreamBatch):
                 yield from self._unpack(route, message)

@@ -36,13 +36,14 @@ from unbroken.coordinator.effects import (
 )
 from unbroken.coordinator.ending import Ending
 from unbroken.coordinator.evaluations import Evaluations
-from unbroken.coordinator.liveness import Eviction, Reason
+from unbroken.coordinator.liveness import Eviction, Liveness, Reason
 from unbroken.coordinator.mandate import Mandate
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.open_checks import OpenCheckTracker
 from unbroken.coordinator.recovery import Recovery
 from unbroken.coordinator.rendezvous import Rendezvous
 from unbroken.coordinator.round import Round
+from unbroken.coordinator.sightings import INCARNATIONS_PER_TERM
 from unbroken.coordinator.step_log import StepLog
 from unbroken.coordinator.stopping import Stop
 from unbroken.coordinator.votes import VoteCounter
@@ -64,7 +65,6 @@ _WITHHELD_POLL_INTERVAL = 0.2
 _PAUSED_POLL_INTERVAL = 4
 """How often a paused coordinator asks the store whether a rival has finished the run and exited."""
 
-_INCARNATIONS_PER_TERM = 10**6
 _TRIERS = 3
 """Workers that are asked at a time whether they can write."""
 _TIMEOUT_GROWTH = 1.5
@@ -82,7 +82,7 @@ class Coordinator:
         self.config = config
         self.out = out = EffectQueue(config.deadline, lambda: self.membership.now)
         self.membership: Membership = Membership(config.deadline, self._emit_eviction)
-        self.membership.sightings.first_incarnation = m.term_of(config.generation) * _INCARNATIONS_PER_TERM
+        self.membership.sightings.first_incarnation = m.term_of(config.generation) * INCARNATIONS_PER_TERM
         self.mandate = Mandate(config.deadline, config.vacancy, self.membership)
         self.membership.evictions.may_report = self.mandate.may_report
         self.watchers = Watchers(config.agent or config.process.host, config.deadline, self.membership, self.mandate)
@@ -168,6 +168,10 @@ class Coordinator:
 
         `busy` is the seconds since the last tick that the coordinator spent computing, as opposed to frozen.
         """
+        self.check_timeouts(unread=self.advance_clock(reading, wall, busy))
+
+    def advance_clock(self, reading: float, wall: float, busy: float) -> float:
+        """The first half of `tick`. Returns the seconds of the advance in which the coordinator was frozen."""
         membership, before, deadline = self.membership, self.membership.now, self.config.deadline
         passed, self._reading = reading - self._reading, reading
         paused, busy = passed - busy, min(busy, _MAX_BUSY * deadline)
@@ -182,11 +186,16 @@ class Coordinator:
         # Reports wait unread while the coordinator plans, which adds to the usual gap between two of them.
         if now - before > min(_LATE_TICK * deadline, membership.min_patience() / 3):
             membership.resumed_at = now
+        return frozen
+
+    def check_timeouts(self, unread: float) -> None:
+        """The second half of `tick`. `unread` seconds of any worker's silence are the coordinator's own fault."""
+        membership, now, deadline = self.membership, self.membership.now, self.config.deadline
         interval = min(_CHECK_INTERVAL * deadline, _MAX_CHECK_SECONDS) * min(timeout_scale(membership.world_size), 2)
         if self.ended or now - self._checked_at < interval:
             return
         self._checked_at = now
-        self._detect_failures(frozen)
+        self._detect_failures(unread)
         self.commit.hurry_stop()
         self.ending.fail_if_overdue()
         if isinstance(self.command, m.Work) and self.command.compute and now >= self._plan_at:
@@ -218,10 +227,10 @@ class Coordinator:
             self.round.members |= newcomers
             self.commit.quiesce()
 
-    def _detect_failures(self, frozen: float) -> None:
+    def _detect_failures(self, unread: float) -> None:
         membership = self.membership
         self.mandate.review(self.rendezvous.last_return)
-        self.commit.evict(membership.stalled(unread=frozen))
+        self.commit.evict(membership.stalled(unread))
         if membership.has_complaints:
             self._evict_cut_off()
         self.commit.evict(membership.keeping_others_out(is_paused=self.commit.paused is not None))
@@ -237,6 +246,8 @@ class Coordinator:
         unresponsive = membership.unresponsive(self.round.members)
         if unresponsive and self.recovery.can_do_without(unresponsive, self.round, self.commit.state.step):
             self.commit.suspect(unresponsive)
+        elif lost := membership.lost_with_relays(unresponsive):
+            self.commit.suspect(lost)
 
     def _evict_cut_off(self) -> None:
         membership, linked = self.membership, not self.round.is_quiesce
@@ -278,16 +289,24 @@ class Coordinator:
         if report.writing and (report.writing.asks or report.writing.trouble or self.checkpointing.checkpoint):
             self._hear_writing(report.peer.id, report.writing)
         self.round.take_answer(report, self.commit.state.step)
-        if self.round.has_news or self.checkpointing.checkpoint:
+        if (self.round.has_news or self.checkpointing.checkpoint) and not self._is_waiting:
             self.commit.advance()
 
+    @property
+    def _is_waiting(self) -> bool:
+        """A quiesce that all have answered waits for time or for the store, which is left to `tick`.
+
+        Advancing scans all workers, and one core cannot do that for each heartbeat of a thousand.
+        """
+        return self.round.is_quiesce and not self.round.unanswered
+
     def _is_routine(self, report: m.Report) -> bool:
-        """Whether a member reports only its progress with a step, as nearly all reports do. They take a short cut."""
+        """Whether a member reports only its progress with the command, as nearly all do. They take a short cut."""
         command, slow = self.round.command, report.slow_call
         return (
             report.seq == command.seq
-            and isinstance(command, m.Work)
             and report.peer.id in self.round.members
+            and not (isinstance(report.answer, m.Inventory) and report.peer.id in self.round.unanswered)
             and not (report.problem or report.finding or report.emergency or self.out.ended)
             and not (slow and slow.timeout > _TIMEOUT_GROWTH * self._warned_timeout)
         )
@@ -310,9 +329,7 @@ class Coordinator:
             if was_suspected and worker not in membership.suspected and self.round.is_quiesce:
                 # The others have not moved on yet, so the worker keeps its place and its finished passes.
                 self.round.add({worker}.intersection(self.balancer.layout.workers if self.balancer.layout else ()))
-            # A quiesce that all have answered waits for time or for the store, which is left to `tick`. Advancing scans
-            # all workers, and one core cannot do that for each heartbeat of a thousand.
-            waiting = was_live and self.round.is_quiesce and not self.round.unanswered
+            waiting = was_live and self._is_waiting
             self._route(worker, report)
             if not waiting:
                 self.commit.advance()
@@ -345,7 +362,7 @@ class Coordinator:
             stamp = heartbeat.stamp
             is_new_here = not stamp or stamp.generation != self.config.generation
             self._merge(heartbeat.sightings, stamp.time if stamp and not is_new_here else 0)
-            self.rendezvous.heard_sightings(is_new_here and bool(heartbeat.watcher_address), heartbeat.watchers)
+            self.rendezvous.heard_sightings(heartbeat, is_inherited=is_new_here and bool(heartbeat.watcher_address))
         if self.membership.recalled:
             self.commit.advance()
 
@@ -387,7 +404,11 @@ class Coordinator:
         table, now = self.membership.sightings, self.membership.elapsed
         if worker not in table.present:  # It was leaving, or is evicted again before its next report.
             table.admit(worker, now)
-        self._evictions_logged.append(event := table.evict(worker, reason, now, self.out.wall))
+        is_unheard = self.membership.liveness.of(worker) in (Liveness.AWAITED, Liveness.GIVEN_UP)
+        is_from_a_layout = is_unheard and table.present[worker].incarnation == table.first_incarnation
+        as_of = self._inherited_from.generation if is_from_a_layout else 0
+        event = table.evict(worker, reason, now, self.out.wall, self.command.seq.generation, as_of)
+        self._evictions_logged.append(event)
         self.out.emit(event)
 
     def _resign_for_rival(self, generation: int) -> bool:
@@ -412,7 +433,7 @@ class Coordinator:
         if worker in members:
             self._hear_member(worker, report)
         elif report.leaving and isinstance(command, m.Work):
-            self.commit.dismiss([worker])
+            self.commit.dismiss({worker} - self.membership.suspected)  # A suspect would not hear that, and is evicted.
         elif worker in self.catch_up.learners and (learn := self.catch_up.hear(report)):
             self.out.send([worker], learn)
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.listener import Listener, RoutingId
+from unbroken.coordinator.backlog import Backlog
 from unbroken.coordinator.connections import Connections, Heartbeats
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.election import Candidacy
@@ -26,6 +27,10 @@ _LATE = 0.12
 """A multiple of --deadline. A worker that is silent for so long is pinged unasked, until its deadline."""
 _REPEAT = 0.2
 """A multiple of --deadline. A command is not repeated sooner on a connection that is still open."""
+_LONG_TURN = 0.06
+"""A multiple of --deadline. After computing for so long, the coordinator reads its messages before it judges anyone."""
+_MESSAGES_PER_TURN = 64
+"""Relays get their answers at the end of a turn, so it must be short even for a coordinator that is short of a core."""
 
 
 class Dispatcher:
@@ -36,16 +41,31 @@ class Dispatcher:
         self._coordinator, self._lease = coordinator, lease
         self._membership, self._connections = coordinator.membership, Connections(listener, deadline)
         self.relays = Relays(address, candidacy.relays, candidacy.settings.fan_in, deadline)
+        coordinator.rendezvous.had_relays = bool(candidacy.relays)
         self.subscribers = Subscribers(generation, deadline, self._connections.send, self.relays, candidacy.hosts)
         self._routes: dict[str, RoutingId] = {}
         self._serials: dict[str, int] = {}
         self._last_sent: dict[RoutingId, tuple[m.ToWorker, float]] = {}
         self._heard_at: dict[RoutingId, float] = {}
         self._predecessor, self._pinged_at = 0, 0.0
+        self._backlog = Backlog(deadline)
         self.take_reply: Callable[[m.StoreReply], None] = lambda _: None
         self.take_proof_request: Callable[[m.ProofRequest, Callable[[m.Proof], None]], None] = lambda *_: None
 
-    def take_messages(self, now: float, most: int) -> int:
+    def tick(self, now: float, wall_clock: Callable[[], float], busy: float) -> None:
+        """`Coordinator.tick`, but a report that has waited for a busy coordinator does not count as missing."""
+        coordinator, deadline = self._coordinator, self._coordinator.config.deadline
+        frozen = coordinator.advance_clock(now, wall_clock(), busy)
+        if busy > _LONG_TURN * deadline:
+            self.take_messages(now)
+            coordinator.out.wall = wall_clock()
+        self._backlog.note(now, self._connections.has_backlog)
+        if excused := self._backlog.excused_seconds(now):
+            self._membership.resumed_at = self._membership.now
+        if frozen > _LONG_TURN * deadline or not self._backlog.is_being_read(now):
+            coordinator.check_timeouts(unread=max(frozen, excused))
+
+    def take_messages(self, now: float, most: int = _MESSAGES_PER_TURN) -> int:
         """Handles up to `most` waiting messages, and returns their number."""
         messages, ping = list(self._connections.receive(most)), self._ping()
         for route, message in messages:

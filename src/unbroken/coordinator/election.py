@@ -1,4 +1,8 @@
-"""Leader election: one signed etcd entry names the coordinator. No step waits for etcd."""
+"""Leader election: one signed etcd entry, the *claim*, names the coordinator. No step waits for etcd.
+
+A candidate wins by a compare-and-swap on that entry. agent/coordinator_client.py decides when to start a candidate,
+`stand` in server.py is the candidate, and lease.py keeps the winner's claim alive.
+"""
 
 from dataclasses import dataclass
 
@@ -62,12 +66,27 @@ class Claim(msgspec.Struct, frozen=True):
     """How many workers that host knows to be on its side."""
     hosts: int = 0
     """The number of hosts, rounded down so that it seldom changes. It tells a new host whether the run is large."""
-    refusal: str = ""
-    """Never set in etcd. With this, a coordinator that resigns tells its own agent why the host must leave the run."""
     workers: int | None = 0
-    """How many workers it leads. None while those of its host's last coordinator are still arriving."""
+    """How many workers the coordinator leads. None while those of its predecessor are still arriving."""
     predecessor: int = 0
     """The last generation of an earlier coordinator that any of its workers has taken part in."""
+
+
+class Elected(msgspec.Struct, frozen=True, tag=True):
+    """A candidate tells its own host's agent that it has won."""
+
+    generation: int
+    address: str
+
+
+class Resigned(msgspec.Struct, frozen=True, tag=True):
+    """A candidate or a coordinator tells its own host's agent that it has given up."""
+
+    generation: int
+    """A generation of the highest term that it knows of."""
+    lacks_store: bool = False
+    refusal: str = ""
+    """Why the host must leave the run, if it must."""
 
 
 @dataclass(frozen=True)
@@ -87,7 +106,7 @@ class Notice(msgspec.Struct, frozen=True):
     """By the host's own clock."""
     silences: dict[str, float]
     usual_silence: float = 0.0
-    """Seconds for which it has missed those workers, and each of the others."""
+    """Seconds for which the host has missed each worker in `silences`, and each of the other workers."""
 
 
 class Election:

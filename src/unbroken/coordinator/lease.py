@@ -5,23 +5,26 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
-import msgspec
+from msgspec.structs import replace
 
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.messages import term_of
 from unbroken.comm.system import REAL_SYSTEM
 from unbroken.comm.timings import doubt_seconds, timeout_scale
-from unbroken.coordinator.election import Claim, Election, lease_seconds
+from unbroken.coordinator.election import Claim, Election, Leadership, lease_seconds
 
-_WRITE_TRIALS = 5  # Per deadline.
+_WRITE_TRIALS_PER_DEADLINE = 5
+_HOSTS_ROUNDED_TO = 50
+_YIELDING_DEADLINES = 2
+"""A doubt that has led to no election in this time is cleared, since its hosts may have died. Live ones repeat it."""
 
 
 class Lease:
     def __init__(self, election: Election, claim: Claim, deadline: float) -> None:
+        # The server and its dispatcher set these four, and each renewal publishes them. `Claim` describes them.
         self.weak, self.hosts = False, 0
         self.workers: int | None = 0
         self.predecessor = 0
-        """Published in the claim. See `Claim`."""
         self.yields_to = math.inf
         """A doubt by more workers than this is left standing, so that their side can elect another coordinator."""
         self.replaceable = True
@@ -30,10 +33,11 @@ class Lease:
         self.lapsed = False
         """The claim has been missing from etcd, so a rival may have come and gone. The server clears this."""
         self.confirmed, self.confirmations = True, 1
-        """Whether the last renewal left the claim in etcd and undoubted, and how many have."""
+        """Whether the last renewal left the claim in etcd and undoubted, and how many renewals have done so."""
         self._election, self._claim, self._deadline = election, claim, deadline
         self._seconds = self._granted = lease_seconds(deadline)
         self._lease = 0
+        self._yielded_seconds = 0.0
 
     @property
     def renewal_seconds(self) -> float:
@@ -64,7 +68,7 @@ class Lease:
     def _watch_writes(self) -> None:
         """A full etcd still renews a lease, and a claim seldom changes, so only a trial shows that writes fail."""
         while True:
-            time.sleep(self.renewal_seconds if self._refuses_writes else self._deadline / _WRITE_TRIALS)
+            time.sleep(self.renewal_seconds if self._refuses_writes else self._deadline / _WRITE_TRIALS_PER_DEADLINE)
             try:
                 self._election.check_writable()
                 self._refuses_writes = False
@@ -78,36 +82,59 @@ class Lease:
         except EtcdAway:
             self.replaceable = self.confirmed = False
             return 0
-        self.replaceable, claim, confirmed = not self._refuses_writes, leadership.claim, False
-        with suppress(EtcdAway):
-            if claim and claim.generation > self._claim.generation:
-                return term_of(claim.generation)
-            lapsed = claim is None or claim.generation != self._claim.generation
-            self.lapsed |= lapsed
-            own = msgspec.structs.replace(self._claim, weak=self.weak, hosts=self.hosts - self.hosts % 50)
-            own = msgspec.structs.replace(own, workers=self.workers, predecessor=self.predecessor)
-            # A large run that starts can keep etcd busy for seconds, and any host would replace an expired claim.
-            seconds = self._seconds * (2 if timeout_scale(self.hosts) > 1 else 1)
-            if new_lease := seconds != self._granted or not self._election.etcd.renew(self._lease):
-                self._lease, self._granted = self._election.etcd.grant(seconds), seconds
-            if new_lease or not (claim and claim.doubted and claim.doubters > self.yields_to and not lapsed):
-                unchanged = claim == own and not new_lease
-                # A write also fails if a host has just renewed its doubt. The next renewal shows if it was a rival.
-                confirmed = unchanged or self._election.take(own, leadership.revision, self._lease) or self.confirmed
+        self.replaceable = not self._refuses_writes
+        if leadership.claim and leadership.claim.generation > self._claim.generation:
+            return term_of(leadership.claim.generation)
+        try:
+            confirmed = self._renew_claim(leadership)
+        except EtcdAway:
+            confirmed = False
         self.confirmed, self.confirmations = confirmed, self.confirmations + confirmed
         return 0
+
+    def _renew_claim(self, leadership: Leadership) -> bool:
+        """Writes the claim again if it has lapsed, changed or been doubted. Returns the new value of `confirmed`."""
+        stored = leadership.claim
+        lapsed = stored is None or stored.generation != self._claim.generation
+        self.lapsed |= lapsed
+        current = self._current_claim()
+        if self._renew_lease():
+            yields = stored and not lapsed and stored.doubted and stored.doubters > self.yields_to
+            if yields and self._yielded_seconds < _YIELDING_DEADLINES * self._deadline:
+                self._yielded_seconds += self.renewal_seconds
+                return False
+            self._yielded_seconds = 0.0
+            if stored == current:
+                return True
+        # A write also fails if a host has just renewed its doubt. The next renewal shows if it was a rival.
+        return self._election.take(current, leadership.revision, self._lease) or self.confirmed
+
+    def _current_claim(self) -> Claim:
+        hosts = self.hosts - self.hosts % _HOSTS_ROUNDED_TO
+        return replace(self._claim, weak=self.weak, hosts=hosts, workers=self.workers, predecessor=self.predecessor)
+
+    def _renew_lease(self) -> bool:
+        """False if it had to take a new lease instead, with which the claim must then be written."""
+        # A large run that starts can keep etcd busy for seconds, and any host would replace an expired claim.
+        seconds = self._seconds * (2 if timeout_scale(self.hosts) > 1 else 1)
+        if seconds == self._granted and self._election.etcd.renew(self._lease):
+            return True
+        self._lease, self._granted = self._election.etcd.grant(seconds), seconds
+        return False
 
     def rival_after_pause(self, seconds: float) -> int:
         """Like `rival`, if the process has just not run for long enough to be replaced."""
         return self.rival() if seconds > self._deadline / 2 else 0
 
-    def doubt(self) -> int:
+    def possible_rival(self) -> int:
         """Like `rival`, but returns this coordinator's term if its claim has lapsed: anyone may have led meanwhile."""
         return self.rival() or (term_of(self._claim.generation) if self.lapsed else 0)
 
     def rival_for_closed(self, unsure: bool, out_of_touch: bool) -> int:
         """The term of a rival to which disconnected workers may have gone, or 0. A plain crash waits for no etcd."""
-        return self.doubt() if unsure else self.rival() if out_of_touch else 0
+        if unsure:
+            return self.possible_rival()
+        return self.rival() if out_of_touch else 0
 
     def give_up(self) -> None:
         with suppress(EtcdAway):

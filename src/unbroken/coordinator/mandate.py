@@ -19,6 +19,7 @@ _IN_TOUCH = 0.25
 """For so long after its last answer, etcd or a host counts as within reach. A coordinator that is cut off therefore
 reports only a worker that it had missed for over half a deadline before that."""
 _ETCD_AWAY = 0.5
+"""After so long without a confirmation of the leadership, etcd counts as away."""
 _PAUSE, _MIN_PAUSE_SECONDS = 0.15, 0.5
 """A shorter pause of the coordinator's process is common on a busy machine."""
 _STARVED = 0.6
@@ -30,6 +31,7 @@ _RIVAL, _MIN_RIVAL_SECONDS = 0.8, 4.0
 """So long after a cut, a coordinator that the other side has elected has written its status to the store."""
 _ASK_AGAIN = 0.2
 _TURN_MARGIN = 0.012
+"""The coordinator reports no eviction so shortly before or after the watchers' `TURNS`, or after a pause."""
 
 
 class Mandate:
@@ -94,7 +96,8 @@ class Mandate:
         self._halved_since = min(self._halved_since, now) if missing >= max(present, 1) else math.inf
         if now - self._confirmed_at > _ETCD_AWAY * self._deadline:
             self._unconfirmed_at = now
-        self._was_findable |= self._etcd_seen_at - max(self._unconfirmed_at, 0) > DISCOVERY_SECONDS
+        if last_return:  # Until a worker of the run has come, its hosts may be content with another coordinator.
+            self._was_findable |= self._etcd_seen_at - max(self._unconfirmed_at, 0) > DISCOVERY_SECONDS
         if now - self._confirmed_at > _IN_TOUCH * self._deadline and self._halved_since <= now:
             self._blind_at = now
 
@@ -102,7 +105,7 @@ class Mandate:
         """Whether an eviction is known to be the worker's fault, and not that of the coordinator's own network."""
         now, settling = self._membership.now, self._settling
         since, last = self._hosts.get(host_of(worker), (now, -math.inf))
-        if self._is_a_watcher_s_turn(worker):
+        if self._is_turn_of_a_watcher(worker):
             return False
         if reason not in SILENCES:
             return True
@@ -122,8 +125,8 @@ class Mandate:
         is_unrivalled = not may_be_searching and self._unrivalled_at >= self._rival_due(worker)
         return is_unrivalled or now - self._blind_at > settling
 
-    def _is_a_watcher_s_turn(self, worker: str) -> bool:
-        """If both reported at once, each host would still show one event, but not all hosts the same."""
+    def _is_turn_of_a_watcher(self, worker: str) -> bool:
+        """If the coordinator and a watcher reported at once, each host would show one event, but not all the same."""
         membership = self._membership
         if worker not in membership.sightings.present or not self._hosts:
             return False
@@ -139,10 +142,11 @@ class Mandate:
         return is_time
 
     def _rival_due(self, worker: str) -> float:
-        """When the store would show a rival, if the missing half of the workers, or this one, had elected one."""
-        deadline, cut_at = self._deadline, self._halved_since - _IN_TOUCH * self._deadline
-        seconds = max(_RIVAL * deadline, _MIN_RIVAL_SECONDS) * timeout_scale(self._membership.world_size)
-        return math.inf if self._looks_cut_off else max(cut_at, self._membership.last_heard(worker)) + seconds
+        """When the store would show a rival, if this worker had gone over to one when it fell silent."""
+        if self._looks_cut_off or not self.lacks_majority:
+            return math.inf
+        seconds = max(_RIVAL * self._deadline, _MIN_RIVAL_SECONDS) * timeout_scale(self._membership.world_size)
+        return max(self._membership.last_heard(worker), 0.0) + seconds
 
     @property
     def _looks_cut_off(self) -> bool:

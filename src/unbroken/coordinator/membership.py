@@ -33,6 +33,8 @@ _GAP, _GAP_IN_FAILOVER = 0.25, 0.5
 """After a longer gap in a worker's reports, its peers' silence starts anew: it may have been theirs too."""
 _RELAY_SWITCH = 0.12
 """How long a worker takes to switch to another relay when its own has died."""
+_ANY_ROUTE = 0.6
+"""How long it takes to connect directly, if its other relays are silent too."""
 _ALARM_MEMORY, _EVICTION_MEMORY = 12, 60
 """How long a false suspicion makes the coordinator more patient, and how long an eviction counts against a worker."""
 _FIRST_BACKOFF, _MAX_BACKOFF = 0.04, 12
@@ -75,6 +77,10 @@ class _Record:
     must_reach: frozenset[str] = frozenset()
     """The peers that it was cut off from. It may return only once it reaches them."""
     lagging_since: float = math.inf
+    heard_before_lag: float = math.inf
+    """When it was last heard before `lagging_since`. A stall in between starts no new deadline."""
+    deaf_before: float = math.inf
+    """Since when it was deaf, as of its previous report. That counts again if it is suspected and gets a command."""
     relay_died_at: float = math.inf
     calm_until: float = -math.inf
     """Until this `Membership.elapsed` the worker is *calm*: it is active, has no complaint, and no timeout is near."""
@@ -187,8 +193,7 @@ class Membership:
         elif report.serial <= record.report.serial:
             return False
         self._disturb(record)
-        if record.eviction or worker in self.suspected or report.seq != record.report.seq:
-            record.lagging_since = math.inf  # It has taken a command, or its command was no longer repeated.
+        self._review_lag(record, report)
         # TCP delivers reports for a while after a one-way cut, so they count only if the worker hears the replies.
         stale = 0.0 if record.eviction else max(report.coordinator_silence - self._reply_interval(), 0.0)
         sent_by = min(self.now - stale, self._latest_sending(record, report))
@@ -230,6 +235,15 @@ class Membership:
             record.calm_until = self.elapsed + self._calm_seconds
         return True
 
+    def _review_lag(self, record: _Record, report: Report) -> None:
+        """Call this before the `record` takes the `report`."""
+        if record.eviction or report.seq != record.report.seq:  # It has taken a command, or was sent none.
+            record.lagging_since = record.heard_before_lag = record.deaf_before = math.inf
+            return
+        record.deaf_before = self._deaf_since(record)
+        if report.peer.id in self.suspected or record.lagging_since == math.inf:  # A suspect may get no command.
+            record.lagging_since, record.heard_before_lag = math.inf, record.heard_at
+
     def hear_calm(self, report: Report) -> bool:
         """Does quickly what `hear` would, if the worker is calm and stays so. Otherwise it returns False."""
         worker, elapsed = report.peer.id, self.now + self.skipped
@@ -255,15 +269,13 @@ class Membership:
         is_deaf = record.report.coordinator_silence > self._reply_interval() + _LATE * self._deadline
         if record.report.stamp is None:
             record.seen_at = max(record.seen_at, record.heard_at + self.skipped)
-        elif stamped_at < record.back_at and is_deaf:
+        elif stamped_at + _STAMP_AGE * self._deadline < record.back_at and is_deaf:
             record.seen_at = record.seen_before  # It has woken into a one-way cut, which starts no new deadline.
         else:
             record.seen_at = max(record.seen_at, min(self.elapsed, stamped_at + _STAMP_AGE * self._deadline))
-        if record.report.leaving:
-            self.sightings.remove(worker, self.elapsed)  # Nobody else must report it once it has gone.
-        elif worker in self.sightings.present:
+        if worker in self.sightings.present:
             self.sightings.see(worker, record.seen_at)
-        elif not record.report.hung_call and not self.is_long_unseen(worker):
+        elif not (record.report.hung_call or record.report.leaving or self.is_long_unseen(worker)):
             self.sightings.admit(worker, record.seen_at)
 
     def hear_host(self, pulse: Pulse) -> None:
@@ -369,7 +381,7 @@ class Membership:
     def lags(self, worker: str) -> None:
         """Notes that the worker's latest report shows that it has not taken its command."""
         record = self._records[worker]
-        record.lagging_since = min(record.lagging_since, self.now)
+        record.lagging_since = min(record.lagging_since, record.deaf_before, self.now)
         self._disturb(record)
 
     def relay_died(self, workers: Iterable[str]) -> None:
@@ -402,6 +414,12 @@ class Membership:
             or max(record.relay_died_at, self.resumed_at) < self.now - _RELAY_SWITCH * self._deadline
         }
 
+    def lost_with_relays(self, workers: Iterable[str]) -> set[str]:
+        """The `workers` that found no other route when their relay died. The run need not wait for their eviction."""
+        long_ago = self.now - _ANY_ROUTE * self._deadline
+        orphans = (worker for worker in workers if self._records[worker].relay_died_at < math.inf)
+        return {worker for worker in orphans if self._records[worker].heard_at < long_ago}
+
     def stalled(self, unread: float = 0.0) -> dict[str, Eviction]:
         """The workers to evict for silence, a hung call, or not hearing commands. Also forgets the long evicted.
 
@@ -433,6 +451,8 @@ class Membership:
                 found[worker] = Eviction(Reason.DEAF)
             elif self.now - unread - self._deaf_since(record) > SILENCE * self._deadline:
                 found[worker] = Eviction(Reason.DEAF)  # It has fallen silent since, which starts no new deadline.
+            elif self._has_woken_up_deaf(record):
+                found[worker] = Eviction(Reason.DEAF)
         return found
 
     def review_charges(self) -> None:
@@ -658,6 +678,12 @@ class Membership:
     def _deaf_since(self, record: _Record) -> float:
         """Infinite unless it has kept reporting without its command. One report may just have crossed that command."""
         return record.lagging_since if record.heard_at - record.lagging_since > _LATE * self._deadline else math.inf
+
+    def _has_woken_up_deaf(self, record: _Record) -> bool:
+        """Whether a stall and a lag add up to the deadline. Its stamp must show that a later message has reached it."""
+        if record.heard_at - record.heard_before_lag <= SILENCE * self._deadline or not record.report.stamp:
+            return False
+        return self.now - self._age(record.report) - record.lagging_since > _LATE * self._deadline
 
     def _latest_sending(self, record: _Record, report: Report) -> float:
         """A new worker has no stamp that would expose a delayed report. Its own clock dates that from the last one."""

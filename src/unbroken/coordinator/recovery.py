@@ -522,8 +522,11 @@ class Recovery:
         wrong, found = doubted & self.ties.refuted(everyone), [self._with_swaps(planned, risk)]
         choices = (everyone - out for out in (doubted, wrong | (doubted - sides), wrong, set()))
         teams = filter(None, dict.fromkeys(tuple(self._balancer.usable(choice)) for choice in choices))
+        offenders = {worker for bar in self.blame.offenders() for worker in within(bar.scope, everyone)}
         for workers, plan in product(teams, (self._balancer.plan, self._balancer.plan_shallow)):
-            if any(risk(found[-1])):
+            # A worker that was proved wrong would probably tie with the side that it joins. A trial is the better bet.
+            last = risk(found[-1])
+            if last.unchecked or last.deadlocked or (last.on_trial and offenders.isdisjoint(workers)):
                 layout = plan({w: up_to_date(reports[w].state_hashes, state) for w in workers})
                 found.append(self._with_swaps(layout, risk))
         return min(found, key=lambda layout: risk(layout).rank)

@@ -3,12 +3,12 @@
 The wait before a layout starts again after a pause.
 """
 
-from collections.abc import Container, Set
+from collections.abc import Set
 
-from unbroken.comm.messages import Report, host_of
+from unbroken.comm.messages import HostHeartbeat, Report, host_of
 from unbroken.comm.timings import DISCOVERY_SECONDS, doubt_seconds
 from unbroken.coordinator.config import CoordinatorConfig
-from unbroken.coordinator.liveness import Reason
+from unbroken.coordinator.liveness import Liveness, Reason
 from unbroken.coordinator.membership import SILENCE, Membership
 from unbroken.plan.layout import Layout
 
@@ -37,9 +37,12 @@ _MOST = 0.9
 
 class Rendezvous:
     def __init__(self, config: CoordinatorConfig, membership: Membership) -> None:
+        self.had_relays = False
+        """Whether the previous coordinator had relays."""
         self._gathering = True
         self._config, self._membership = config, membership
         self._expected, self._remembered = 0, sum(map(len, config.speeds.values()))
+        """How many workers the hosts have started, and how many the run had before it lost all its processes."""
         self._last_arrival = 0.0
         """When a worker last arrived, or was announced by its host."""
         self.last_return = 0.0
@@ -47,8 +50,9 @@ class Rendezvous:
         self._in_a_hurry = doubt_seconds(config.deadline) < config.vacancy < config.deadline
         """The previous coordinator fell silent, so its workers' deadline is running. They may also just be slow."""
         self._frozen_seconds = 0.0
-        self._has_sightings = self._finished = self._was_watcher = False
+        self._has_sightings = self._finished = self._was_watcher = self._has_watcher = False
         self._starting = self._crowd = 0
+        """How many hosts are still starting, and the most that were ever starting or had arrived."""
 
     def expect(self, workers: int) -> None:
         if workers > self._expected:
@@ -72,9 +76,10 @@ class Rendezvous:
 
     # The previous coordinator's workers.
 
-    def heard_sightings(self, is_inherited: bool, watchers: Container[str]) -> None:
-        """`is_inherited` says that they are the whole table of an earlier coordinator, which had these `watchers`."""
-        self._was_watcher |= is_inherited and self._config.agent in watchers
+    def heard_sightings(self, heartbeat: HostHeartbeat, is_inherited: bool) -> None:
+        """`is_inherited` says that the heartbeat has the whole table of an earlier coordinator."""
+        self._was_watcher |= is_inherited and self._config.agent in heartbeat.watchers
+        self._has_watcher |= is_inherited and heartbeat.host in heartbeat.watchers
         self._has_sightings |= is_inherited
         if self._finished:
             self.found_finished()
@@ -94,14 +99,26 @@ class Rendezvous:
     def overdue(self) -> set[str]:
         """The awaited workers to evict now: those that nobody sees, and those that cannot reach this coordinator."""
         membership = self._membership
-        is_gathering = membership.now - self.last_return < DISCOVERY_SECONDS and not membership.is_large_run
-        if is_gathering or not membership.attention.may_judge(membership.elapsed):
+        if self._workers_are_arriving or not membership.attention.may_judge(membership.elapsed):
             return set()
         return {worker for worker in membership.awaited if membership.elapsed > self._due(worker)}
+
+    def may_be_arriving(self, evicted: str) -> bool:
+        """Whether a withheld eviction must wait. When a cut heals, hosts come over one by one."""
+        if self._membership.liveness.of(evicted) is Liveness.GIVEN_UP:
+            return self.last_return > 0 and self._workers_are_arriving
+        return self._membership.is_returning(evicted)
+
+    @property
+    def _workers_are_arriving(self) -> bool:
+        return self._membership.now - self.last_return < DISCOVERY_SECONDS and not self._membership.is_large_run
 
     def _due(self, worker: str) -> float:
         membership, deadline, is_large = self._membership, self._config.deadline, self._membership.is_large_run
         awaited_at, began = membership.awaited[worker], membership.deadline_began(worker)
+        is_current = self._has_watcher and began > -self._config.vacancy - deadline
+        if self.had_relays and not is_current:  # A host whose relays froze needs over half a deadline to give them up.
+            began = max(began, -self._config.vacancy)
         least_wait = DISCOVERY_SECONDS
         if membership.watched_at - began < _LONG_SILENCE * deadline:
             least_wait = max(least_wait, (_UNWATCHED_WAIT_IF_LARGE if is_large else _UNWATCHED_WAIT) * deadline)

@@ -45,7 +45,7 @@ from unbroken.coordinator.effects import (
     Resign,
     Send,
 )
-from unbroken.coordinator.election import Candidacy, Claim, Election
+from unbroken.coordinator.election import Candidacy, Claim, Elected, Election, Resigned
 from unbroken.coordinator.lease import Lease
 from unbroken.coordinator.proofs import ProofReader
 from unbroken.coordinator.status import describe
@@ -62,7 +62,6 @@ _LEASE_UPDATE = 0.04
 """Deadlines between two updates of what the lease tells the hosts about this coordinator's health."""
 _NAP_SECONDS, _MID_STEP_NAP_SECONDS = 0.001, 0.008
 """Per unit of timeout scale. Waking up costs more than a message does, so a large run lets a few messages gather."""
-_BATCH = 256
 _OBJECTS_PER_COLLECTION = 50_000
 """Reports hold no cycles, and with the default the garbage collector would scan each of them several times."""
 _LINGER_SECONDS = 0.3
@@ -84,13 +83,13 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
     term = max(candidacy.term, _ask(0, partial(highest_term, store), settings.deadline / 10)) + 1
     generation = m.first_generation(term, secrets.randbits(32))
     if m.timeline_of(generation) > candidacy.timeline:  # The run has gone back. This tells the agent so.
-        agent.send(encode(Claim(generation, address="")))
+        agent.send(encode(Resigned(generation)))
         return
     election = Election(Etcd(settings.etcd, timeout=max(1.0, settings.deadline / 5)), credentials.run, keys)
     claim = candidacy.claim(generation, address)
     lease = Lease(election, claim, settings.deadline)
     if lease.win(candidacy.revision, candidacy.challenged):
-        agent.send(encode(Claim(generation, address)))
+        agent.send(encode(Elected(generation, address)))
         if timings.timeout_scale(candidacy.hosts) > 1:  # A large run slows etcd and the store, and that time counts.
             candidacy = replace(candidacy, vacancy=candidacy.vacancy + time.monotonic() - candidacy.made)
         gc.set_threshold(_OBJECTS_PER_COLLECTION)
@@ -198,7 +197,7 @@ class _Server:
             if now - self._resumed_at > deadline:
                 self._lease.lapsed = False
             coordinator.mandate.hear_lease(self._lease.confirmations, self._lease.confirmed, self._lease.replaceable)
-            coordinator.tick(now, time.time(), busy.since_last())
+            self._dispatcher.tick(now, time.time, busy.since_last())
             if self._agent.fileno() in ready:
                 poller.unregister(self._agent.fileno())
                 self._leave_at = now + (0 if coordinator.ended else _LINGER_SECONDS)
@@ -277,7 +276,7 @@ class _Server:
             self._inbox.run()
         if self._listener.monitor in ready:
             self._listener.note_hang_ups(now)
-        self._dispatcher.take_messages(now, _BATCH)
+        self._dispatcher.take_messages(now)
 
     def _carry_out(self, now: float) -> None:
         effects = self._coordinator.effects()
@@ -328,7 +327,7 @@ class _Server:
 
     def _resign(self, term: int, unfit: bool = False, refusal: str = "") -> None:
         self._resigned = True
-        self._agent.send(encode(Claim(m.first_generation(term, 0), address="", weak=unfit, refusal=refusal)))
+        self._agent.send(encode(Resigned(m.first_generation(term, 0), lacks_store=unfit, refusal=refusal)))
 
     def _may_leave(self, now: float) -> bool:
         if self._leave_at is None:

@@ -11,20 +11,21 @@ the `evicted` event, so readers show one event however many processes have repor
 import math
 from collections.abc import Container, Iterable
 
-from unbroken.comm.messages import Charge, Sighting, Sightings
+from unbroken.comm.messages import Charge, Sighting, Sightings, first_generation
 from unbroken.events import Evicted
 
 # Durations, as multiples of --deadline.
 UNSEEN = 0.87
 """A coordinator evicts a worker that has not been seen for so long."""
 TURNS = (0.9, 0.912, 0.924)
-"""If it has not, the three watchers do so in turn."""
+"""If no coordinator has evicted the worker by then, the three watchers do so, each after its own one of these."""
 _MEMORY = 60
 """How long a table remembers a worker that is gone. So it must not learn of a worker that was last seen before that."""
 _ABSENCE = 0.15
 _MAX_RECOVERY, _MAX_RECOVERY_SECONDS = 0.55, 1.5
 """The longer of these is time enough for a call to release the GIL, and for a broken connection to be made again."""
 _MAX_UNWRITTEN = 1000
+INCARNATIONS_PER_TERM = 10**6
 
 
 class SightingTable:
@@ -33,14 +34,14 @@ class SightingTable:
     def __init__(self, deadline: float) -> None:
         self.present: dict[str, Sighting] = {}
         self.gone: dict[str, Sighting] = {}
-        """The workers that were evicted, or have asked to leave."""
+        """The workers that were evicted, or have left on purpose."""
         self.charges: dict[str, Charge] = {}
         self.unwritten: list[Evicted] = []
         """The evictions that the history may lack. They are passed on until a coordinator has written them."""
         self.merged_at: dict[str, float] = {}
-        """For the present workers that a copy has brought: when it did."""
+        """For each present worker that the owner learned of from another's table: the time of that merge."""
         self.first_incarnation = 0
-        """The least that this coordinator begins. It exceeds those of earlier terms, whose tables may be lost."""
+        """The lowest incarnation that this coordinator gives out. Earlier terms, whose tables may be lost, had less."""
         self.edition = 0
         """Rises whenever a worker comes or goes."""
         self._deadline = deadline
@@ -70,8 +71,10 @@ class SightingTable:
         if entry := self.present.get(worker):
             self._put(worker, Sighting(entry.incarnation, True, now))
 
-    def evict(self, worker: str, reason: str, now: float, wall: float) -> Evicted:
-        event = Evicted(wall, worker, reason, key=str(self.present[worker].incarnation))
+    def evict(self, worker: str, reason: str, now: float, wall: float, generation: int = 0, as_of: int = 0) -> Evicted:
+        incarnation = self.present[worker].incarnation
+        as_of = as_of or first_generation(incarnation // INCARNATIONS_PER_TERM + 1, 0) - 1  # The last of its term.
+        event = Evicted(wall, worker, reason, key=str(incarnation), generation=generation, as_of=as_of)
         self.remove(worker, now)
         self.unwritten = [*self.unwritten[-_MAX_UNWRITTEN:], event]
         return event

@@ -133,7 +133,9 @@ class _Dispute:
         """The value that the most parties have had, now or earlier, if those are at least two."""
         had = [*values.items(), *((fault.worker, claim.value) for fault, claim in self.claims.items())]
         # A worker makes one claim in an attempt. If it has gone since, it cannot repeat its other results.
-        had += [result for result in self._earlier.get(self.about.name, ()) if result[0] not in self._live]
+        # Nor can a third party, if it has had to give this layer state up in order to take a disputed one.
+        claiming, earlier = self.parties(self.claimants), self._earlier.get(self.about.name, ())
+        had += [(w, value) for w, value in earlier if w not in self._live or self.party(w) not in claiming]
         parties = {worker: self.party(worker) for worker, _ in had}
         for wider in (m.host_of, m.machine_of):
             # If all claims are one host's or one machine's, it has one vote against others that have a result.

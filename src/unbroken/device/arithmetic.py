@@ -41,6 +41,8 @@ def environment(arithmetic: Arithmetic) -> dict[str, str]:
         "OMP_DYNAMIC": "FALSE",
         "MKL_DYNAMIC": "FALSE",
         "PYTHONHASHSEED": "0",
+        # If PyTorch sees a GPU, even work on the CPU starts its driver, after which no fork of the process can train.
+        "CUDA_VISIBLE_DEVICES": "",
     }
     return common | _portable_environment() if arithmetic.mode == "portable" else common
 

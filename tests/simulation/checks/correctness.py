@@ -168,6 +168,8 @@ class Checks:
 
     def _event(self, leader: "Leader", event: events.Event) -> None:
         if not self.timelines.counts(leader, event):
+            if isinstance(event, events.Evicted):
+                self.unreported.evicted_while_left_behind(leader, event.worker)
             return
         match event:
             case events.Stepped():

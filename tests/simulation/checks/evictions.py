@@ -3,6 +3,7 @@
 Time here is the true time for which the coordinator ran, whatever its own clock says.
 """
 
+import math
 from itertools import chain
 from typing import TYPE_CHECKING
 
@@ -36,6 +37,8 @@ class EvictionCheck:
         self._fresh: dict[str, float] = {}
         """When that was really true. It is earlier if a cut held up the report, or the message to the worker."""
         self._commanded: dict[str, float] = {}
+        self._owed_a_command: dict[str, float] = {}
+        """When each worker last reported. Reports count only until its eviction, even if the event is withheld."""
         self._listened: set[tuple[str, m.SequenceNumber]] = set()
         """The commands that a worker answered just after it had heard from the coordinator."""
         self._decided = m.SequenceNumber(0, 0)
@@ -52,6 +55,8 @@ class EvictionCheck:
         known = self._heard.get(report.peer.id)
         if known is None or report.serial > known[0]:
             self._heard[report.peer.id] = (report.serial, self._leader.awake, self.lost_time)
+            if report.peer.id not in self._leader.machine.membership.evictions.withheld:
+                self._owed_a_command[report.peer.id] = self._leader.awake
             self._leader.run.checks.promise.heard(report.peer.id)
             if known is None or report.coordinator_silence < DEADLINE / 10:
                 self._in_touch[report.peer.id] = self._leader.awake
@@ -138,17 +143,17 @@ class EvictionCheck:
         for worker in map(self._leader.run.workers.__getitem__, sorted(self._inherited)):
             since = self._elected if worker.running else min(max(worker.stopped_at, vacant), self._elected)
             if now - since > DEADLINE:
-                if not self._death_is_on_record(worker.name):
+                if not self._eviction_is_on_record(worker.name):
                     raise Violation("deadline", f"{worker.name} has not found the new coordinator, and is not evicted")
                 self._inherited.remove(worker.name)
 
-    def _death_is_on_record(self, worker: str) -> bool:
-        """A report that was lost with its coordinator does not count."""
-        run = self._leader.run
+    def _eviction_is_on_record(self, worker: str) -> bool:
+        """For its death, or for a freeze that still lasts. One that was lost with its coordinator does not count."""
+        run, since = self._leader.run, -math.inf
         if worker not in run.checks.unreported.reported_dead:
-            return False
+            since = math.inf if run.workers[worker].running else run.workers[worker].stopped_at
         recorded = chain(*read_terms(run.storage.files), self._leader.machine.membership.sightings.unwritten)
-        return any(isinstance(e, Evicted) and e.worker == worker for e in recorded)
+        return any(isinstance(e, Evicted) and e.worker == worker and e.time > since for e in recorded)
 
     def _check_deaf(self) -> None:
         machine, now = self._leader.machine, self._leader.awake - self.lost_time
@@ -164,7 +169,7 @@ class EvictionCheck:
         self._lagging = {key: since for key, since in self._lagging.items() if key[0] != event.worker}
         if event.is_copy:
             return
-        if has_reason(event, Reason.DEAF) and self._commanded[event.worker] < self._heard[event.worker][1]:
+        if has_reason(event, Reason.DEAF) and self._commanded[event.worker] < self._owed_a_command[event.worker]:
             raise Violation("healthy", f"{event.worker} was evicted as deaf, but its last report got no command")
         if has_reason(event, Reason.SILENT) and self._leader.awake - self._in_touch[event.worker] < DEADLINE / 3:
             raise Violation("healthy", f"{event.worker} was evicted as silent, but had only just reported")

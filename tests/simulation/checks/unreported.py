@@ -36,6 +36,8 @@ class UnreportedCheck:
         """The workers that were dead when they were evicted, each with the coordinator that evicted it."""
         self._owed: dict[str, tuple[float, float]] = {}
         """For each eviction that is due: when the worker stopped, and when a layout first lacked it."""
+        self._paid: set[tuple[Leader, str, float]] = set()
+        """The evictions by coordinators that were left behind, each with the time at which its worker stopped."""
         self._withheld_at: dict[str, float] = {}
         self._had_etcd_at: dict[Leader, float] = defaultdict(float)
         self._had_half_at: dict[Leader, float] = defaultdict(float)
@@ -48,6 +50,10 @@ class UnreportedCheck:
         if self._is_dead(worker):
             self.reported_dead[worker] = leader
         self._owed.pop(worker, None)
+
+    def evicted_while_left_behind(self, leader: "Leader", worker: str) -> None:
+        """The run has gone back, so this event settles only what that very coordinator is still held to."""
+        self._paid.add((leader, worker, self._run.workers[worker].stopped_at))
 
     def laid_out(self, leader: "Leader", event: events.LaidOut) -> None:
         if event.generation < self._generation:
@@ -83,7 +89,8 @@ class UnreportedCheck:
                 self._owed[name] = stopped, max(since, now + _SETTLING - DEADLINE)
         for name, (stopped, since) in self._owed.items():
             worker, late = self._run.workers[name], leader.awake - leader.eviction_check.lost_time - since > DEADLINE
-            if late and not worker.running and worker.stopped_at == stopped:
+            is_still_stopped = not worker.running and worker.stopped_at == stopped
+            if late and is_still_stopped and (leader, name, stopped) not in self._paid:
                 raise Violation("unreported", f"{name} has long been stopped and left out, and nobody has evicted it")
 
     def _may_be_cut_off(self, leader: "Leader", reason: Reason, withheld_for: float) -> bool:

@@ -12,7 +12,7 @@ from unbroken.comm import messages as m
 from unbroken.comm.sockets import encode
 from unbroken.coordinator.dispatcher import Dispatcher
 from unbroken.coordinator.effects import Effect, Emit
-from unbroken.coordinator.election import Candidacy, Claim
+from unbroken.coordinator.election import Candidacy, Elected, Resigned
 from unbroken.coordinator.lease import Lease
 
 if TYPE_CHECKING:
@@ -34,7 +34,7 @@ class RelayedLeader(Leader):
         self._hear, self.machine.hear = self.machine.hear, self.hear
 
     def start(self) -> None:
-        self._tell(encode(Claim(self.machine.config.generation, self.name)))
+        self._tell(encode(Elected(self.machine.config.generation, self.name)))
         super().start()
         self._poll()
 
@@ -95,5 +95,5 @@ class RelayedLeader(Leader):
         self.dispatcher.command(worker.name, message, self.world.now)
 
     def _resign(self, term: int, why: str) -> None:
-        self._tell(encode(Claim(m.first_generation(term, 0), address="")))
+        self._tell(encode(Resigned(m.first_generation(term, 0))))
         super()._resign(term, why)

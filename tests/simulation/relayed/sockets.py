@@ -41,6 +41,10 @@ class Sockets:
         self.lines.append(Connection(self, address, incoming))
         return self.lines[-1]
 
+    def standby_line(self, address: str, incoming: Any) -> "Connection":
+        (line := self.line(address, incoming)).is_standby = True
+        return line
+
     def listen(self, address: str) -> "Router":
         self.router = self.run.listeners[address] = Router(self)
         return self.router
@@ -108,7 +112,7 @@ class Connection:
         self._connection: _Connection | None = None
         self._unsent: list[bytes] = []
         self._unread: list[bytes] = []
-        self._closed = self._dropped = False
+        self._closed = self._dropped = self.is_standby = False
         sockets.world.after(sockets.world.about(4 * _LATENCY), sockets.owner, self._dial)
 
     def send(self, message: msgspec.Struct) -> None:
@@ -161,7 +165,7 @@ class Connection:
             run.world.after(0, router.sockets.owner, self._dial)
             return
         self._connection, unsent, self._unsent = _Connection(self, router), self._unsent, []
-        for data in unsent:
+        for data in [b""] if self.is_standby else unsent:
             self._connection.up.put(data)
 
 

@@ -1,0 +1,23 @@
+"""A watcher under a deadline that is shorter than the simulation has."""
+
+from unbroken.agent.watcher import Watcher
+from unbroken.comm import messages as m
+from unbroken.coordinator.sightings import SightingTable
+
+_LOST_AT = 3.0
+
+
+def test_the_host_of_a_worker_that_has_just_returned_gets_the_time_to_connect_again() -> None:
+    """After a cut, TCP may bring a worker back a second before its agent. The coordinator is lost in between."""
+    watcher, table = Watcher("a", deadline=1.0), SightingTable(1.0)
+    own = ["a-0-0", "a-1-0", "a-2-0"]
+    for now in (tick / 100 for tick in range(500)):
+        watcher.tick(now, now, dict.fromkeys(own, 0.0), {})
+        if now > _LOST_AT:
+            continue
+        for worker in [*own, "dead-0-0"] + (["back-0-0"] if now == _LOST_AT else []):
+            table.admit(worker, now)
+        watch = m.Watch(table.copy(now), {"a": "a:1"}, misses_workers=False, lacks_etcd=False)
+        watcher.hear_coordinator(m.EventBatch(m.SequenceNumber(1, 0), (), catching_up=True, time=now, watch=watch))
+    waits = {event.worker: event.time - _LOST_AT for event in watcher.take_evictions()}
+    assert waits["dead-0-0"] < 1.0 and 1.4 < waits["back-0-0"] < 1.6
