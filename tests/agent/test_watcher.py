@@ -1,4 +1,4 @@
-"""A watcher under a deadline that is shorter than the simulation has."""
+"""A watcher in cases that the simulation seldom or never reaches."""
 
 from unbroken.agent.watcher import Watcher
 from unbroken.comm import messages as m
@@ -21,3 +21,19 @@ def test_the_host_of_a_worker_that_has_just_returned_gets_the_time_to_connect_ag
         watcher.hear_coordinator(m.EventBatch(m.SequenceNumber(1, 0), (), catching_up=True, time=now, watch=watch))
     waits = {event.worker: event.time - _LOST_AT for event in watcher.take_evictions()}
     assert waits["dead-0-0"] < 1.0 and 1.4 < waits["back-0-0"] < 1.6
+
+
+def test_a_worker_s_return_that_only_a_roll_call_shows_is_dated_by_its_last_sighting() -> None:
+    """The time in another watcher's roll call cannot be moved to this host's clock."""
+    watcher, table = Watcher("a", deadline=1.0), SightingTable(1.0)
+    watcher.tick(0.0, 0.0, {}, {})
+    table.admit("back-0-0", 0.0)
+    watch = m.Watch(table.copy(0.0), {"a": "a:1", "b": "b:1"}, misses_workers=False, lacks_etcd=False)
+    watcher.hear_coordinator(m.EventBatch(m.SequenceNumber(1, 0), (), catching_up=True, time=0.0, watch=watch))
+    table.remove("back-0-0", 0.1)
+    for worker in ("back-0-0", "unknown-0-0"):
+        table.admit(worker, 0.2)
+    watcher.tick(0.5, 0.5, {}, {})
+    watcher.answer(m.RollCall("b:1", table.copy(0.5), 0))
+    assert watcher.table.present == {"back-0-0": m.Sighting(1, False, 0.0)}
+    assert watcher.notice(has_relays=False).silences == {"back-0-0": 0.5}

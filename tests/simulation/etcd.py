@@ -1,9 +1,21 @@
 """A stand-in for etcd: one key with leases for the election, and the notices. The real `Lease` runs on it."""
 
+from typing import TypeVar
+
+import msgspec
+
 from tests.simulation.network import Network
 from tests.simulation.world import Process, World
+from unbroken import strict_json
 from unbroken.comm.etcd import EtcdAway
 from unbroken.coordinator.election import Claim, Election, Leadership, Notice
+
+T = TypeVar("T")
+
+
+def _as_read(value: T) -> T:
+    """What the real encoding leaves of it."""
+    return msgspec.json.decode(strict_json.encode(value), type=type(value))
 
 
 class Etcd(Process):
@@ -43,7 +55,7 @@ class ElectionClient:
             server = self._server
             server.revision += 1
             server.leadership, server.lease = (
-                Leadership(claim, server.revision),
+                Leadership(_as_read(claim), server.revision),
                 server.lease if lease is None else lease,
             )
         return won
@@ -51,7 +63,7 @@ class ElectionClient:
     def post(self, notice: Notice, seconds: int) -> list[Notice]:
         server = self._reach()
         server.world.paths["notice posted"] += 1
-        server.notices[notice.host] = notice, server.world.now + seconds
+        server.notices[notice.host] = (notice := _as_read(notice)), server.world.now + seconds
         return [other for other, until in server.notices.values() if other is not notice and until > server.world.now]
 
     def grant(self, seconds: int) -> int:

@@ -246,7 +246,7 @@ class Watcher:
     def answer(self, call: m.RollCall) -> m.Attendance:
         if not self._is_whole:  # This host cannot tell which are news, so its feed drops the repeats.
             self._evictions += call.missing.unwritten
-        self._merge(call.missing, made_at=-math.inf)
+        self._merge(call.missing, made_at=None)
         self._callers = {at: told for at, told in self._callers.items() if at in self.watchers.values()}
         self._callers[call.watcher] = call.side, self.now
         if not self.is_appointed:
@@ -271,7 +271,7 @@ class Watcher:
             return self.table.excerpt(self.now, asked)
         return self.table.excerpt(self.now, sorted(asked.keys() & self.table.gone.keys()))
 
-    def _merge(self, copy: m.Sightings, made_at: float) -> None:
+    def _merge(self, copy: m.Sightings, made_at: float | None) -> None:
         known = {worker for worker in copy.workers if worker in self.table.present}
         news = self.table.merge(copy, made_at, self.now)
         for worker in known & self.table.gone.keys():  # It must be remembered, even if the copy cannot be dated.

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from unbroken import strict_json
 from unbroken.comm.etcd import Etcd
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.sockets import Keys
@@ -94,7 +95,7 @@ class Leadership:
     """The etcd entry as it was read."""
 
     claim: Claim | None
-    """None if the entry is missing, or was not written with the run's token."""
+    """None if the entry is missing, cannot be decoded, or was not written with the run's token."""
     revision: int
 
 
@@ -124,11 +125,11 @@ class Election:
         if entry is None:
             return Leadership(None, 0)
         body = self._keys.unseal(self._kind, entry.value)
-        return Leadership(None if body is None else msgspec.json.decode(body, type=Claim), entry.revision)
+        return Leadership(strict_json.decode_or_none(body, Claim), entry.revision)
 
     def take(self, claim: Claim, revision: int, lease: int | None) -> bool:
         """Writes `claim` if the entry is still at `revision`, and returns whether it was. It expires with `lease`."""
-        return self.etcd.swap(self._key, revision, self._keys.seal(self._kind, msgspec.json.encode(claim)), lease)
+        return self.etcd.swap(self._key, revision, self._keys.seal(self._kind, strict_json.encode(claim)), lease)
 
     def check_writable(self) -> None:
         """Raises `EtcdAway` if no election could be won now, although `look` may still work."""
@@ -145,10 +146,10 @@ class Election:
         """Replaces the host's notice with one that expires after `seconds`. Returns the other hosts' notices."""
         key, entries = self._notices + notice.host, self.etcd.under(self._notices)
         revision = next((entry.revision for entry in entries if entry.key == key), 0)
-        sealed = self._keys.seal(self._notice_kind, msgspec.json.encode(notice))
+        sealed = self._keys.seal(self._notice_kind, strict_json.encode(notice))
         self.etcd.swap(key, revision, sealed, self.etcd.grant(seconds))
         bodies = (self._keys.unseal(self._notice_kind, entry.value) for entry in entries if entry.key != key)
-        return [msgspec.json.decode(body, type=Notice) for body in bodies if body]
+        return [other for body in bodies if (other := strict_json.decode_or_none(body, Notice))]
 
 
 def has_claim(etcd: Etcd, run: str) -> bool:

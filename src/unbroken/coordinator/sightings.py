@@ -102,12 +102,17 @@ class SightingTable:
         entries = {worker: entry for worker in workers if (entry := self.entry(worker))}
         return Sightings(now, entries, unwritten=tuple(event for event in self.unwritten if event.worker in entries))
 
-    def merge(self, copy: Sightings, made_at: float, now: float) -> list[Evicted]:
-        """Returns the evictions that are news. `made_at` is the earliest time at which the copy can have been made."""
-        shift, oldest = made_at - copy.time, now - _MEMORY * self._deadline
+    def merge(self, copy: Sightings, made_at: float | None, now: float) -> list[Evicted]:
+        """Returns the evictions that are news. `made_at` is the earliest time at which the copy can have been made.
+
+        If that is unknown, the copy only tells what has become of the known workers, and their times stay.
+        """
+        oldest = now - _MEMORY * self._deadline
         news = [event for event in copy.unwritten if not has_ended(self.entry(event.worker), event)]
         for worker, (incarnation, is_gone, time) in copy.workers.items():
-            own, other = self.entry(worker), Sighting(incarnation, is_gone, time + shift)
+            own = self.entry(worker)
+            last_known = own.time if own else oldest
+            other = Sighting(incarnation, is_gone, last_known if made_at is None else time + (made_at - copy.time))
             if other > own if own else other.time > oldest:
                 self._put(worker, other)
                 if not is_gone:
