@@ -15,6 +15,7 @@ import zmq
 from tests.support.loopback import KEYS, RawPeer, network_of
 from tests.support.servers import eventually
 from unbroken.comm import frames
+from unbroken.comm.encryption import GREETING_BYTES
 from unbroken.comm.links import Record
 from unbroken.comm.messages import Ping
 from unbroken.comm.names import Names
@@ -270,3 +271,29 @@ def test_a_standby_connection_makes_itself_known_after_each_handshake(network: N
         eventually(lambda: line.receive() or drain(router) or descriptors() == before, "the hang-up")
         router.bind(endpoint)
     line.close()
+
+
+@pytest.mark.parametrize("is_mutual", [True, False], ids=["both watch", "only the sender watches"])
+def test_a_link_is_broken_only_once_no_byte_arrives(network: Network, is_mutual: bool) -> None:
+    """The test is the network from the sender to the receiver. One frame takes it many deadlines."""
+    both = sender, receiver = Transport(network, "sender", 2.0), Transport(network, "receiver", 2.0)
+    host, _, port = receiver.address.rpartition(":")
+    with socket.create_server((host, 0)) as entrance, socket.create_connection((host, int(port))) as far:
+        sender.connect(0, {"receiver": f"{host}:{entrance.getsockname()[1]}"}, ["receiver"])
+        receiver.connect(0, {"sender": sender.address}, ["sender"] * is_mutual)
+        sender.send(0, "receiver", ("large",), (torch.rand(1 << 20),))
+
+        def silences_at(now: float) -> list[dict[str, float]]:
+            for transport in both:
+                transport.receive(now)
+                transport.ping()
+            return [transport.silences() for transport in both]
+
+        with entrance.accept()[0] as near:
+            far.sendall(near.recv(GREETING_BYTES, socket.MSG_WAITALL))
+            near.sendall(far.recv(GREETING_BYTES, socket.MSG_WAITALL))
+            for now in range(1, 11):
+                far.sendall(near.recv(1000, socket.MSG_WAITALL))
+                eventually(lambda now=now: not any(silences_at(now)), "both ends to hear each other")
+            assert silences_at(12) == [{"receiver": 2}, {}] or is_mutual
+            assert receiver.unreachable() == ("sender",) * is_mutual

@@ -86,6 +86,8 @@ class PeerConnections:
         self.chores, self.arrivals = self._chores.poller, select.epoll()
         """The one is readable when `do_chores` is due, and the other while `receive` has something to read."""
         listener, self.address = self._streams.listen()
+        self.introduction = b""
+        """What this worker's links to other hosts begin with. See `senders_in_mid_record`."""
         self._listeners = list(filter(None, [listener, self._streams.listen_nearby(me)]))
         self._listen()
 
@@ -157,6 +159,16 @@ class PeerConnections:
         records, self._records = self._records, []
         return records
 
+    def senders_in_mid_record(self) -> list[bytes]:
+        """The introductions of the links on which an unfinished record has grown since the last call."""
+        introductions = []
+        for link in [link for link in self._incoming.values() if link.is_within_record]:
+            self._read(link)  # The socket counts as readable only when much more has arrived.
+            if link.has_advanced and link.introduction:
+                introductions.append(link.introduction)
+            link.has_advanced = False
+        return introductions
+
     def do_chores(self) -> None:
         """Call `receive` afterwards."""
         self._chores.run()
@@ -195,7 +207,7 @@ class PeerConnections:
             peer.dialled_at = time.monotonic()
             with suppress(OSError):
                 line = self._streams.dial(address) if peer.is_remote else self._streams.dial_nearby(address)
-                peer.link = OutgoingLink(line, self._secret_for(line))
+                peer.link = OutgoingLink(line, self._secret_for(line), self.introduction)
                 self._chores.watch(line, select.EPOLLOUT, partial(self._advance, peer))
 
     def _advance(self, peer: _Peer, events: int = 0) -> None:

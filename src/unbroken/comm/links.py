@@ -36,9 +36,9 @@ def _room(size: int) -> memoryview:
 
 
 class OutgoingLink:
-    def __init__(self, line: socket.socket, secret: bytes | None) -> None:
-        """`line` may still be connecting. Without a `secret` nothing is encrypted."""
-        self.line, self.opened_at = line, time.monotonic()
+    def __init__(self, line: socket.socket, secret: bytes | None, introduction: bytes = b"") -> None:
+        """`line` may still be connecting. Without a `secret` nothing is encrypted, and no `introduction` is sent."""
+        self.line, self.opened_at, self._introduction = line, time.monotonic(), introduction
         self._handshake = Handshake(secret) if secret else None
         self._answer = b""
         self._cipher: Cipher | None = None
@@ -62,7 +62,7 @@ class OutgoingLink:
                 raise ConnectionResetError
             if len(self._answer) >= GREETING_BYTES:
                 self._cipher, self._handshake = self._handshake.finish(self._answer), None
-                self._unsent = self._encode(Record(b""))  # Proves to the other end that the greeting was no replay.
+                self._unsent = self._encode(Record(self._introduction))  # Proves that the greeting was no replay.
 
     def write(self, queue: deque[Record]) -> bool:
         """Sends records from the front of the queue. Returns whether to call again once the socket is writable."""
@@ -107,6 +107,10 @@ class IncomingLink:
         self.line, self.opened_at = line, time.monotonic()
         self.is_trusted = secret is None
         """Whether the other end has proved that it has the secret, or need not."""
+        self.introduction: bytes | None = None if secret else b""
+        """The header of an encrypted link's first record, which says who is at the other end."""
+        self.has_advanced = False
+        """Whether any byte has arrived since the owner last cleared this."""
         self._secret, self._tag_bytes = secret, TAG_BYTES if secret else 0
         self._cipher: Cipher | None = None
         self._lengths: tuple[int, ...] = ()
@@ -126,6 +130,7 @@ class IncomingLink:
                     raise ConnectionResetError
                 received += max(count, _LEAST_RECORD_BYTES)
                 self._filled += count
+                self.has_advanced = True
                 is_drained = self._filled < len(self._buffer)
                 self._decode(records)
                 if is_drained:
@@ -148,8 +153,11 @@ class IncomingLink:
         lengths_bytes = _LENGTHS.size + self._tag_bytes
         if self._lengths and self._filled >= (end := self._body_bytes):
             middle = self._lengths[0] + self._tag_bytes
-            frame = self._decrypted(self._buffer[:middle])
-            records.append(Record(self._decrypted(self._buffer[middle:end]), frame))
+            frame, header = self._decrypted(self._buffer[:middle]), self._decrypted(self._buffer[middle:end])
+            if self.introduction is None:
+                self.introduction = bytes(header)
+            else:
+                records.append(Record(header, frame))
             self._buffer, self._lengths = memoryview(bytearray(self._buffer[end:])), ()
             self._filled -= end
         if self._filled < len(self._buffer):

@@ -38,6 +38,7 @@ Key = tuple[int | str, ...]
 
 _MAX_SOURCES = 4
 _CPU = torch.device("cpu")
+_INTRODUCTIONS = Codec[tuple[str, str]](tuple[str, str])  # A worker's name and address.
 # Durations, as multiples of --deadline.
 _UNHEARD = 0.6
 """A peer that has been silent for this long is reported to the coordinator."""
@@ -109,6 +110,7 @@ class Transport:
         self.me = me
         self._connections = PeerConnections(network, me, deadline)
         self.address = self._connections.address
+        self._connections.introduction = encode((me, self.address))
         self._shared: Receiver | None = None
         with suppress(OSError):  # The path may be too long.
             self._shared = Receiver(network.folder, me) if network.folder else None
@@ -297,6 +299,9 @@ class Transport:
         self._now, self._heartbeat_sent = now, self._heartbeat_began
         with self._lock:
             self._connections.do_chores()  # After a freeze, before any handshake is found to be overdue.
+            # On a slow network one record can take many deadlines, and the sender's pings wait behind it.
+            for introduction in filter(None, map(_INTRODUCTIONS.decode, self._connections.senders_in_mid_record())):
+                self._hear(*introduction)
             self._collect()
             self._connections.tend()
 
@@ -397,14 +402,17 @@ class Transport:
         if self._asleep:
             os.eventfd_write(self._wake_fd, 1)
 
-    def _handle(self, head: _Ping | _Piece, data: list[Any]) -> None:
-        sender = head.sender
-        if isinstance(head, _Ping) and head.answer_to and sender not in self._watched:
+    def _hear(self, sender: str, answer_to: str) -> None:
+        """A sender that this worker does not watch gets no pings, so it is answered if it gives its address."""
+        if answer_to and sender not in self._watched:
             if self.is_remote(sender):
                 self._disconnect_if_stale(sender)
-            self._ping(sender, head.answer_to, answer_to="")
+            self._ping(sender, answer_to, answer_to="")
         self._heard[sender] = self._now
         self._presumed.discard(sender)
+
+    def _handle(self, head: _Ping | _Piece, data: list[Any]) -> None:
+        self._hear(sender := head.sender, head.answer_to if isinstance(head, _Ping) else "")
         if head.generation != self.generation or self.lost_from:
             return
         self._received[sender] += isinstance(head, _Piece)
