@@ -49,3 +49,14 @@ def test_a_live_line_on_a_terminal(fault: str, status: int, step: int, tmp_path:
     assert "\r\x1b[2K" in screen, "the line is redrawn in place"
     assert screen.rfind("\x1b[?25h") > screen.rfind("\x1b[?25l") >= 0, "the cursor is shown again"
     assert ("a bug of mine" if fault else "finished at step 4") in screen
+
+
+@pytest.mark.parametrize(("flags", "status"), [((), 0), (("--set", "unknown=1"), 2)], ids=["finished", "refused"])
+def test_a_terminal_that_closes_changes_no_exit_status(flags: tuple[str, ...], status: int, tmp_path: Path) -> None:
+    primary, secondary = pty.openpty()
+    words = [sys.executable, "-m", "unbroken", "run", path("faulty"), "--dir", tmp_path, "--workers", "1", *flags]
+    with subprocess.Popen(words, stdout=secondary, stderr=secondary, env={**os.environ, "TERM": "xterm"}) as process:
+        os.close(secondary)
+        assert os.read(primary, 1)
+        os.close(primary)
+        assert process.wait(PATIENCE) == status

@@ -18,7 +18,7 @@ from tests.support.fault_trial import (
     pids,
     settled,
 )
-from tests.support.servers import eventually
+from tests.support.servers import eventually, free_ports
 
 TWO_STAGES = ("--stages", 2, "--max-stages", 2)
 FOREVER = 3600
@@ -163,6 +163,16 @@ def test_a_frozen_coordinator_is_replaced_and_does_no_harm_when_it_wakes(tmp_pat
         trial.finish(run)
         assert pids(layout) == pids(first)
         assert not run.all("evicted")
+
+
+def test_a_frozen_coordinator_is_replaced_although_it_has_the_last_port(tmp_path: Path) -> None:
+    ports = free_ports(count=4)
+    with Trial(tmp_path, "--ports", f"{ports[0]}-{ports[-1]}") as trial:
+        run = trial.run(2)
+        first = settled(run, 2)
+        os.kill(boss(first), signal.SIGSTOP)
+        assert pids(settled(run, 2, without=[boss(first)])) == pids(first)
+        trial.finish(run)
 
 
 def test_a_run_that_is_entirely_frozen_blames_nobody_when_it_wakes(tmp_path: Path) -> None:

@@ -3,6 +3,7 @@
 import http.client
 import json
 import os
+import random
 import secrets
 import shutil
 import signal
@@ -284,3 +285,10 @@ class EtcdCluster(_Server):
     def _empty_disks(self) -> None:
         for data in self._folder.glob("member*/data"):
             shutil.rmtree(data)
+
+
+def free_ports(count: int) -> range:
+    """Consecutive ports, below those that the kernel hands out to the other tests."""
+    taken = {connection.laddr.port for connection in psutil.net_connections("tcp")}
+    ranges = (range(low, low + count) for low in random.sample(range(2400, 4000, count), 100))
+    return next(filter(taken.isdisjoint, ranges))

@@ -259,6 +259,10 @@ class CoordinatorClient:
         if resigned.lacks_store:
             self._warn("This host cannot write to the store, so another host will run the coordinator.")
             self.abstain(turns=1)
+        if resigned.lacks_port and self.silence > _LOCAL_SILENCE_LIMIT * self._deadline:
+            for child in self.candidates:  # --ports need only have room for one of them.
+                if child is self._winner or child.frozen:
+                    child.kill()
 
     def _start_etcd_poller(self) -> Inbox:
         inbox = Inbox()

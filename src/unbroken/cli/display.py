@@ -4,13 +4,14 @@ import os
 import sys
 from collections import Counter, deque
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from datetime import timedelta
 from typing import TextIO
 
 import msgspec
 
 from unbroken import events
+from unbroken.cli.streams import lossy
 
 Show = Callable[[msgspec.Struct], None]
 Formatter = Callable[[msgspec.Struct], str]
@@ -62,7 +63,7 @@ def format_layers(layers: Sequence[int]) -> str:
 @contextmanager
 def display(as_json: bool, formatter: Formatter = format_event) -> Iterator[Show]:
     """Yields a function that prints an event. From now on, whatever the job prints goes to standard error."""
-    out = os.fdopen(os.dup(sys.stdout.fileno()), "w")
+    out = lossy(os.dup(sys.stdout.fileno()))
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
     progress = _ProgressLine(separator="\n" if out.isatty() else "  ")
     if as_json:
@@ -119,8 +120,4 @@ def _live_display(out: TextIO, progress: _ProgressLine, formatter: Formatter) ->
 
 def _print(out: TextIO, line: str) -> None:
     if line:
-        with suppress(OSError):  # Training continues even if the reader of the pipe has exited.
-            # Unbuffered, since Python cannot exit while a stalled reader keeps a thread inside a buffer's lock.
-            data = f"{line}\n".encode(out.encoding, "backslashreplace")
-            while data:
-                data = data[os.write(out.fileno(), data) :]
+        out.write(f"{line}\n")

@@ -6,7 +6,7 @@ import sys
 from typing import NoReturn
 
 from unbroken import __version__
-from unbroken.cli import chaos, inspection, plan, train
+from unbroken.cli import chaos, inspection, plan, streams, train
 from unbroken.cli.parser import Parser
 from unbroken.errors import UnbrokenError
 
@@ -28,17 +28,8 @@ def command_line() -> Parser:
     return parser
 
 
-def _open_closed_streams() -> None:
-    """A closed stream becomes /dev/null. Otherwise the next file or socket would take its number, and its output."""
-    for descriptor, name in enumerate(("stdin", "stdout", "stderr")):
-        if getattr(sys, name) is None:
-            os.dup2(os.open(os.devnull, os.O_RDWR), descriptor)
-            os.set_inheritable(descriptor, True)
-            setattr(sys, name, os.fdopen(descriptor, "w" if descriptor else "r", errors="backslashreplace"))
-
-
 def main() -> NoReturn:
-    _open_closed_streams()
+    streams.prepare()
     # Otherwise importing NumPy allocates tens of megabytes per core, which counts against memory limits.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     try:

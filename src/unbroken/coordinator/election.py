@@ -86,6 +86,7 @@ class Resigned(msgspec.Struct, frozen=True, tag=True):
     generation: int
     """A generation of the highest term that it knows of."""
     lacks_store: bool = False
+    lacks_port: bool = False
     refusal: str = ""
     """Why the host must leave the run, if it must."""
 

@@ -50,7 +50,7 @@ from unbroken.coordinator.lease import Lease
 from unbroken.coordinator.proofs import ProofReader
 from unbroken.coordinator.status import describe
 from unbroken.coordinator.storage_thread import StorageThread
-from unbroken.errors import UnbrokenError
+from unbroken.errors import Refused, UnbrokenError
 
 T = TypeVar("T")
 
@@ -77,7 +77,11 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
     """
     settings, credentials = candidacy.settings, candidacy.credentials
     keys = Keys(credentials.token, credentials.run, credentials.launch)
-    router, address = Network(keys, settings).listen(zmq.ROUTER)
+    try:
+        router, address = Network(keys, settings).listen(zmq.ROUTER)
+    except Refused:
+        agent.send(encode(Resigned(generation=0, lacks_port=True)))
+        raise
     store = open_registered(settings.directory, credentials.run)
     # Falling back to 0 is safe: a worker that has seen a later term makes this coordinator resign.
     term = max(candidacy.term, _ask(0, partial(highest_term, store), settings.deadline / 10)) + 1
