@@ -53,5 +53,5 @@ class SimulatedSystem:
     def monotonic(self) -> float:
         return self._process.world.now
 
-    def start(self, name: str, work: Callable[[], object], is_vital: bool = False) -> Thread:
+    def start(self, name: str, work: Callable[[], object]) -> Thread:
         return Thread(self._process, work)

@@ -267,8 +267,8 @@ class CoordinatorClient:
     def _start_etcd_poller(self) -> Inbox:
         inbox = Inbox()
         self.connections.poller.register(inbox.bell, zmq.POLLIN)
-        REAL_SYSTEM.start("etcd-poller", partial(self._poll_etcd, inbox), is_vital=True)
-        REAL_SYSTEM.start("notices", partial(self._post_notices, inbox), is_vital=True)
+        REAL_SYSTEM.start("etcd-poller", partial(self._poll_etcd, inbox))
+        REAL_SYSTEM.start("notices", partial(self._post_notices, inbox))
         return inbox
 
     def _post_notices(self, inbox: Inbox) -> None:

@@ -1,7 +1,6 @@
 """Passes the run's events to the display, and recovers from the store the events that this host missed."""
 
 import queue
-import threading
 import time
 import traceback
 from collections.abc import Callable
@@ -50,8 +49,7 @@ class EventFeed:
         self._saved: Saved | None = None
         self._evaluated = -1
         self._evictions: SeenEvictions = {}
-        self._thread = threading.Thread(target=self._keep_running, name="feed", daemon=True)
-        self._thread.start()
+        self._thread = REAL_SYSTEM.start("feed", self._keep_running)
 
     def put(self, event: Event) -> None:
         self._events.put(event)
@@ -143,7 +141,7 @@ class FinishWatcher:
                     with suppress(UnbrokenError):
                         self._check_for_failure()
 
-        REAL_SYSTEM.start("finish-watcher", check_while_silent, is_vital=True)
+        REAL_SYSTEM.start("finish-watcher", check_while_silent)
 
     def _check_for_failure(self) -> None:
         status, step = standing_failure(self._store), self.last_step

@@ -193,7 +193,7 @@ def _assemble(
         finish.watch(lambda: client.silence)
     marker = _marker(host, candidacy, lambda: [*start.coordinators, *client.followed])
     watch = LaunchWatch(host, memory, membership, client, finish)
-    REAL_SYSTEM.start("launch-watch", watch.run, is_vital=True)
+    REAL_SYSTEM.start("launch-watch", watch.run)
     host.stack.callback(watch.leave)
     parts = workers, checkers, client, host.feed, signals, host.etcd_server, finish, marker, watch
     return Supervisor(candidacy, *parts)

@@ -9,6 +9,7 @@ import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from functools import partial
 
 import msgspec
 
@@ -20,6 +21,7 @@ from unbroken.chaos.faults import Direction
 from unbroken.chaos.launcher import Launch
 from unbroken.chaos.network import VirtualNetwork
 from unbroken.comm.settings import Settings
+from unbroken.comm.system import REAL_SYSTEM
 from unbroken.events import Event
 
 SLICE = 0.005  # Seconds for which a slowed host alternately runs and is suspended. Shorter than most layer calls.
@@ -36,8 +38,7 @@ class Slowdowns:
 
     def begin(self, host: int) -> None:
         stop = threading.Event()
-        self._slowed[host] = stop, threading.Thread(target=self._throttle, args=(host, stop), daemon=True)
-        self._slowed[host][1].start()
+        self._slowed[host] = stop, REAL_SYSTEM.start("throttle", partial(self._throttle, host, stop))
 
     def end(self, host: int) -> None:
         if host in self._slowed:

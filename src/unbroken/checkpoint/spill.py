@@ -9,6 +9,7 @@ import tempfile
 import threading
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import IO, Any
 
@@ -16,6 +17,7 @@ import psutil
 
 from unbroken.checkpoint.shards import join
 from unbroken.checkpoint.store.base import PIECE_BYTES, Data, Unreadable, in_pieces
+from unbroken.comm.system import REAL_SYSTEM
 
 Payload = Data | IO[bytes]
 
@@ -27,15 +29,14 @@ class Spiller:
 
     def __init__(self, timeout: float) -> None:
         self._timeout = timeout
-        self._hung = threading.Thread()
+        self._hung: threading.Thread | None = None
 
     def spill(self, parts: Sequence[Any]) -> Payload:
         """Returns a file, or the bytes if the disk is full or hangs: exceeding --memory beats losing a checkpoint."""
-        if sum(map(len, parts)) < MIN_BYTES or self._hung.is_alive():
+        if sum(map(len, parts)) < MIN_BYTES or (self._hung and self._hung.is_alive()):
             return join(parts)
         news = queue.SimpleQueue[IO[bytes] | bool]()
-        writing = threading.Thread(target=_write_and_report, args=(parts, news), name="spill", daemon=True)
-        writing.start()
+        writing = REAL_SYSTEM.start("spill", partial(_write_and_report, parts, news))
         with suppress(queue.Empty):
             while (latest := news.get(timeout=self._timeout)) is True:
                 pass
@@ -91,7 +92,7 @@ def read_part(data: Payload, start: int, size: int) -> tuple[Data, int]:
 def free(*payloads: Payload) -> None:
     """Deletes the files among them. That takes a thread, since it may block on the disk."""
     if files := [payload for payload in payloads if not isinstance(payload, Data)]:
-        threading.Thread(target=_close, args=(files,), name="free", daemon=True).start()
+        REAL_SYSTEM.start("free", partial(_close, files))
 
 
 def _close(files: Sequence[IO[bytes]]) -> None:

@@ -8,11 +8,13 @@ import queue
 import socket
 import threading
 from dataclasses import dataclass
+from functools import partial
 from typing import Annotated, Any, TypeVar
 
 import msgspec
 
 from unbroken.comm.etcd_member import Denied, Full, Member
+from unbroken.comm.system import REAL_SYSTEM
 
 _NOT_FOUND = 5  # gRPC's code
 _NO_SUCH_REVISION = 2**63 - 1
@@ -190,7 +192,7 @@ class Etcd:
         problems: dict[int, Exception] = {}
         try:
             for index in range(len(self._members)):
-                threading.Thread(target=keep_asking, args=(index,), name="etcd", daemon=True).start()
+                REAL_SYSTEM.start("etcd", partial(keep_asking, index))
             while len(problems) < len(self._members):
                 index, outcome = outcomes.get()
                 if not isinstance(outcome, Exception):

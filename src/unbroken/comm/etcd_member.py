@@ -10,7 +10,6 @@ import re
 import select
 import socket
 import ssl
-import threading
 import time
 import weakref
 from collections.abc import Iterator
@@ -19,6 +18,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from unbroken.comm.system import REAL_SYSTEM
 from unbroken.errors import Refused
 
 _ANSWER_LIMIT = 16 << 20
@@ -178,20 +178,20 @@ def _resolve(name: str, timeout: float) -> str:
     """A socket's timeout does not cover its look-up, which a silent name server holds for many seconds."""
     if name.replace(".", "").isdecimal():
         return name
-    answers: queue.SimpleQueue[str | OSError] = queue.SimpleQueue()
+    answers: queue.SimpleQueue[str | Exception] = queue.SimpleQueue()
 
     def look_up() -> None:
         try:
             answers.put(socket.gethostbyname(name))
-        except OSError as error:
+        except (OSError, UnicodeError) as error:
             answers.put(error)
 
-    threading.Thread(target=look_up, name="look-up", daemon=True).start()
+    REAL_SYSTEM.start("look-up", look_up)
     try:
         answer = answers.get(timeout=timeout)
     except queue.Empty:
         raise socket.gaierror("the name server does not answer") from None
-    if isinstance(answer, OSError):
+    if isinstance(answer, Exception):
         raise answer
     return answer
 

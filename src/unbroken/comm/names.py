@@ -6,10 +6,12 @@ A dial would do that on a thread that carries all of a process's messages, which
 import math
 import re
 import socket
-import threading
 import time
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
+
+from unbroken.comm.system import REAL_SYSTEM
 
 _NUMERIC = re.compile(r"[0-9.]*")
 _QUICK_SECONDS = 0.003
@@ -43,8 +45,7 @@ class Names:
         name, now = self._names.setdefault(host, _Name()), time.monotonic()
         if name.asked_at <= name.answered_at < now - _FRESH_SECONDS:
             name.asked_at = now
-            thread = threading.Thread(target=name.look_up, args=(host,), name="look-up", daemon=True)
-            thread.start()
+            thread = REAL_SYSTEM.start("look-up", partial(name.look_up, host))
             thread.join(_QUICK_SECONDS)
         is_coming = name.answered_at < name.asked_at and now - name.asked_at < _PATIENCE_SECONDS
         return f"{name.address}:{port}" if name.address and not is_coming else ""

@@ -23,9 +23,9 @@ class System:
     Condition, Event = threading.Condition, threading.Event
     sleep, monotonic = staticmethod(time.sleep), staticmethod(time.monotonic)
 
-    def start(self, name: str, work: Callable[[], object], is_vital: bool = False) -> threading.Thread:
-        """Starts a daemon thread. An exception in a vital one ends the process."""
-        thread = threading.Thread(target=partial(vital, work) if is_vital else work, name=name, daemon=True)
+    def start(self, name: str, work: Callable[[], object]) -> threading.Thread:
+        """Starts a daemon thread. An exception in it ends the process, so that nothing waits for a dead thread."""
+        thread = threading.Thread(target=partial(vital, work), name=name, daemon=True)
         thread.start()
         return thread
 

@@ -154,7 +154,7 @@ class Transport:
         self._last_sent: dict[str, float] = {}
         """When each peer was last sent a message of any kind, on its present connection."""
         network.on_close.callback(self._close)
-        self.chores_thread = REAL_SYSTEM.start("links", self._do_chores, is_vital=True)
+        self.chores_thread = REAL_SYSTEM.start("links", self._do_chores)
 
     # For the training thread.
 

@@ -62,8 +62,8 @@ class Lease:
                 time.sleep(self.renewal_seconds)
             lost(rival)
 
-        REAL_SYSTEM.start("lease", watch, is_vital=True)
-        REAL_SYSTEM.start("etcd-writes", self._watch_writes, is_vital=True)
+        REAL_SYSTEM.start("lease", watch)
+        REAL_SYSTEM.start("etcd-writes", self._watch_writes)
 
     def _watch_writes(self) -> None:
         """A full etcd still renews a lease, and a claim seldom changes, so only a trial shows that writes fail."""

@@ -7,7 +7,8 @@ from contextlib import suppress
 
 from unbroken.checkpoint.records.old_evidence import EvidencePruner
 from unbroken.checkpoint.store import Store
-from unbroken.errors import UnbrokenError, vital
+from unbroken.comm.system import REAL_SYSTEM
+from unbroken.errors import UnbrokenError
 
 _PAUSE_SECONDS = 1.0
 """After making room. The writes that were refused are tried again meanwhile."""
@@ -18,7 +19,7 @@ class PruningThread:
         """`reached` gives the run's latest step."""
         self._pruner, self._reached = EvidencePruner(store), reached
         self._is_due, self._lacks_room = threading.Event(), False
-        threading.Thread(target=vital, args=(self._run,), name="pruning", daemon=True).start()
+        REAL_SYSTEM.start("pruning", self._run)
 
     def prune(self) -> None:
         self._is_due.set()

@@ -5,7 +5,6 @@ import math
 import os
 import secrets
 import socket
-import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -109,8 +108,7 @@ def _ask(default: T, request: Callable[[], T], seconds: float) -> T:
         with suppress(UnbrokenError):
             found.append(request())
 
-    thread = threading.Thread(target=read, daemon=True)
-    thread.start()
+    thread = REAL_SYSTEM.start("ask", read)
     thread.join(seconds)
     return found[-1]
 

@@ -22,6 +22,7 @@ from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.checkpoint.store.timeouts import RepeatingStore, StoreWatchdog, request_seconds
 from unbroken.comm.messages import OpenChecks, SequenceNumber, timeline_of
 from unbroken.comm.settings import FEWEST_KEPT, KEPT
+from unbroken.comm.system import REAL_SYSTEM
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import (
     CleanUp,
@@ -33,7 +34,7 @@ from unbroken.coordinator.effects import (
 )
 from unbroken.coordinator.evidence import missing_from
 from unbroken.coordinator.pruning_thread import PruningThread
-from unbroken.errors import Damaged, Refused, UnbrokenError, WentBack, vital
+from unbroken.errors import Damaged, Refused, UnbrokenError, WentBack
 from unbroken.events import Event, Evicted, Failed, LaidOut, Pins, Stepped
 
 _FLUSH_SECONDS = 1.0
@@ -92,9 +93,8 @@ class StorageThread:
         """Since when the store has refused writes with no commit between, and until when that limits what is kept."""
         self._old_evidence = PruningThread(FencedStore(self._clean_up_ledger), lambda: coordinator.log.progress)
         self._watchdog = StoreWatchdog(store, coordinator.config.deadline, self._report_silence)
-        self._thread = threading.Thread(target=vital, args=(self._run,), name="storage", daemon=True)
-        self._thread.start()
-        threading.Thread(target=vital, args=(self._run_clean_ups,), name="clean-up", daemon=True).start()
+        self._thread = REAL_SYSTEM.start("storage", self._run)
+        REAL_SYSTEM.start("clean-up", self._run_clean_ups)
 
     def record(self, event: Event) -> None:
         with self._changed:

@@ -14,9 +14,11 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, suppress
+from functools import partial
 
 from unbroken.checkpoint.records.run import read_status
 from unbroken.checkpoint.store import open_store
+from unbroken.comm.system import REAL_SYSTEM
 from unbroken.errors import Refused, UnbrokenError
 from unbroken.events import Event, LaidOut
 
@@ -73,8 +75,7 @@ class _Sidecar:
         self.closed = threading.Event()
         self._starting = threading.Lock()
         self._process: subprocess.Popen[bytes] | None = None
-        self.thread = threading.Thread(target=loop, args=(self,), name="sidecar", daemon=True)
-        self.thread.start()
+        self.thread = REAL_SYSTEM.start("sidecar", partial(loop, self))
 
     @property
     def busy(self) -> bool:

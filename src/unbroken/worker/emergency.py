@@ -96,7 +96,7 @@ class EmergencyWriter:
         protocol.emergency = self._progress
         if self._held and not self._is_running:
             self._is_running = True
-            self._system.start("emergency", self._work, is_vital=True)
+            self._system.start("emergency", self._work)
 
     def may_exit(self, protocol: WorkerProtocol, silence: float) -> bool:
         """Whether a leaving worker need no longer wait for a coordinator to dismiss it."""

@@ -1,13 +1,12 @@
 """Marks a failed spot check in the store, from the host that knows of it. That takes no worker and no coordinator."""
 
-import threading
 import time
 from collections.abc import Callable
 from functools import partial
 
 from unbroken.checkpoint.store import StoreError
 from unbroken.comm.messages import Finding
-from unbroken.errors import vital
+from unbroken.comm.system import REAL_SYSTEM
 from unbroken.events import Failed, describe_unmarked
 
 _RETRY_SECONDS = 0.5
@@ -47,7 +46,7 @@ class Marker:
     def take(self, finding: Finding | None, reached: int) -> None:
         if finding and finding != self.finding:
             self.finding, work = finding, partial(self._mark, finding, reached)
-            threading.Thread(target=vital, args=(work,), name="marker", daemon=True).start()
+            REAL_SYSTEM.start("marker", work)
 
     def _mark(self, finding: Finding, reached: int) -> None:
         warned, delete_notes = False, self._note(finding, reached)

@@ -5,6 +5,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from unbroken.checkpoint.notes import HostNotes, Notes
 from unbroken.checkpoint.records import in_doubt, logs
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm.messages import Finding
+from unbroken.comm.system import REAL_SYSTEM
 from unbroken.errors import Refused, UnbrokenError
 from unbroken.events import Failed
 from unbroken.numerics.digests import digest
@@ -102,9 +104,7 @@ def note(places: Sequence[Notes], unmarked: Unmarked) -> Callable[[], None]:
         for thread in threads:
             thread.join(_DELETE_SECONDS)
 
-    threads = [threading.Thread(target=keep, args=(notes,), name="note", daemon=True) for notes in places]
-    for thread in threads:
-        thread.start()
+    threads = [REAL_SYSTEM.start("note", partial(keep, notes)) for notes in places]
     return delete
 
 
@@ -140,7 +140,7 @@ def deliver_in_the_background(notes: Notes, store: Store) -> None:
                     return deliver(notes, store)
                 time.sleep(_RETRY_SECONDS)
 
-    threading.Thread(target=keep_trying, name="note", daemon=True).start()
+    REAL_SYSTEM.start("note", keep_trying)
 
 
 def refuse_if_noted(notes: Notes, store: Store) -> None:

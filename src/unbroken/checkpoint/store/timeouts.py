@@ -96,7 +96,7 @@ class StoreWatchdog:
         self._waiting, self._heard = False, 0.0
         self._readers = readers = readers or ReadThreads()
         self._closed, self._clock = readers.system.Event(), readers.system.monotonic
-        readers.system.start("watchdog", self._run, is_vital=True)
+        readers.system.start("watchdog", self._run)
 
     @contextmanager
     def watching(self) -> Iterator[None]:

@@ -12,6 +12,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, InvalidStateError
 from contextlib import suppress
 from datetime import timedelta
+from functools import partial
 from typing import Any, NoReturn
 
 import torch
@@ -20,6 +21,7 @@ from torch.distributed import ProcessGroupGloo, Store  # type: ignore[attr-defin
 
 from unbroken import torch_private
 from unbroken.comm.distributed.gloo_port import GlooPort, hang_up_dialling
+from unbroken.comm.system import REAL_SYSTEM
 
 Gloo: Any = ProcessGroupGloo  # PyTorch's type stubs lack most of its methods.
 
@@ -68,7 +70,7 @@ class Group:
         self._store = RendezvousStore(self._put, self._fetch)  # The backend does not keep its Python half alive.
         self._formed = self._begin()
         self._began = time.monotonic()
-        threading.Thread(target=self._form, name="group-forming", daemon=True).start()
+        REAL_SYSTEM.start("group-forming", self._form)
 
     def learn(self, key: str, value: bytes) -> None:
         """Adds an entry that another member published to the rendezvous store."""
@@ -126,7 +128,7 @@ class Group:
             self._unfinished.remove(done)
             self._changed.notify_all()
             if self._lingers and not self._unfinished:
-                threading.Thread(target=self._free, name="group-ending", daemon=True).start()
+                REAL_SYSTEM.start("group-ending", self._free)
 
     def _end(self, why: str) -> None:
         with self._changed:
@@ -134,7 +136,7 @@ class Group:
                 return
             self._ended, unfinished = why or "Gloo gave no reason", list(self._unfinished)
             self._changed.notify_all()
-        threading.Thread(target=self._clean_up, args=(unfinished,), name="group-ending", daemon=True).start()
+        REAL_SYSTEM.start("group-ending", partial(self._clean_up, unfinished))
 
     def _failure(self) -> GroupFailed:
         return GroupFailed(f"The group failed at member {self._rank} of {self._size}: {self._ended}")

@@ -25,6 +25,7 @@ from torch import Tensor
 
 from unbroken.comm import frames
 from unbroken.comm.distributed.gloo_link import Endpoint, Link
+from unbroken.comm.system import REAL_SYSTEM
 from unbroken.comm.transport import Abandoned, Key, Message, Transport
 from unbroken.numerics.tensors import Tensors, dense
 
@@ -127,7 +128,7 @@ class _Links:
         """A call for each receive under way, which waits for it."""
         with self._reporting("its peers"):
             self._endpoint = Endpoint(transport.address.rpartition(":")[0])
-        threading.Thread(target=self._serve, name="p2p", daemon=True).start()
+        REAL_SYSTEM.start("p2p", self._serve)
 
     def send(self, name: str, key: Key, tensors: Tensors) -> None:
         packed = tuple(None if t is None else dense(t).requires_grad_(t.requires_grad) for t in tensors)

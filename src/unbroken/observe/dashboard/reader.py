@@ -8,6 +8,7 @@ from collections.abc import Callable
 from unbroken.checkpoint.records.logs import Bookmarks, last_segment_read, read_new_events, retractions, still_has
 from unbroken.checkpoint.records.run import Status, read_status
 from unbroken.checkpoint.store import open_store
+from unbroken.comm.system import REAL_SYSTEM
 from unbroken.errors import UnbrokenError
 from unbroken.observe.dashboard.summary import Summary
 from unbroken.observe.dashboard.view import View, view
@@ -28,7 +29,7 @@ class StoreReader:
         self._written_after = self._written_before = -math.inf  # Bounds on when the status was written.
         self._request_lock, self._summary_lock = threading.Lock(), threading.Lock()
         self._wanted, self._done = threading.Event(), threading.Event()
-        threading.Thread(target=self._read_history, name="reader", daemon=True).start()
+        REAL_SYSTEM.start("reader", self._read_history)
 
     def respond(self, render: Callable[[View], bytes]) -> bytes:
         """Refreshes the data if it is old, and returns the current view as `render` encodes it."""
