@@ -138,6 +138,8 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [planted-bugs.md](planted-bugs.md) | The bugs that we plant to show that each check can fail. |
 | [audit-after-the-fixes.md](audit-after-the-fixes.md) | The promises, checked before and after the fixes for lost work and wrong answers. |
 | [audit-after-the-redesign.md](audit-after-the-redesign.md) | What independent testers found in the new mechanisms, the recorded audit, and why the source grew. |
+| [starved-processes.md](starved-processes.md) | Why workers and a coordinator that wait for a core led to false evictions, and a first fix that made it worse. |
+| [audit-of-the-release.md](audit-of-the-release.md) | The recorded audit of 0.3, with a fork, a loss of power, a full store, churn and a flipped bit in every run. |
 | [last-long-runs.md](last-long-runs.md) | The storm and the simulation on nearly the final code. Both fail, on evictions only. |
 | [changed-tests.md](changed-tests.md) | Whether each fault test that was changed is as strict as before. |
 | [what-remains.md](what-remains.md) | Which wrong answers and losses the redesign leaves, and whether they could be closed. |
@@ -167,7 +169,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 
 Faults:
 
-- **The open bugs** are in [the index of bugs](bugs/README.md), and among the [known issues](../docs/known-issues.md).
+- **The open bugs** are in [the index of bugs](bugs/README.md), and among the [known issues](../README.md#known-issues).
 - **`make rehearse`, the cluster's audit on one machine, has not passed as a whole.** It has had too few cores for its time limits, and four of its checks each misjudge one case ([one-audit-harness.md](one-audit-harness.md)).
 - **One eviction is unexplained.** In a storm on 64 hosts, a worker that may have been healthy was evicted, and we have not examined why ([cluster-64.md](cluster-64.md#notes-on-the-runs-at-582e738)).
 - **A coordinator that gets too little processor time keeps the leadership,** even when another host is idle ([relays.md](relays.md#on-a-real-network)).

@@ -1481,3 +1481,13 @@ By a reader who wrote none of it. It covers every changed or deleted test, check
 | The planted bugs "learners never join" and of a two-way repair, the evidence in `test_status.py`, and the two hops in `test_all_reduce.py` | As strict. Each keeps its trigger and assertions. |
 | `test_step_batches.py` | Rightly removed with its code. |
 | `test_so_does_a_worker_whose_agent_is_frozen`, and `test_a_silent_name_server_holds_up_no_call_to_etcd` | As strict. The stand-in speaks the workers' new handshake, and the client needs a new connection to look the name up. |
+
+## The last fixes for 0.3, from e10640cc
+
+By a reader who wrote none of it. New tests were not judged.
+
+| change | judgement |
+|---|---|
+| The check of a deaf worker's eviction looks at its last report before the eviction, if the event is withheld (seed 8377) | As strict. No command is owed to an evicted worker. A planted bug is found with the event withheld and without. |
+| `unreported` credits the `evicted` of a coordinator that a going back left behind (seed 40000001026) | As strict. That event settles only that coordinator's debt, for that stop of that worker. |
+| Seed 47000000755 is no longer expected to fail | Stricter. Two wrong hosts at once have an expected failure again. |

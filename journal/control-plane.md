@@ -123,7 +123,22 @@ We reproduced the gaps with 80 workers on two cores and a large run's timings. T
 | a random wait of up to 4 s before the load, as a prototype | 1.9 |
 | **that wait as built,** where more than 12 first loads share a core | 1.0 and 1.0 |
 
-The layout came no later, since the cores are the limit either way. **The evictions themselves were not reproduced,** and this fix has not run with 1,000 workers.
+The layout came no later, since the cores are the limit either way. **The evictions themselves were not reproduced,** and [the gaps had a deeper cause](starved-processes.md).
+
+### The same series again
+
+| | step 1 | the coordinator in a calm step | that step | layouts | healthy workers evicted | memory |
+|---|---|---|---|---|---|---|
+| `11de66a` | 50, 38 and 38 s | 3.82, 2.39 and 2.24 s | 5.5 to 7.9 s | 5, 4 and 2 | 858, 0 and 0 | 29 to 32 GiB |
+| `c2c10cef`, before its rebase | 28, 26 and 25 s | 0.98, 1.10 and 0.77 s | 4.3 to 5.9 s | 1, 3 and 1 | 0, 0 and 0 | **35 to 37 GiB** |
+
+Other tenants disturbed the first run of `11de66a`. The coordinator needs 0.41 of its former time, so both targets are still **missed**. We have not found out what takes the further memory.
+
+- **Step 1.** The cores are full from second 6 to 16, and over half of that is the kernel's time. A worker has 7,000 page faults before its first step, and a preflight 17,000. The load and the first step take 8 s more.
+- **The coordinator.** With real workers, about half of its Python time goes to their reports, most of which are heartbeats. Relays that answered those themselves should reach the target.
+  We did not build that: a relay would then vouch for workers, which is a new rule for the failure detector, and false evictions came first.
+- **4,000 stand-in hosts,** with the deadline and the step tripled: 2.9 s for a step of 14 s, and 1.5 s from the last quiesce to the first `Assign`. So the pause for a layout would still break first, and then the core.
+  The status took a fifth of the profile, and counting the votes 2%. The step with the new layout sent 33 MB more than the others.
 
 ## Wrong guesses
 

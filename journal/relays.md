@@ -27,6 +27,9 @@ has come, and forwards bad news at once. Downwards, a command or a batch of even
 
 [relay-bugs.md](relay-bugs.md) has what a review and the simulation found in all this.
 
+Each host is given two relays, or three if there are more than six, so that losing a relay's host evicts only that host's own workers. It switches within a fifth
+of a deadline, and connects to the coordinator itself if all are gone. Only the relays and the hosts without workers stay connected to the coordinator, so only they have to reconnect after a failover.
+
 ## 1,000 workers on one machine
 
 `make storm-scale`, with its strict settings: 125 hosts, the default deadline, the store on disk. Every run had the reference's bits.

@@ -86,6 +86,9 @@ Every relay already keeps a path to the watchers open. So a watcher now stands a
 | Most hosts, while a deadline of under 5 s is running | The vacancy shows only after two doubt timeouts, which are then over 0.3 deadlines. Until then, the coordinator may be alive and seeing the worker. |
 | Most hosts and etcd together, or half of them, etcd and the store | The survivors cannot tell that from their own cut, so the event must be late or false. |
 
+We know of no sound fix for the first row. The coordinator could tell every host of each long silence, but a shorter one would still be late, and more hosts would judge from old times.
+That is how [two](bugs/notices-evict-training-workers.md) false [evictions](bugs/successor-trusts-an-old-table.md) came about. For the last row we prefer a late event to a false one.
+
 ## What was run
 
 All of it shared a busy machine. Neither `make simulate`, `make storm` nor `make storm-scale` ran whole.

@@ -3,7 +3,7 @@
 One file for each bug: how it showed, what caused it, how it was fixed and which test shows it. Most were found by
 independent reviews of commit `fae5830`, and the others by independent attempts to break the fixes.
 
-The manual lists [all open bugs](../../docs/known-issues.md).
+The README lists [all open bugs](../../README.md#known-issues).
 
 ## Lost work
 
@@ -275,6 +275,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 
 | bug | status |
 |---|---|
+| [In a lasting cut, a larger side that cannot train keeps deposing the side that can](run-never-settles-after-two-wrong-sums.md) | **open** |
 | [A bad host still ends the run if nothing shows which host it is](bad-host-that-cannot-be-singled-out.md) | **open** |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
 | [A MemoryError, or an exception with a huge or non-UTF-8 message, was blamed on Unbroken or paused the run](odd-exceptions-are-misreported.md) | fixed |
@@ -287,6 +288,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A deposed coordinator overwrote the status, even after the run had finished](deposed-coordinator-overwrites-the-status.md) | fixed |
 | [A fault while a skipped step is confirmed can end the run](fault-while-a-skip-is-confirmed.md) | fixed |
 | [A firewall that rejects connections caused two elections a second](rejecting-firewall-makes-elections-endless.md) | fixed |
+| [A frozen coordinator was never replaced if it had the last port of `--ports`](frozen-coordinator-keeps-the-last-port.md) | fixed |
 | [A healthy worker crashed as it looked at its training thread's frames](stall-timer-reads-a-freed-frame.md) | fixed |
 | [A hook that collects a pool's tasks with `as_completed` stalled the start](as-completed-stalls-the-start.md) | fixed |
 | [A hook that logged through a bounded queue delayed a start by 100 s](bounded-queue-stalls-trials.md) | fixed |
@@ -297,6 +299,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A host that was cut off from all others could keep the run paused for ever](cut-off-host-outlasts-the-others.md) | fixed |
 | [A host that woke after --from-save made the run fail with "the checkpoint is damaged"](old-host-fails-the-run-after-from-save.md) | fixed |
 | [A host waited in silence if its first load of the job hung](first-load-of-the-job-hangs.md) | fixed |
+| [A host whose terminal had closed exited as if its job had failed](closed-terminal-changes-the-status.md) | fixed |
 | [A job that failed to load only in the workers left the run paused for ever](failed-loads-pause-for-ever.md) | fixed |
 | [A job that mapped one of its functions over spawned processes hung every command](spawned-pool-hangs.md) | fixed |
 | [A job that terminated a process of its own hung the start, or dismissed its worker](job-cannot-terminate-its-processes.md) | fixed |
@@ -311,6 +314,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A read error under a large spilled shard killed the worker](disk-error-under-a-large-spill.md) | fixed |
 | [A restarted host could not rejoin once the checkpoint of its --from-save had been pruned](from-save-locks-a-restarted-host-out.md) | fixed |
 | [A run never ends if only workers that were left out as slow can write its last checkpoint](slow-worker-is-not-called-in-to-write.md) | fixed |
+| [A run on the CPU failed on a host with a GPU](cpu-runs-fail-beside-a-gpu.md) | fixed |
 | [A scheduler whose hook counts in the scheduler was refused](scheduler-s-hook-is-refused.md) | fixed |
 | [A sound job was stopped when it thawed a whole parameter group](frozen-group-stops-the-run.md) | fixed |
 | [A stop took twice --stop-timeout, or never ended if nobody read the output](stop-overruns-its-timeout.md) | fixed |
@@ -320,6 +324,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [A tie ends the run if the other hosts cannot hold the pipeline alone](pair-with-one-other-host-stays-tied.md) | fixed |
 | [A tie with a witness ends a run that used to pause](witness-s-tie-ends-the-run.md) | fixed |
 | [A training thread that stalled outside a timed call was never evicted](stall-between-calls.md) | fixed |
+| [A worker crashed if an update began just as an upload ended](upload-ends-at-an-update.md) | fixed |
 | [A worker that hung while it loaded the job was never replaced](worker-hangs-as-it-starts.md) | fixed |
 | [After a tie has ended the run, a resume on both machines fails at once, although the faulty one is mended](mended-host-fails-at-once.md) | fixed |
 | [After one tie, a restart of the larger host pauses the run for good](restart-after-a-tie-pauses-sound-hosts.md) | fixed |
@@ -333,11 +338,13 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [If a spot check's `failed` event was lost, the mended run had to repeat the wrong results](steps-in-doubt-bind-the-mended-run.md) | fixed |
 | [If a tie loses one side, and the other has two workers, the run ends](last-side-with-two-workers-ends-the-run.md) | fixed |
 | [If only a host's main process froze, the whole run waited for 20 s](frozen-agent-stalls-everyone.md) | fixed |
+| [Most threads could die unnoticed](threads-die-unnoticed.md) | fixed |
 | [One bad host fails the job if another has two transient errors in the same step](bad-host-and-two-transient-errors.md) | fixed |
 | [One host that keeps hanging, crashing or flipping bits ends the run, and the job is blamed](one-bad-host-fails-the-job.md) | fixed |
 | [One host that misreads a sound checkpoint ends the run, and calls the checkpoint damaged](one-bad-read-fails-a-restore.md) | fixed |
 | [One host whose messages keep getting lost stops the run for ever](host-that-loses-messages-stops-the-run.md) | fixed |
 | [One host with wrong updates ties with the same replica again and again, until the job is blamed](wrong-updates-of-one-host-fail-the-job.md) | fixed |
+| [One infinite number in etcd ended every host with status 70](infinite-silence-crashes-hosts.md) | fixed |
 | [One preemption in the preflight made every worker of a host crash](preemption-in-the-preflight.md) | fixed |
 | [One request to the store that never returned stopped a restore, or all checkpoints](one-hung-request-to-the-store.md) | fixed |
 | [One worker that reaches no peer gets each healthy one evicted in its place](unreachable-worker-bars-the-healthy.md) | fixed |
@@ -362,14 +369,26 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 
 | bug | status |
 |---|---|
+| [If several faults overlap, an eviction can be late, missing or false](seeds-with-late-evictions.md) | **open** |
+| [Evictions are late if most hosts die just after the coordinator has made way for them](doubt-outlives-its-hosts.md) | **open** |
 | [A file that another program writes beside shards that are read in C stops the run](bystander-beside-shards-read-in-c.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
-| [After the loss of half of the hosts, a host evicted healthy workers](notices-evict-training-workers.md) | **open** |
 | [An eviction is late if the coordinator fails just before it, and no election fits in the rest of the deadline](election-outlasts-the-rest-of-a-deadline.md) | **open** |
 | [An old checkpoint is reported again, and `verify` then fails a sound run](old-checkpoint-is-reported-again.md) | **open** |
 | [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **open** |
-| [On a crowded machine, a worker was evicted because its agent did not run](starved-agent-costs-its-worker.md) | **open** |
+| [A busy coordinator evicts workers whose reports it has yet to read](busy-coordinator-evicts-unread.md) | fixed |
+| [A host that became a relay and a watcher took ten more file descriptors](watcher-s-descriptors.md) | fixed |
 | [A killer that strikes only within one call is taken for a memory limit](killer-that-acts-as-a-memory-limit.md) | cannot be fixed |
+| [A new layout's handshakes hold up a worker's heartbeats](handshakes-hold-up-heartbeats.md) | fixed |
+| [A process that was forked while its host was briefly stopped never ran, which cost the host its worker](starved-agent-costs-its-worker.md) | fixed |
+| [A successor evicted the hosts whose relays had frozen with all watchers](successor-trusts-an-old-table.md) | fixed |
+| [A winner that nobody had found reported all workers as evicted](unfound-winner-evicts-everybody.md) | fixed |
+| [A worker that had just returned from a cut was evicted again](worker-is-back-before-its-agent.md) | fixed |
+| [A worker that has recovered from a stall is evicted when it next misses its pings for a second](stall-counts-again-after-a-missed-ping.md) | fixed |
+| [A worker that takes no commands is evicted late if it also stalls, or is cut off one way](deaf-worker-gets-a-new-deadline.md) | fixed |
+| [A worker that was killed during its hand-over was never evicted](killed-leaver-is-never-evicted.md) | fixed |
+| [After a loss of power, a run with relays went on only after the deadline](restore-waits-behind-dead-relays.md) | fixed |
+| [After the loss of half of the hosts, a host evicted healthy workers](notices-evict-training-workers.md) | fixed |
 | [If etcd is emptied while all hosts are down, a first host without its mount trains on its own disk](late-mount-and-an-emptied-etcd.md) | cannot be fixed |
 | [A --from-save that is still on the restart line is obeyed again if a later finding advises the same step](restart-line-lifts-a-finding.md) | fixed |
 | [A Hugging Face model from scratch left its activation's parameters uninitialised](activation-left-uninitialised.md) | fixed |
@@ -479,6 +498,7 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [In a two-way pipeline, a micro-batch could pass through fewer workers than `--stages`](two-way-skips-stages.md) | fixed |
 | [Kills from outside failed a sound job if they kept striking one call and no step got through](storm-in-one-call-fails-the-job.md) | fixed |
 | [Most of a gradient was lost in the integer sum, and the run gave no warning](dropped-gradients-without-warning.md) | fixed |
+| [On a slow network, the all-reduce got healthy workers evicted](busy-link-evicts-healthy-workers.md) | fixed |
 | [One worker's hiccups make the run wait for any frozen worker until its eviction](hiccups-switch-off-suspicion.md) | fixed |
 | [Processes that a job started outlived the run](job-processes-outlive-the-run.md) | fixed |
 | [Some workers of a host stay out long after its bar has ended](barred-host-returns-only-in-part.md) | fixed |
@@ -496,9 +516,11 @@ The manual lists [all open bugs](../../docs/known-issues.md).
 | [Under an S3 prefix with a backslash, a run seemed to have no history](s3-prefix-with-a-backslash.md) | fixed |
 | [What a data set put into its own objects in only some loads was taken for a cache](attribute-taken-for-a-cache.md) | fixed |
 | [What a layer cached in a data set's objects was taken for other data](cache-in-a-data-set-s-object.md) | fixed |
+| [When a cut healed, the last hosts to reach a new coordinator lost their workers](last-to-come-over-is-evicted.md) | fixed |
 | [While the only worker of another machine was left out, the same layout was made again at every step](idle-worker-halts-every-step.md) | fixed |
 | [With --exchange torch, a worker's port stayed open for a moment after its link was in use](port-sealed-after-its-link-was-in-use.md) | fixed |
 | [With no fault, a worker used more memory than `plan` said, and than `--memory` allowed](worker-exceeds-the-plan.md) | fixed |
+| [Without etcd, the loss of a second host delayed the eviction of the first](later-loss-restarts-the-wait-for-a-rival.md) | fixed |
 | [`chaos` passed a late eviction, and looked for no false one](chaos-passes-a-late-eviction.md) | fixed |
 | [`export` called a sound checkpoint damaged, if a return to it had been cut short](export-during-a-return.md) | fixed |
 | [`status` called a killed run live if another run had the same --ports](another-run-on-the-same-port.md) | fixed |

@@ -17,3 +17,8 @@ And in seed 1002 of `make storm`, a host that had been cut off brought a table f
 
 **A later repeat.** The fix let a worker be evicted twice. If a peer's report reached a new coordinator before any table, that began a new incarnation for the missing worker, and then took the watchers' eviction for an old one.
 It now adopts such an eviction (`tests/coordinator/test_sightings.py`). We inferred this cause from one failed run's history.
+
+Seed 1003 of `make storm` then showed a repeat with no table at all. A host that had been away won while all others were frozen, and evicted two dead workers of its old layout again.
+Such an eviction now names that layout, and a reader drops it if it has shown one since (`tests/simulation/test_watchers.py::test_a_death_is_shown_once_although_the_next_winner_has_only_a_layout_from_before_it`).
+Seed 1007 showed the repeat on a host that had joined during a pause and seen no layout, so each eviction names its generation too (`tests/agent/test_event_feed.py`).
+In seed 2004 a dead worker got a second incarnation from a coordinator that had been deposed, presumably as it woke. So the rule now holds for every eviction: it is a repeat if the admission that it ends is older than the last eviction shown (`tests/coordinator/test_sightings.py`).
