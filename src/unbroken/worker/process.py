@@ -34,7 +34,7 @@ from unbroken.comm.metronome import Metronome
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.sockets import Connection, Keys, Network
 from unbroken.comm.spot_checks import SpotCheckResult
-from unbroken.comm.system import Inbox, do_nothing, hurry_sockets
+from unbroken.comm.system import REAL_SYSTEM, Inbox, do_nothing, hurry_sockets
 from unbroken.comm.transport import PING_BURSTS, Transport
 from unbroken.data.watch import DataWatch
 from unbroken.device.interface import default_device
@@ -65,6 +65,8 @@ _IDLE_WAKE_UPS = 5
 """Per deadline, for a training thread without a task. They show that it has not stalled."""
 _SWITCH_SECONDS = 0.0005
 """The network thread needs the GIL again after each ping, and would by default wait 5 ms each time."""
+_SWITCH_SECONDS_IF_URGENT = 0.004
+"""A thread wakes so often while it waits for the GIL. At a higher priority, that takes the core from the holder."""
 _LOADS_PER_CORE, _FIRST_LOAD_SECONDS = 12, 0.1
 """With more first loads than these on a core, they are spread out. Each takes about so long, with its handshakes."""
 _LONGEST_WAIT_SECONDS = 4.0
@@ -132,7 +134,7 @@ def work(
     signal.signal(_GIVE_UP_LOAD, training.give_up_load)
     signal.set_wakeup_fd(thread.signal_pipe)  # Python's handlers run on the training thread, which may be busy.
     sys.setswitchinterval(_SWITCH_SECONDS)
-    threading.Thread(target=vital, args=(thread.run,), name="network", daemon=True).start()
+    REAL_SYSTEM.start("network", thread.run)
     vital(partial(training.run, trainer, protocol, inbox))
 
 
@@ -237,38 +239,44 @@ class _NetworkThread:
         self._shortest_timeout = min(self._deadline, trainer.settings.call_timeout or math.inf)
         self._stall_timer = StallTimer(max(self._deadline, trainer.settings.call_timeout or 0))
         self._signals, self.signal_pipe = os.pipe2(os.O_NONBLOCK)
+        self._clock, self._heartbeat_due, self._ping_due = Metronome(self._deadline), 0.0, 0.0
+        self._reported_health: object = None
         self._poller = zmq.Poller()
         self._coordinator = CoordinatorConnection(self._transport.me, network, self._poller, self._deadline)
         for source in (inbox.bell, self._signals, agent.fileno()):
             self._poller.register(source, zmq.POLLIN)
 
     def run(self) -> NoReturn:
-        transport, coordinator = self._transport, self._coordinator
-        clock, heartbeat_due, ping_due, reported = Metronome(self._deadline), 0.0, 0.0, None
+        clock = self._clock
         while True:
             is_late = self._timer.in_long_call or self._stall_timer.is_suspicious
             tick = self._shortest_timeout / (_TICKS_IN_LONG_CALL if is_late else _TICKS)
-            wake = min(clock.next_beat(tick), heartbeat_due, ping_due)
+            wake = min(clock.next_beat(tick), self._heartbeat_due, self._ping_due)
             ready = dict(self._poller.poll(math.ceil(1000 * clock.seconds_until(wake))))
-            now = clock.read()
-            transport.receive(now)
-            has_news = self._handle_local_events(ready) | self._handle_commands(now)
-            health = transport.unreachable(), transport.reached(), self._hung_call(now), transport.lost_from
-            self._collect_problems()
-            self._emergency.tend(self._protocol, now - coordinator.last_heard)
-            if self._emergency.may_exit(self._protocol, now - coordinator.last_heard):
-                self._exit()
-            if now >= ping_due:
-                self._update_timeout_scale()
-                ping_due = clock.next_beat(transport.ping_seconds)
-                transport.ping(clock.next_beat(PING_BURSTS * self._deadline) - now)
-            if now >= heartbeat_due:
-                heartbeat_due = clock.next_beat(timings.heartbeat(self._deadline, self._world_size()))
-                has_news = True
-            if coordinator.connection and (has_news or coordinator.report_requested or health != reported):
-                silence = now - coordinator.last_heard
-                coordinator.send(self._protocol.report(*health[:3], silence, transport.silences()))
-            reported = health
+            with self._transport.right_of_way:
+                self._tick(ready, clock.read())
+
+    def _tick(self, ready: dict[object, int], now: float) -> None:
+        """The slow parts come first and last, so that a report follows at once on the commands that it answers."""
+        transport, coordinator, clock = self._transport, self._coordinator, self._clock
+        transport.receive(now)
+        unreachable, silences = transport.unreachable(), transport.silences()
+        has_news = self._handle_local_events(ready) | self._handle_commands(now)
+        health = unreachable, transport.reached(), self._hung_call(now), transport.lost_from
+        self._collect_problems()
+        self._emergency.tend(self._protocol, now - coordinator.last_heard)
+        if self._emergency.may_exit(self._protocol, now - coordinator.last_heard):
+            self._exit()
+        if now >= self._heartbeat_due:
+            self._heartbeat_due = clock.next_beat(timings.heartbeat(self._deadline, self._world_size()))
+            has_news = True
+        if coordinator.connection and (has_news or coordinator.report_requested or health != self._reported_health):
+            coordinator.send(self._protocol.report(*health[:3], now - coordinator.last_heard, silences))
+        self._reported_health = health
+        if now >= self._ping_due:
+            self._update_timeout_scale()
+            self._ping_due = clock.next_beat(transport.ping_seconds)
+            transport.ping(clock.next_beat(PING_BURSTS * self._deadline) - now)
 
     def _handle_local_events(self, ready: dict[object, int]) -> bool:
         """Handles other threads' posts, SIGTERM and the agent's messages. Returns whether a report is due."""
@@ -355,6 +363,7 @@ class _NetworkThread:
         scale = timings.timeout_scale(self._world_size())
         if scale > 1 == self._transport.timeout_scale:
             hurry_sockets(self._transport.chores_thread)  # A large run's new layout can bring a hundred handshakes.
+            sys.setswitchinterval(_SWITCH_SECONDS_IF_URGENT)
         self._transport.timeout_scale = self._writer.timeout_scale = scale
 
     def _world_size(self) -> int:
