@@ -3,6 +3,7 @@
     unbroken run examples/llama.py --dir runs/llama --workers 4 --set model=MODEL --set 'tokens=data/*.bin'
     unbroken export runs/llama trained --huggingface
 
+For a vocabulary of over 65,536 tokens, whose shards have 4 bytes for each, add `--set token_type=uint32`.
 With no `--set`, a small new Llama learns the bytes of Python's standard library. See docs/huggingface.md.
 """
 

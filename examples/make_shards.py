@@ -1,12 +1,25 @@
 """Turns text files into flat files of token ids, for examples/smollm.py and examples/llama.py."""
 
 import argparse
+import sys
 from pathlib import Path
 
 import numpy
 from transformers import AutoTokenizer
 
 SHARD_TOKENS = 1 << 19
+
+
+def read_text(path: Path) -> str:
+    try:
+        text = path.read_text("utf-8-sig")
+    except OSError as error:
+        sys.exit(f"Cannot read {path}: {error.strerror}.")
+    except UnicodeDecodeError as error:
+        sys.exit(f"{path} is not in UTF-8, first at byte {error.start}. Save it with that encoding.")
+    if "\0" in text:
+        sys.exit(f"{path} has zero bytes, as UTF-16 does. Save it as text in UTF-8.")
+    return text
 
 
 def main() -> None:
@@ -17,13 +30,15 @@ def main() -> None:
     args = parser.parse_args()
     if any(args.out.glob("*.bin")):
         parser.error(f"{args.out} has shards already, which a run may be reading. Choose another folder.")
+    for path in args.texts:  # So that a bad text does not leave a part of the shards behind.
+        read_text(path)
     args.out.mkdir(parents=True, exist_ok=True)
     tokenizer = AutoTokenizer.from_pretrained(args.tokenizer)
     kind = "uint16" if len(tokenizer) <= 1 << 16 else "uint32"
     tokens: list[int] = []
     shards = 0
     for number, path in enumerate(args.texts, start=1):
-        tokens += [*tokenizer.encode(path.read_text("utf-8", "replace"), verbose=False), tokenizer.eos_token_id]
+        tokens += [*tokenizer.encode(read_text(path), verbose=False), tokenizer.eos_token_id]
         if len(tokens) >= SHARD_TOKENS or number == len(args.texts):
             numpy.array(tokens, kind).tofile(args.out / f"{shards:05}.bin")
             tokens, shards = [], shards + 1

@@ -82,7 +82,9 @@ def storm(seed: int, hosts: int, gap: float, deadline: float, mix: Mix = STORM) 
 def read_faults(path: str, hosts: int) -> list[Fault]:
     """Reads one JSON object per line. Each `join` adds a host, with the next number."""
     try:
-        lines = Path(path).read_text().splitlines()
+        lines = Path(path).read_text("utf-8-sig").splitlines()
+    except UnicodeDecodeError:
+        raise Refused(f"Cannot read the --faults file: {path} is not in UTF-8. Save it with that encoding.") from None
     except (OSError, ValueError) as error:
         raise Refused(f"Cannot read the --faults file: {error}") from None
     numbered = [(n, line) for n, line in enumerate(lines, 1) if line.strip() and not line.lstrip().startswith("#")]

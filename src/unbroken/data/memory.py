@@ -58,6 +58,12 @@ _WITHOUT_DATA = (sys.stdlib_module_names | _CLIENTS) - {
 """The packages whose objects hold no data, but state that may differ each time: loggers, pools and sessions."""
 _RELATIVE_PATH = re.compile(r"[\w./-]+\.[A-Za-z][A-Za-z0-9]*", re.ASCII)
 
+_UNBROKEN_S_CLASSES = {
+    "unbroken.data.mixture.Mixture": "15676d872ddaf342ec63be56e171f40b",
+    "unbroken.data.token_shards.TokenShards": "470ed737f71deffc8e51d1af840172f3",
+}
+"""In a checkout these pass for the job's own. They keep the hashes that runs have stored, whatever their code."""
+
 
 class DataInMemory:
     """Create it before any example is loaded, since a load may fill a cache."""
@@ -107,6 +113,8 @@ class DataInMemory:
         self._values += 1
         if isinstance(value, PinsItself):
             return value.pin
+        if isinstance(value, type) and (fixed := _UNBROKEN_S_CLASSES.get(f"{value.__module__}.{value.__name__}")):
+            return fixed if is_own_module(value.__module__) else ""
         if isinstance(value, _SCALARS):
             return repr(value)
         if isinstance(value, str | PurePath):

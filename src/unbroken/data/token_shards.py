@@ -1,10 +1,10 @@
 """`TokenShards`: windows over flat files of token ids, on a disk or on S3."""
 
-import glob
 import os
 from bisect import bisect_right
 from contextlib import suppress
 from itertools import accumulate
+from string import digits
 from typing import Any
 
 import numpy
@@ -12,19 +12,22 @@ import torch
 from torch import Tensor
 
 from unbroken.data.audit import reading_part
+from unbroken.data.flat_tokens import HEAD_BYTES, refuse_unless_flat
+from unbroken.data.patterns import advice_if_none_matches, matching_files
 from unbroken.data.pins import PinsItself
 from unbroken.data.s3_objects import S3Objects, StoredFile
 from unbroken.errors import Refused
 from unbroken.numerics.digests import digest
 
-_WITH_A_HEADER = (".npy", ".npz", ".pt", ".safetensors", ".arrow", ".parquet", ".gz", ".zst")
+_HEADS_ON_A_DISK, _HEADS_ON_S3 = 1024, 32
+"""A start checks the first bytes of about so many files. A process checks each other file before its first window."""
 
 
 class TokenShards(torch.utils.data.Dataset[tuple[Tensor, Tensor]]):
     """Gives `(tokens, next_tokens)`, each `sequence` ids long, from files as `ndarray.tofile` writes them.
 
     `pattern` is a glob such as `shards/*.bin` or `s3://bucket/shards/*.bin`. The files count in the order of their
-    names, and no window spans two of them. Only their list is read in advance.
+    names, and no window spans two of them. Only their list, and the first bytes of some, are read in advance.
     """
 
     def __init__(self, pattern: str | os.PathLike[str], sequence: int, dtype: Any) -> None:
@@ -46,37 +49,52 @@ class TokenShards(torch.utils.data.Dataset[tuple[Tensor, Tensor]]):
 
 class _Shards(PinsItself):
     def __init__(self, pattern: str, sequence: int, dtype: numpy.dtype[Any]) -> None:
-        self._token_bytes, self._stride = dtype.itemsize, sequence * dtype.itemsize
+        self._dtype, self._stride = dtype, sequence * dtype.itemsize
         self._s3 = S3Objects() if pattern.startswith("s3://") else None
         with reading_part():
-            self._files = sorted(self._s3.matching(pattern) if self._s3 else _local_files(pattern))
+            self._files = self._s3.matching(pattern) if self._s3 else _local_files(pattern)
+        self._unchecked = {file for file in self._files if file.size > self._stride}
+        every = len(self._unchecked) // (_HEADS_ON_S3 if self._s3 else _HEADS_ON_A_DISK) + 1
+        of_each_suffix = {os.path.splitext(file.path)[1].strip(digits): file for file in sorted(self._unchecked)}
+        for file in [*sorted(self._unchecked)[::every], *list(of_each_suffix.values())[:_HEADS_ON_S3]]:
+            self._check_head(file)
         for file in self._files:
-            if file.size % dtype.itemsize or file.path.endswith(_WITH_A_HEADER):
-                raise Refused(f"{file.path} is no flat file of {dtype} tokens. Write them with `ndarray.tofile`.")
+            refuse_unless_flat(file.path, file.size, dtype)
         windows = (max(file.size - dtype.itemsize, 0) // self._stride for file in self._files)
         self.starts = [0, *accumulate(windows)]
         if not self.starts[-1]:
-            raise Refused(f"No file with more than {sequence} tokens matches {pattern}. Give a glob like shards/*.bin.")
+            advice = advice_if_none_matches(pattern)
+            raise Refused(f"No file with more than {sequence} tokens matches {pattern}. {advice}")
         versions = [(file.size, file.version) for file in self._files]
         super().__init__(digest(repr((sequence, dtype.str, versions)).encode()))
 
     def read_window(self, index: int) -> bytes:
         file = self._files[number := bisect_right(self.starts, index) - 1]
-        start, size = (index - self.starts[number]) * self._stride, self._stride + self._token_bytes
-        if self._s3:
+        self._check_head(file)
+        start = (index - self.starts[number]) * self._stride
+        stop = start + self._stride + self._dtype.itemsize
+        with reading_part() if self._s3 else reading_part(file.path, start, stop):
+            return self._read(file, start, stop)
+
+    def _check_head(self, file: StoredFile) -> None:
+        if file in self._unchecked:
             with reading_part():
-                data = self._s3.read(file, start, start + size)
+                refuse_unless_flat(file.path, file.size, self._dtype, self._read(file, 0, min(file.size, HEAD_BYTES)))
+            self._unchecked.discard(file)
+
+    def _read(self, file: StoredFile, start: int, stop: int) -> bytes:
+        if self._s3:
+            data = self._s3.read(file, start, stop)
         else:
-            with reading_part(file.path, start, start + size), open(file.path, "rb", buffering=0) as opened:
-                data = os.pread(opened.fileno(), size, start)
-        if len(data) != size:
+            with open(file.path, "rb", buffering=0) as opened:
+                data = os.pread(opened.fileno(), stop - start, start)
+        if len(data) != stop - start:
             raise Refused(f"{file.path} has changed. Put the run's data back, or fork the run with --init-from.")
         return data
 
 
 def _local_files(pattern: str) -> list[StoredFile]:
-    paths = [pattern] if os.path.isfile(pattern) else glob.glob(os.path.expanduser(pattern), recursive=True)
-    return [StoredFile(os.path.abspath(path), os.path.getsize(path), "") for path in paths if os.path.isfile(path)]
+    return [StoredFile(path, os.path.getsize(path), "") for path in matching_files(pattern)]
 
 
 def _token_type(dtype: Any) -> numpy.dtype[Any]:

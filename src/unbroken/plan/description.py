@@ -73,8 +73,10 @@ class Description(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def read_description(path: str) -> Description:
     try:
-        return msgspec.convert(tomllib.loads(Path(path).read_text()), Description)
+        return msgspec.convert(tomllib.loads(Path(path).read_text("utf-8-sig")), Description)
     except OSError as error:
         raise Refused(f"Cannot read {path}: {error.strerror}.") from None
+    except UnicodeDecodeError:
+        raise Refused(f"{path} is not in UTF-8. Save it with that encoding.") from None
     except (ValueError, msgspec.ValidationError) as error:
         raise Refused(f"{path} is not a valid description: {error}. docs/projection.md lists the fields.") from None

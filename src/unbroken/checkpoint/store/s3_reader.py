@@ -1,13 +1,12 @@
 """The process that answers the requests of data/s3_objects.py. An answer that is a text is an error."""
 
-import fnmatch
-import re
 from contextlib import suppress
 from functools import cache
 
 from unbroken.checkpoint.store.base import StoreError
 from unbroken.checkpoint.store.s3 import S3Store
 from unbroken.data.helper_process import connection_to_parent
+from unbroken.data.patterns import fixed_folder, matching_keys
 from unbroken.errors import Refused
 
 
@@ -25,18 +24,8 @@ def main() -> None:
 
 def _matching(pattern: str) -> list[tuple[str, int, str]]:
     bucket, keys = _split(pattern)
-    folder = re.split(r"[*?[]", keys)[0].rpartition("/")[0]
-    found = _store(bucket).list_versions(folder)
-    return [(f"{bucket}/{key}", size, tag) for key, size, tag in found if _matches(key.split("/"), keys.split("/"))]
-
-
-def _matches(names: list[str], patterns: list[str]) -> bool:
-    """As in `glob`: only `**` spans folders."""
-    if not (names and patterns):
-        return names == patterns
-    if patterns[0] == "**":
-        return len(patterns) == 1 or _matches(names, patterns[1:]) or _matches(names[1:], patterns)
-    return fnmatch.fnmatchcase(names[0], patterns[0]) and _matches(names[1:], patterns[1:])
+    found = {key: (size, tag) for key, size, tag in _store(bucket).list_versions(fixed_folder(keys))}
+    return [(f"{bucket}/{key}", *found[key]) for key in matching_keys(keys, found)]
 
 
 def _read(url: str, version: str, start: int, stop: int) -> bytes:

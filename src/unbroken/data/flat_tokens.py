@@ -1,0 +1,78 @@
+"""Tells by a file's name, size and first bytes that it is something else than flat tokens of a given type."""
+
+import codecs
+import re
+import struct
+from collections.abc import Iterator
+from typing import Any
+
+import numpy
+
+from unbroken.errors import Refused
+
+HEAD_BYTES = 1024
+
+_SUFFIXES = (".npy", ".npz", ".pt", ".safetensors", ".arrow", ".parquet", ".gz", ".zst")
+_LLM_C_HEADERS = (struct.pack("<2i", *header) for header in ((20240520, 1), (20240522, 1), (20240801, 7)))
+_SIGNATURES = {
+    "a shard of llm.c, whose tokens follow the first 1024 bytes": b"|".join(map(re.escape, _LLM_C_HEADERS)),
+    "a file of `numpy.save`": rb"\x93NUMPY",
+    "a zip archive, as `torch.save` and `numpy.savez` write": rb"PK\x03\x04.\x00",
+    "a pickle": rb"\x80[\x04\x05]\x95.{4}\x00{4}|\x80\x02\x8a\nl\xfc",
+    "a safetensors file": rb'.{4}\x00{4}\{"',
+    "an Arrow file": rb"ARROW1|\xff{4}.{3}\x00\x10\x00{3}",
+    "a Parquet file": rb"PAR1\x15",
+    "an HDF5 file": rb"\x89HDF\r\n",
+    "an index of Megatron or fairseq": rb"MMIDIDX\x00|TNTIDX\x00",
+    "a packed data set of LitGPT": rb"LITPKDS\x01",
+    "a compressed file": rb"\x1f\x8b\x08[\x00\x04\x08]|\(\xb5/\xfd|\xfd7zXZ\x00|BZh.1AY&SY|\x04\"M\x18",
+    "a tar archive": rb".{257}ustar[\x00 ][0 ][0\x00]",
+    "a file of macOS's attributes": rb"\x00\x05\x16\x07\x00\x02",
+    "a pointer of Git LFS, whose data has not been fetched": rb"version https://git-lfs",
+}
+"""Each has four bytes or more, so that tokens begin like one in fewer than one of a hundred million files."""
+_FEWEST_TOKENS = 32
+"""Fewer can look like text, or like halves of wider tokens, by chance."""
+_VARIED = 8
+"""Distinct values."""
+_LARGEST_VOCABULARY = 1 << 19
+
+
+def refuse_unless_flat(path: str, size: int, dtype: numpy.dtype[Any], head: bytes = b"") -> None:
+    """`head` has the first `HEAD_BYTES`, if they have been read."""
+    for reason in _reasons(path, size, dtype, head):
+        raise Refused(
+            f"{path} is no flat file of {dtype} tokens: {reason}. If a run has trained on it, fork the run with "
+            "--init-from."
+        )
+
+
+def _reasons(path: str, size: int, dtype: numpy.dtype[Any], head: bytes) -> Iterator[str]:
+    remedy = "Write only the tokens, with `ndarray.tofile`, or give a pattern that leaves the file out"
+    for kind, signature in _SIGNATURES.items() if head else ():
+        if re.match(signature, head, re.DOTALL):
+            yield f"it is {kind}. {remedy}"
+    if path.endswith(_SUFFIXES):
+        yield f"a file with that suffix has a header. {remedy}"
+    if size % dtype.itemsize:
+        yield f"its size is no multiple of {dtype.itemsize} bytes. {remedy}"
+    if dtype.itemsize > 1 and _is_text(head):
+        yield f"it is text. {remedy}"
+    if dtype.itemsize == 2 and _has_wider_tokens(head):
+        yield "its tokens have 4 bytes each. Give TokenShards the dtype 'uint32'"
+
+
+def _is_text(head: bytes) -> bool:
+    try:
+        text = codecs.getincrementaldecoder("utf-8-sig")().decode(head)  # The head may end within a character.
+    except UnicodeDecodeError:
+        return False
+    is_varied = min(len(set(head[::2])), len(set(head[1::2]))) >= _VARIED  # Neighbouring ids may all be printable.
+    return len(head) >= 2 * _FEWEST_TOKENS and is_varied and "".join(text.split()).isprintable()
+
+
+def _has_wider_tokens(head: bytes) -> bool:
+    wide = numpy.frombuffer(head, "<u4", len(head) // 4)
+    lower = wide & 0xFFFF
+    has_large_ids = len(set(lower[lower >= _LARGEST_VOCABULARY >> 16])) >= _VARIED  # Unlike padding, or DNA.
+    return len(wide) >= _FEWEST_TOKENS and has_large_ids and int(wide.max()) < _LARGEST_VOCABULARY
