@@ -16,6 +16,7 @@ from unbroken.agent.init_from import start as init_from
 from unbroken.agent.init_from.copying import copy_checkpoint
 from unbroken.agent.init_from.forked_job import as_forked
 from unbroken.agent.init_from.forked_preflight import for_run
+from unbroken.agent.init_from.mixtures import record_mixture
 from unbroken.agent.memory_limit import memory_share
 from unbroken.agent.preflight_runner.runner import open_profiled, preflight
 from unbroken.agent.preflight_runner.subprocesses import NoAnswer, in_child
@@ -39,6 +40,7 @@ from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.comm.messages import SequenceNumber, StateHashes, first_generation, first_term
 from unbroken.comm.settings import InitFrom
 from unbroken.data.lone_watch import LoneWatch
+from unbroken.data.sources import record_of
 from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.numerics.digests import model_hash
 from unbroken.numerics.job_file import JobFile
@@ -113,6 +115,7 @@ def reference(
         model.allowed_uses, model.rates = preflight.profile.allowed_uses, preflight.rates
         model.loading = data.loading
         model.sparse_dims = preflight.profile.sparse_dims
+        record_mixture(store, record_of(model))
         build_whole(model)
         load_checkpoint(model, store, run.first_step)
         data.ignore_other_files()

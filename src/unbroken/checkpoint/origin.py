@@ -4,6 +4,8 @@ from collections.abc import Iterator
 
 import msgspec
 
+from unbroken.numerics.data_order import DataOrder
+
 
 class Origin(msgspec.Struct, frozen=True):
     """Part of a fork's run.json. The fork has its own copy of the checkpoint, so it never needs the parent again."""
@@ -29,6 +31,11 @@ class Origin(msgspec.Struct, frozen=True):
     offset: int = 0
     """`DataOrder.offset`, by which the fork's first step follows the skipped examples."""
     weights_only: bool = False
+    sources: tuple[DataOrder, ...] = ()
+    """`DataOrder.sources`."""
+
+    def applied_to(self, order: DataOrder) -> DataOrder:
+        return msgspec.structs.replace(order, offset=self.offset, sources=self.sources)
 
     def __str__(self) -> str:
         return f"{self.directory}@{self.step} (run {self.run})"

@@ -1,26 +1,21 @@
 """`Mixture`: draws from several data sets, with weights that may change along the run."""
 
 import copy
-import math
-from bisect import bisect_right
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from functools import cached_property
+from itertools import accumulate
 from typing import Any
 
 import torch
 
 from unbroken.data.pins import PinsItself
+from unbroken.data.turns import Turns, TurnTable, Weights
 from unbroken.errors import Refused
-from unbroken.numerics.data_order import DataOrder, loaded_position
+from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.digests import keyed
+from unbroken.numerics.reading import Reading, current_reading
 
-Weights = Sequence[float] | Callable[[int], Sequence[float]]
-
-_WHOLE = 1 << 32
-"""Shares are integers that add up to this, so that no count depends on how sums are rounded."""
-_RESOLUTION = 1024
-"""Weights count as constant over a stretch that is no longer than this fraction of its position, and in which they
-change by less than this fraction."""
+_FORK_IT = "If a run has trained on it as it is, go on in a fork, with --init-from."
 
 
 class Mixture(torch.utils.data.Dataset[Any]):
@@ -28,7 +23,8 @@ class Mixture(torch.utils.data.Dataset[Any]):
 
     `weights` has a number for each data set, or is a function that gives them for a position: the number of examples
     so far. As a job's `dataset`, a mixture has no epochs, and `job.dataset[position]` is the example at that position.
-    Each data set goes through epochs of its own, shuffled by the job's `seed` unless `shuffle` is False.
+    Each data set goes through epochs of its own, shuffled by the job's `seed` unless `shuffle` is False. It may be
+    another mixture. An evaluation takes each example once, whatever the weights.
     """
 
     def __init__(self, datasets: Sequence[Any], weights: Weights) -> None:
@@ -40,18 +36,34 @@ class Mixture(torch.utils.data.Dataset[Any]):
         self.datasets, self._sizes = list(datasets), [len(dataset) for dataset in datasets]
         self._seed, self._shuffle, self._is_changing = 0, False, callable(weights)
         self._lengths = PinsItself(repr(self._sizes))
-        self._turns = _Turns(weights, len(datasets))
+        self.turns = Turns(weights, len(datasets))
 
     def in_order_of_a_run(self, seed: int, shuffle: bool) -> "Mixture":
         """`Job` calls this, and then reads the result by position."""
         ordered = copy.copy(self)
-        ordered._seed, ordered._shuffle = seed, shuffle
+        ordered._seed, ordered._shuffle, ordered.datasets = seed, shuffle, list(self.datasets)
+        for number, inner in enumerate(self.datasets):
+            if not isinstance(inner, Mixture):
+                continue
+            if inner._is_changing:
+                raise _changing_inside()
+            ordered.datasets[number] = inner.in_order_of_a_run(keyed(seed, number), shuffle)
         return ordered
 
     def source_of(self, position: int) -> tuple[int, int]:
         """The number of the data set that a position draws from, and the index within that."""
-        source, earlier = self._turns.at(position)
-        return source, DataOrder(self._sizes[source], 1, 1, keyed(self._seed, source), self._shuffle).example(earlier)
+        number, earlier = self.turns.at(position)
+        is_mixture = isinstance(self.datasets[number], Mixture)
+        return number, earlier if is_mixture else self._order_of(number).example(earlier)
+
+    def sources(self) -> Iterator[tuple[Any, DataOrder]]:
+        """The data sets with their orders. A mixture among them stands for its own sources."""
+        for number, dataset in enumerate(self.datasets):
+            yield from dataset.sources() if isinstance(dataset, Mixture) else [(dataset, self._order_of(number))]
+
+    def repeats_within_its_length(self) -> bool:
+        inner = (dataset for dataset in self.datasets if isinstance(dataset, Mixture))
+        return self._rest.starts[0] < len(self) or any(dataset.repeats_within_its_length() for dataset in inner)
 
     def __len__(self) -> int:
         return sum(self._sizes)
@@ -60,69 +72,60 @@ class Mixture(torch.utils.data.Dataset[Any]):
         return (self[position] for position in range(len(self)))
 
     def __getitem__(self, position: int) -> Any:
-        if self._is_changing and loaded_position.get() not in (None, position):
+        position = int(position) if position >= 0 else range(len(self))[position]
+        reading = current_reading.get() or Reading(self)
+        if reading.is_held_out:
+            return self._each_once(position)
+        if reading.dataset is not self:
+            self._refuse_unless_epochs_fit()
+            return self._each_once(position)
+        return self._by_turns(position, reading.sources)
+
+    def _by_turns(self, position: int, inherited: Sequence[DataOrder]) -> Any:
+        """`inherited` is this mixture's part of `DataOrder.sources`, and all after that."""
+        number, earlier = self.turns.at(position)
+        dataset, inherited = self.datasets[number], inherited and inherited[self._sources_before[number] :]
+        if isinstance(dataset, Mixture):
+            return Reading(dataset, inherited).example(earlier)
+        order = inherited[0] if inherited else self._order_of(number)
+        return dataset[order.example(order.offset + earlier)]
+
+    def _each_once(self, index: int) -> Any:
+        """The order that has each example once. It follows the weights until a source has no example left."""
+        number, earlier = (self.turns if index < self._rest.starts[0] else self._rest).at(index)
+        return self.datasets[number][self._order_of(number).example(earlier)]
+
+    def _refuse_unless_epochs_fit(self) -> None:
+        """Another data set asks for the same indices in each epoch, so it can only give each example once in each."""
+        if self._is_changing:
+            raise _changing_inside()
+        if not self._fits_epochs:
             raise Refused(
-                "A Mixture whose weights change must be the job's `dataset` itself, or it would not be read in the "
-                "order of the run. Wrap or split the data sets within it instead."
+                "A Mixture must be the job's `dataset`, or lie directly within a Mixture that is. Within any other "
+                "data set, such as a Subset or one that transforms it, its weights would repeat some examples and "
+                f"never reach others. Wrap or split the data sets within it instead. {_FORK_IT}"
             )
-        source, index = self.source_of(int(position) if position >= 0 else range(len(self))[position])
-        return self.datasets[source][index]
+
+    def _order_of(self, number: int) -> DataOrder:
+        return DataOrder(self._sizes[number], 1, 1, keyed(self._seed, number), self._shuffle)
+
+    @cached_property
+    def _rest(self) -> TurnTable:
+        """The examples that have not come when the first would come again."""
+        return TurnTable([self.turns.before(self.turns.first_repeat(self._sizes)), self._sizes])
+
+    @cached_property
+    def _fits_epochs(self) -> bool:
+        return self.turns.is_in_proportion_to(self._sizes)
+
+    @cached_property
+    def _sources_before(self) -> list[int]:
+        counts = (len(list(one.sources())) if isinstance(one, Mixture) else 1 for one in self.datasets)
+        return [0, *accumulate(counts)]
 
 
-class _Turns:
-    """Says whose turn each position is. It divides the run into stretches, and gives each source its count in each."""
-
-    def __init__(self, weights: Weights, sources: int) -> None:
-        self._weights, self._sources = weights, sources
-        self._starts, self._counts = [0], [[0] * sources]
-        """For each stretch so far: its first position, and how many turns each source has had before that."""
-        self._owed = [0] * sources
-        """What each source is behind its share after the last stretch, in units of 1 / `_WHOLE` turns."""
-        self._shares(0)
-
-    def at(self, position: int) -> tuple[int, int]:
-        """The source, and the number of its earlier turns."""
-        while self._starts[-1] <= position:
-            self._add_stretch()
-        stretch = bisect_right(self._starts, position) - 1
-        place, length = position - self._starts[stretch], self._starts[stretch + 1] - self._starts[stretch]
-        # Each source spreads its turns evenly over the places that the sources before it have left.
-        for source, (before, after) in enumerate(zip(*self._counts[stretch : stretch + 2], strict=True)):
-            earlier, with_this = ((n * (after - before) + length // 2) // length for n in (place, place + 1))
-            if with_this > earlier:
-                return source, before + earlier
-            place, length = place - earlier, length - (after - before)
-        raise AssertionError("The turns of a stretch add up to its length.")
-
-    def _add_stretch(self) -> None:
-        start = self._starts[-1]
-        shares, length = self._shares(start), max(start // _RESOLUTION, 1)
-        while length > 1 and not all(map(_is_near, shares, self._shares(start + length - 1))):
-            length //= 2
-        owed = [behind + share * length for behind, share in zip(self._owed, shares, strict=True)]
-        active = [source for source, share in enumerate(shares) if share]
-        turns = [max(behind // _WHOLE, 0) if share else 0 for behind, share in zip(owed, shares, strict=True)]
-        while excess := sum(turns) - length:
-            if excess < 0:
-                turns[max(active, key=lambda one: owed[one] - turns[one] * _WHOLE)] += 1
-            else:
-                turns[min(filter(turns.__getitem__, active), key=lambda one: owed[one] - turns[one] * _WHOLE)] -= 1
-        counts = [count + more for count, more in zip(self._counts[-1], turns, strict=True)]
-        self._owed = [behind - taken * _WHOLE for behind, taken in zip(owed, turns, strict=True)]
-        self._counts.append(counts)
-        self._starts.append(start + length)
-
-    def _shares(self, position: int) -> list[int]:
-        given = self._weights(position) if callable(self._weights) else self._weights
-        with suppress(TypeError, ValueError):
-            weights = list(map(float, given))
-            if len(weights) == self._sources and min(weights) >= 0 and 0 < (total := math.fsum(weights)) < math.inf:
-                shares = [round(weight / total * _WHOLE) for weight in weights]
-                shares[shares.index(max(shares))] += _WHOLE - sum(shares)
-                return shares
-        where = f" at position {position}" if callable(self._weights) else ""
-        raise Refused(f"A Mixture needs {self._sources} weights of 0 or more, and not all 0. It has {given!r}{where}.")
-
-
-def _is_near(share: int, other: int) -> bool:
-    return bool(share) == bool(other) and abs(share - other) <= _WHOLE // _RESOLUTION
+def _changing_inside() -> Refused:
+    return Refused(
+        "A Mixture whose weights change must be the job's `dataset` itself, or it would not be read in the order of "
+        f"the run. Wrap or split the data sets within it instead. {_FORK_IT}"
+    )

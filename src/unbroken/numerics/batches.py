@@ -14,10 +14,11 @@ from unbroken.device.older_bits import Change
 from unbroken.errors import CallRaised, Refused
 from unbroken.job import Job
 from unbroken.numerics import new_memory
-from unbroken.numerics.data_order import DataOrder, HeldOut, loaded_position
+from unbroken.numerics.data_order import DataOrder, HeldOut
 from unbroken.numerics.model import Model
 from unbroken.numerics.model import data_order as data_order
 from unbroken.numerics.names import COLLATE, DATA_SET, HELD_OUT_SET
+from unbroken.numerics.reading import Reading
 from unbroken.numerics.relations import UNRELATED, Relations, batch_relations
 from unbroken.step_number import HELD_OUT_STEP, at_step
 from unbroken.torch_private import tree_map_only
@@ -46,20 +47,17 @@ def held_out(job: Job) -> HeldOut | None:
 
 
 def load_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> Batch:
+    dataset = Reading(model.job.dataset, order.sources)
     when, indices, examples = f"at step {step}", [], []
     with at_step(step), model.loading(), _memory(model):
         for position in order.positions(step, micro_batch):
             indices.append(index := order.example(position))
-            token = loaded_position.set(position)
-            try:
-                examples.append(_load(model, model.job.dataset, index, DATA_SET, when, "example", position))
-            finally:
-                loaded_position.reset(token)
+            examples.append(_load(model, dataset, index, DATA_SET, when, "example", position))
         return _collate(model, examples, indices, when, step, micro_batch)
 
 
 def load_held_out(model: Model, micro_batch: int, when: str) -> Batch:
-    dataset, size = model.job.eval_dataset, model.job.micro_batch
+    dataset, size = Reading(model.job.eval_dataset, is_held_out=True), model.job.micro_batch
     indices = list(range(micro_batch * size, min((micro_batch + 1) * size, model.held_out_size)))
     with at_step(HELD_OUT_STEP), model.loading(), _memory(model):
         examples = [_load(model, dataset, index, HELD_OUT_SET, when, "held-out example", index) for index in indices]
@@ -70,15 +68,15 @@ def _memory(model: Model) -> AbstractContextManager[None]:
     return new_memory.filled_with(0) if model.loads_into_zeros else nullcontext()
 
 
-def _load(model: Model, dataset: Any, index: int, name: str, when: str, *key: int | str) -> Any:
+def _load(model: Model, dataset: Reading, index: int, name: str, when: str, *key: int | str) -> Any:
     """Loads one example. Each attempt has the same seed, so a retry gives what the first attempt would have."""
     where = f"{when}, on example {index}"
     for pause in _RETRY_PAUSES if model.calls.retries_loads else ():
         with suppress(CallRaised), model.calls(name, where, *key):
-            return dataset[index]
+            return dataset.example(index)
         time.sleep(pause)
     with model.calls(name, where, *key):
-        return dataset[index]
+        return dataset.example(index)
 
 
 def _collate(model: Model, examples: Any, indices: list[int], when: str, *key: int | str) -> Batch:

@@ -3,7 +3,6 @@
 import math
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator
-from contextvars import ContextVar
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -16,9 +15,6 @@ _round_key = lru_cache(1 << 14)(keyed)
 """It holds all of an epoch's for up to four million examples."""
 ENDLESS = 1 << 53
 """The size in the order of a data set that is read by position, as a `Mixture` is."""
-
-loaded_position = ContextVar[int | None]("loaded_position", default=None)
-"""The position whose example is being loaded for a step."""
 
 
 class Stretch(NamedTuple):
@@ -43,6 +39,12 @@ class DataOrder(msgspec.Struct, frozen=True, omit_defaults=True):
     """Set if the job's `global_batch` is a function."""
     offset: int = 0
     """What a fork adds to all positions, to go on from its parent's."""
+    sources: tuple["DataOrder", ...] = ()
+    """For a fork's mixture: each source's order. Its `offset` is added to the turns that the fork's weights count."""
+
+    def unforked(self) -> "DataOrder":
+        """The order of a run that begins with this job. A fork's own has no examples for its parent's steps."""
+        return msgspec.structs.replace(self, offset=0, sources=())
 
     @property
     def micro_batches(self) -> int:

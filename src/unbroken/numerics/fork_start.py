@@ -5,6 +5,7 @@ from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 from unbroken.job import Job
+from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.state import State
 
 
@@ -19,6 +20,8 @@ class ForkStart:
     """
     every_build: bool = False
     """Whether a layer needs them after step 0 too, since the job's own optimizer may keep them as constants."""
+    sources: tuple[DataOrder, ...] = ()
+    """`DataOrder.sources`."""
 
 
 def with_fork_start(job: Job, start: ForkStart) -> Job:

@@ -43,7 +43,8 @@ def tie_names(job: Job) -> dict[tuple[int, str], str]:
 def data_order(job: Job) -> DataOrder:
     largest, ramp = max(job.batch_sizes)[0], ramp_of(job.batch_sizes) if callable(job.global_batch) else ()
     size, shuffle = (ENDLESS, False) if job.is_read_by_position else (len(job.dataset), bool(job.shuffle))
-    return DataOrder(size, largest, job.micro_batch, job.seed, shuffle, ramp, fork_start_of(job).offset)
+    start = fork_start_of(job)
+    return DataOrder(size, largest, job.micro_batch, job.seed, shuffle, ramp, start.offset, start.sources)
 
 
 class Model:

@@ -14,6 +14,7 @@ import msgspec
 from unbroken.agent.host import retry_until_available
 from unbroken.agent.init_from import parts, recipe, saved_record
 from unbroken.agent.init_from.adopting import adopt
+from unbroken.agent.init_from.mixtures import sources_of_a_fork
 from unbroken.agent.init_from.parent import Parent, Pruned, find_parent, reading, refusal, refuse_if_in_doubt
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.manifest import damaged, folder
@@ -70,6 +71,8 @@ class _Copy:
     def run(self) -> Origin | None:
         parent, flag = self.parent, self.parent.flag
         self._refuse_another_job()
+        position = 0 if flag.weights_only else parent.run.order.position_after(parent.step)
+        sources = sources_of_a_fork(parent, self.model, position)
         work = self._parts()
         missing = [path for path in work if parts.read_part(self.store, path) is None]
         random.SystemRandom().shuffle(missing)  # Each host takes another order.
@@ -79,7 +82,6 @@ class _Copy:
             self._copy_parts(threads, {path: work[path] for path in missing}, checks)
         if read_run(self.store):
             return None
-        position = 0 if flag.weights_only else parent.run.order.position_after(parent.step)
         refuse_if_in_doubt(parent)
         if not (parent.definitions or parent.flag.changed_layers or parent.layers == self.preflight.bits.layers):
             print(_NOT_COMPARED, file=sys.stderr, flush=True)
@@ -96,6 +98,7 @@ class _Copy:
             skipped=flag.skip_examples,
             offset=position + flag.skip_examples - self.preflight.job.order.position_after(parent.fork_s_first_step),
             weights_only=flag.weights_only,
+            sources=sources,
         )
 
     def _refuse_another_job(self) -> None:

@@ -21,7 +21,8 @@ _SILENCE_SECONDS = 10.0
 def as_forked(job: Job, preflight: PreflightResult) -> Job:
     """`preflight` is from `for_run`."""
     read = _WeightsReader(preflight.initial_weights).read if preflight.initial_weights else None
-    return with_fork_start(job, ForkStart(preflight.profile.order.offset, read, has_own_optimizer(preflight)))
+    order = preflight.profile.order
+    return with_fork_start(job, ForkStart(order.offset, read, has_own_optimizer(preflight), order.sources))
 
 
 class _WeightsReader:

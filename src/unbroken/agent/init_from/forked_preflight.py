@@ -11,7 +11,7 @@ def for_run(preflight: PreflightResult, run: RunRecord, directory: str) -> Prefl
     if run.origin is None:
         return preflight
     weights = InitialWeights(directory, run.id, run.origin.parts) if run.origin.weights_only else None
-    order = replace(preflight.profile.order, offset=run.origin.offset)
+    order = run.origin.applied_to(preflight.profile.order)
     return replace(preflight, profile=replace(preflight.profile, order=order), initial_weights=weights)
 
 

@@ -8,8 +8,7 @@ from contextlib import AbstractContextManager, contextmanager, nullcontext, supp
 from functools import partial
 from itertools import islice
 
-from msgspec.structs import replace
-
+from unbroken.data.turns import BadWeights
 from unbroken.errors import JobFailed
 from unbroken.job import Job
 from unbroken.numerics import new_memory
@@ -34,14 +33,13 @@ class BatchReader:
     def __init__(
         self, job: Job, timeout: float, loading: Callable[[], AbstractContextManager[None]] = nullcontext
     ) -> None:
-        self._model = model = empty_model(job, lambda call: self._set_alarm(bool(call)))
+        self.model = model = empty_model(job, lambda call: self._set_alarm(bool(call)))
         model.calls.retries_loads, model.loading = False, loading
         self._order, self._timeout = model.order, timeout
         self._seen: set[int] = set()
         self._smallest_batch = min(job.batch_sizes)[0]
         self.steps, self.steps_per_epoch = job.steps, -(-self._order.size // self._smallest_batch)
-        self._trial_order = replace(self._order, offset=0)
-        """A fork's own order has no positions for its parent's steps."""
+        self._trial_order = self._order.unforked()
         self.held_out_batches = held.micro_batches if (held := held_out(job)) else 0
 
     @property
@@ -50,10 +48,10 @@ class BatchReader:
 
     @property
     def loads_into_zeros(self) -> bool:
-        return self._model.loads_into_zeros
+        return self.model.loads_into_zeros
 
     def load_within(self, loading: Callable[[], AbstractContextManager[None]]) -> None:
-        self._model.loading = loading
+        self.model.loading = loading
 
     def steps_to_see_all(self, last: int) -> int:
         """How many steps, going back from the `last`, are sure to have every example."""
@@ -62,25 +60,25 @@ class BatchReader:
 
     def now(self) -> float:
         """A clock that stands while this thread waits for a core, so that a busy host checks what an idle one does."""
-        return time.monotonic() - self._model.device.preempted_seconds()
+        return time.monotonic() - self.model.device.preempted_seconds()
 
     def first_batch(self) -> dict[str, int]:
-        return first_batch_hashes(self._model)
+        return first_batch_hashes(self.model)
 
     def load_from_all_over(self) -> None:
         """A data set may be a mixture of several, each with files in another folder."""
         end, steps = self.now() + _TRIAL_SECONDS, min(self.steps, self.steps_per_epoch)
         with suppress(Unreadable):
             for number in range(_TRIAL_BATCHES):
-                self._load(partial(load_batch, self._model, self._trial_order, keyed(number) % steps + 1, 0), end)
+                self._load(partial(load_batch, self.model, self._trial_order, keyed(number) % steps + 1, 0), end)
 
     def look_for_padding(self) -> None:
         """If the first batches have uninitialised bytes, all batches are loaded into zeroed memory from now on."""
         end, order = self.now() + _TRIAL_SECONDS, self._trial_order
         for step, micro_batch in islice(order.all_micro_batches(range(1, self.steps + 1)), _TRIAL_BATCHES):
-            load = partial(load_batch, self._model, order, step, micro_batch)
+            load = partial(load_batch, self.model, order, step, micro_batch)
             with suppress(JobFailed):
-                self._model.loads_into_zeros = not _is_initialised(lambda: load().hash)  # noqa: B023
+                self.model.loads_into_zeros = not _is_initialised(lambda: load().hash)  # noqa: B023
             if self.loads_into_zeros or self.now() > end:
                 return
 
@@ -88,22 +86,22 @@ class BatchReader:
         """The hash of a step's batch, as the history has it. It gives up once `now` is past `end`."""
         hashes, examples = [], list[int]()
         for micro_batch in range(self._order.micro_batches_of(step)):
-            batch = self._load(partial(load_batch, self._model, self._order, step, micro_batch), end)
+            batch = self._load(partial(load_batch, self.model, self._order, step, micro_batch), end)
             hashes.append(batch.hash)
             examples += batch.examples
         self._seen.update(examples)
         return data_hash(hashes)
 
     def step_of_first_format(self, step: int) -> int:
-        self._model.hash_batch = first_format_hash
+        self.model.hash_batch = first_format_hash
         try:
             return self.step(step)
         finally:
-            self._model.hash_batch = batch_hash
+            self.model.hash_batch = batch_hash
 
     def held_out(self, number: int, end: float = math.inf) -> int:
         """The hash of a micro-batch of the held-out set. The first is 1."""
-        return self._load(partial(load_held_out, self._model, number - 1, ""), end).hash
+        return self._load(partial(load_held_out, self.model, number - 1, ""), end).hash
 
     def matches(self, load: Callable[[], int], expected: int) -> bool:
         """Whether `load` gives that hash. Raises `Unreadable` if the batch has uninitialised bytes."""
@@ -125,7 +123,7 @@ class BatchReader:
             raise Unreadable
         try:
             return load()
-        except JobFailed:  # The step that uses the example will report that.
+        except (JobFailed, BadWeights):  # The step that uses the example will report that.
             raise Unreadable from None
 
     def _set_alarm(self, in_call: bool) -> None:

@@ -15,6 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from unbroken.agent.fork_client import DataCheckRole, DataFinding, DataNotReproducible
+from unbroken.agent.init_from.mixtures import record_mixture
 from unbroken.agent.preflight_runner.batch_reader import BatchReader, Unreadable
 from unbroken.agent.preflight_runner.loaded_job import LoadedJob, load_noting_inputs
 from unbroken.agent.preflight_runner.recorded_inputs import InputCheck
@@ -32,6 +33,8 @@ from unbroken.data.memory import DataInMemory
 from unbroken.data.modules import imported_code
 from unbroken.data.names import translation
 from unbroken.data.pins import ABSENT, MOST_REMEMBERED, WRITTEN, DataPlan, changed_keys, describe_change, is_written
+from unbroken.data.sources import check_weights, record_of
+from unbroken.data.turns import BadWeights
 from unbroken.data.unpinned import UnpinnedReads, connections
 from unbroken.data.unseen_reads import Suffixes, find_unseen_reads
 from unbroken.data.watch import DataWatch, anchors_of
@@ -39,7 +42,7 @@ from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.events import Failed, Pins
 from unbroken.job import Job
 from unbroken.numerics.digests import digest
-from unbroken.numerics.fork_start import ForkStart, with_fork_start
+from unbroken.numerics.fork_start import with_fork_start
 from unbroken.preflight.fingerprint import Samples, example_of
 
 K = TypeVar("K")
@@ -71,16 +74,18 @@ def check_inputs(role: DataCheckRole, timeout: float, answer: int, early: Loaded
             recorded.check_rates(role.rates, role.live)
         to_the_store = connections() - connected
         loaded = early or load_noting_inputs(settings.job)
-        job = with_fork_start(loaded.job, ForkStart(recorded.offset))
+        job = with_fork_start(loaded.job, recorded.fork_start)
         loaded = loaded._replace(job=job, own_connections={*loaded.own_connections, *to_the_store})
         check = DataCheck(recorded, loaded, role.samples, timeout, role.is_brief, settings.directory)
+        check_weights(check.model)
         plan = check.run(role.is_edited)
+        record_mixture(store, record_of(check.model, loads=not role.is_brief))
         recorded.record_rates(role.rates, role.live)
     except StoreError as error:
         report(DataFinding("store error", str(error)))
     except Damaged as error:
         report(DataFinding("damaged", str(error)))
-    except DataNotReproducible as error:
+    except (DataNotReproducible, BadWeights) as error:
         report(DataFinding("refused", str(error)))
     except Refused as error:
         report(DataFinding("differs", str(error)))
@@ -105,6 +110,7 @@ class DataCheck:
         self._plan = replace(self._plan, loaded_with_job=anchors_of(self._watch.all_known().paths()))
         self._unpinned = UnpinnedReads(loaded.own_connections)
         self._reader = reader = BatchReader(job, timeout, self._trial_loading)
+        self.model = reader.model
         if part := _first_difference(samples.first_batch, reader.first_batch()):
             raise DataNotReproducible(f"The first batch had another {part}. {_DROP_IT}.")
         if not is_brief:

@@ -17,6 +17,7 @@ from unbroken.checkpoint.records.run import read_run, read_status
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Refused
 from unbroken.events import Failed, Stepped
+from unbroken.numerics.fork_start import ForkStart
 from unbroken.numerics.rate_hashes import RateHashes
 
 _LOOK_SECONDS = 1.0
@@ -36,7 +37,7 @@ class InputCheck:
     def __post_init__(self) -> None:
         self._first = run.first_step if (run := read_run(self.store)) else 0
         """The history has only the steps after this one."""
-        self.offset = run.order.offset if run else 0
+        self.fork_start = ForkStart(run.order.offset, sources=run.order.sources) if run else ForkStart()
         self._start = max([self._first, *saved_steps(self.store)]) if self.from_save is None else self.from_save
         recorded = read_recorded_results(self.store, self._start, self._damaged).steps
         self._recomputed = [recorded[step] for step in sorted(recorded) if step > self._start]

@@ -52,7 +52,7 @@ class RunRecord(msgspec.Struct, frozen=True, rename={"layer_states": "parts"}):
 
     @property
     def order(self) -> DataOrder:
-        return msgspec.structs.replace(self.job.order, offset=self.origin.offset if self.origin else 0)
+        return self.origin.applied_to(self.job.order) if self.origin else self.job.order
 
 
 class Status(msgspec.Struct, frozen=True):

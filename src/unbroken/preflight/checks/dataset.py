@@ -5,13 +5,13 @@ from collections.abc import Iterator, Mapping
 from contextlib import AbstractContextManager, suppress
 from functools import partial
 
-from msgspec.structs import replace
-
+from unbroken.data.turns import BadWeights
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.batch_hashes import example_digest, part_hashes
 from unbroken.numerics.batches import held_out, load_batch, load_held_out
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.model import Model
+from unbroken.numerics.reading import Reading
 from unbroken.preflight.fingerprint import example_of
 from unbroken.step_number import HELD_OUT_STEP, at_step
 
@@ -28,7 +28,7 @@ def sample_examples(model: Model) -> Iterator[tuple[int, str]]:
         if position < _HELD_OUT_SAMPLES and (held := held_out(model.job)):
             keys.append(-1 - position * held.size // _HELD_OUT_SAMPLES)
         for key in keys:
-            with suppress(JobFailed):
+            with suppress(JobFailed, BadWeights):
                 yield key, _hash_example(model, key)
         if time.monotonic() > end:
             return
@@ -36,7 +36,7 @@ def sample_examples(model: Model) -> Iterator[tuple[int, str]]:
 
 def first_batch_hashes(model: Model) -> dict[str, int]:
     """The hash of each part of the first micro-batch of step 1, and of the held-out set's."""
-    loads = {"": partial(load_batch, model, replace(model.order, offset=0), 1, 0)}  # The preflight knows no fork.
+    loads = {"": partial(load_batch, model, model.order.unforked(), 1, 0)}  # The preflight knows no fork.
     if held_out(model.job):
         loads["held-out "] = partial(load_held_out, model, 0, "")
     hashes: dict[str, int] = {}
@@ -57,7 +57,7 @@ def check_examples(model: Model, examples: Mapping[int, str]) -> None:
         index, name = example_of(key)
         with suppress(JobFailed):
             with _as_in_step_1(key), model.calls(name, "", "another sample", index):
-                (model.job.dataset if key >= 0 else model.job.eval_dataset)[index]
+                _reading(model, key).example(index)
             if _hash_example(model, key) != examples[key]:
                 raise Refused(
                     f"{name.capitalize()} cannot be made exact: example {index} depends on what was read before, which "
@@ -72,8 +72,12 @@ def _as_in_step_1(key: int) -> AbstractContextManager[None]:
     return at_step(1 if key >= 0 else HELD_OUT_STEP)
 
 
+def _reading(model: Model, key: int) -> Reading:
+    return Reading(model.job.dataset) if key >= 0 else Reading(model.job.eval_dataset, is_held_out=True)
+
+
 def _hash_example(model: Model, key: int) -> str:
     index, name = example_of(key)
-    dataset, seed = (model.job.dataset, "sample") if key >= 0 else (model.job.eval_dataset, "held-out example")
+    seed = "sample" if key >= 0 else "held-out example"
     with _as_in_step_1(key), model.loading(), model.calls(name, "", seed, index):
-        return example_digest(dataset[index])[:8]
+        return example_digest(_reading(model, key).example(index))[:8]

@@ -14,6 +14,7 @@ from unbroken.errors import CallRaised
 from unbroken.numerics.batches import Batch
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.model import Model
+from unbroken.numerics.reading import Reading
 from unbroken.numerics.relations import batch_relations
 from unbroken.step_number import at_step
 from unbroken.torch_private import tree_leaves, tree_map_only
@@ -46,7 +47,7 @@ def plain_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> 
 def _example(model: Model, index: int, position: int, where: str, attempts: int = 3) -> Any:
     try:
         with model.calls("the data set", where, "example", position):
-            return model.job.dataset[index]
+            return Reading(model.job.dataset).example(index)
     except CallRaised:
         if attempts == 1:
             raise

@@ -1,17 +1,26 @@
 """Combines the probes of all layers into the job's profile and its fingerprint."""
 
 import statistics
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import msgspec
 
+from unbroken.data.mixture import Mixture
 from unbroken.job import Job
 from unbroken.numerics.batches import data_order, held_out
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, tie_names
-from unbroken.numerics.names import layer_name
+from unbroken.numerics.names import HELD_OUT_SET, layer_name
 from unbroken.preflight.checks.lr_schedules import check_one_rate, summed_rates
-from unbroken.preflight.fingerprint import EXECUTION_DEFAULTS, FORMAT, BitsIdentity, JobIdentity, PreflightResult
+from unbroken.preflight.fingerprint import (
+    EXECUTION_DEFAULTS,
+    FORMAT,
+    HELD_OUT_MIXTURE,
+    NESTED_MIXTURE,
+    BitsIdentity,
+    JobIdentity,
+    PreflightResult,
+)
 from unbroken.preflight.profile import JobProfile, LayerProfile, Tie
 from unbroken.preflight.profiling.probe import LayerProbe
 from unbroken.preflight.profiling.signatures import builder_signature
@@ -41,7 +50,8 @@ def assemble(
     profile = JobProfile(layers, ties, data_order(job), job.steps, job.clip_norm, aliases, footprint, held)
     profile = msgspec.structs.replace(profile, sparse_dims=sparse_dims(probes))
     profile = msgspec.structs.replace(profile, skips_nonfinite=job.on_nonfinite == "skip")
-    identity = JobIdentity(FORMAT, file.arithmetic, profile.order, _settings(job, probes), rates, held)
+    settings = _settings(job, probes) | dict.fromkeys(_reordered_mixtures(model), "read whole")
+    identity = JobIdentity(FORMAT, file.arithmetic, profile.order, settings, rates, held)
     bits = BitsIdentity(*model.device.describe(), kernels, examples, {name: p.digest for name, p in by_name.items()})
     record, defined = probes[0].model_record, tuple(probe.definition for probe in probes)
     return PreflightResult(profile, identity, bits, file=file, model_record=record, definitions=defined)
@@ -70,6 +80,18 @@ def _settings(job: Job, probes: Sequence[LayerProbe]) -> dict[str, str]:
         if job.lr_scheduler:
             settings[f"the lr_scheduler of layer {index}"] = probe.scheduler
     return settings
+
+
+def _reordered_mixtures(model: Model) -> Iterator[str]:
+    """Those that earlier versions read in another order. Sampled examples need not show that."""
+    job = model.job
+    if isinstance(job.dataset, Mixture) and any(isinstance(inner, Mixture) for inner in job.dataset.datasets):
+        yield NESTED_MIXTURE
+    if isinstance(job.eval_dataset, Mixture):
+        with model.calls(HELD_OUT_SET, "at set-up", "weights"):
+            repeats = job.eval_dataset.repeats_within_its_length()
+        if repeats:
+            yield HELD_OUT_MIXTURE
 
 
 def _ties(job: Job, probes: Sequence[LayerProbe]) -> tuple[Tie, ...]:
