@@ -13,7 +13,7 @@ from torch import Tensor, nn
 from unbroken.errors import Refused
 from unbroken.numerics import extra_state
 from unbroken.numerics.state import EXTRA, State, can_flatten, read_json, unflatten
-from unbroken.observe.export import EXTRA_STATE, INDEX, SINGLE
+from unbroken.observe.export_folder import EXTRA_STATE, INDEX, SINGLE
 
 
 def load_export(model: nn.Module, folder: str | os.PathLike[str]) -> None:

@@ -1,16 +1,12 @@
 """`unbroken export`: writes a checkpoint's weights and buffers as safetensors files for other tools."""
 
-import errno
 import itertools
 import json
 import math
-import os
-import tempfile
 import warnings
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 from typing import Generic, TypeVar
 
@@ -22,7 +18,6 @@ from unbroken.checkpoint.catalog import is_kept, newest_checkpoint, read_manifes
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import unmarked
 from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
-from unbroken.checkpoint.records.logs import read_steps_backwards
 from unbroken.checkpoint.records.run import RunRecord
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import Shard
@@ -30,6 +25,16 @@ from unbroken.errors import Damaged, Refused, UnbrokenError
 from unbroken.numerics import extra_state
 from unbroken.numerics.state import EXTRA, State
 from unbroken.observe.checked_tensors import read_checked
+from unbroken.observe.export_folder import (
+    ADAPTERS,
+    EXTRA_STATE,
+    INDEX,
+    SINGLE,
+    EarlierExport,
+    metadata_of,
+    staging_folder,
+    sync,
+)
 from unbroken.observe.history import open_run
 
 T = TypeVar("T")
@@ -39,15 +44,20 @@ _THREADS, _BYTES_IN_FLIGHT = 4, 256 << 20
 """For reading shards, and again for writing files. A larger tensor goes by itself."""
 _SMALL_SHARD = 4 << 20
 _TRIES = 5
-SINGLE, INDEX = "model.safetensors", "model.safetensors.index.json"
-EXTRA_STATE, ADAPTERS = "extra_state.safetensors", "adapter_model.safetensors"
 
 
 class Form:
     """What an export holds. This one is for `nn.Sequential(*layers)`."""
 
+    def begin(self, manifest: Manifest) -> None:
+        """Called before anything else, and again if the export turns to another checkpoint."""
+
+    def keeps_type(self, name: str) -> bool:
+        """Whether --dtype must leave this weight as it is."""
+        return name.endswith(extra_state.KEY)
+
     def weights(self, tensors: State) -> State:
-        """What the model's files get of one shard's weights and buffers."""
+        """What the model's files get, given one more shard's weights and buffers."""
         return tensors
 
     def adapters(self, tensors: State) -> State:
@@ -111,73 +121,19 @@ def _flattened(manifest: Manifest) -> list[str]:
     return sorted(n.removeprefix(EXTRA) for n in names if n.startswith(EXTRA) and n.endswith(extra_state.KEY))
 
 
-def earlier_export(out: Path, other_files: Iterable[str] = ()) -> list[Path]:
-    """The weights that an export to `out` replaces. Refuses if they, or `other_files` there, are another model's."""
-    candidates = (out / SINGLE, *sorted(out.glob("model-*-of-*.safetensors")), out / ADAPTERS, out / EXTRA_STATE)
-    files = [path for path in candidates if os.path.lexists(path)]
-    foreign = [path for path in files if not _exported_state(path)]
-    if os.path.lexists(out / INDEX) and not _is_index_of(out / INDEX, files):
-        foreign.append(out / INDEX)
-    if not files:
-        foreign += [out / name for name in other_files if os.path.lexists(out / name)]
-    if foreign:
-        raise Refused(f"{foreign[0]} is not from an earlier export, and would be lost. Move it, or export elsewhere.")
-    return files
-
-
-def sync(*paths: Path) -> None:
-    """Makes files, or the names in folders, survive a loss of power."""
-    for path in paths:
-        descriptor = os.open(path, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        except OSError as error:
-            if error.errno != errno.EINVAL:  # Some network file systems cannot sync a folder, and need not.
-                raise
-        finally:
-            os.close(descriptor)
-
-
-def _exported_state(path: Path) -> tuple[str, str] | None:
-    """The step and the hash of the weights, if `export` wrote them."""
-    with suppress(OSError, safetensors.SafetensorError, KeyError), safetensors.safe_open(path, "pt") as file:
-        metadata = file.metadata() or {}
-        return metadata["step"], metadata["hash"]
-    return None
-
-
-def _refuse_another_run_s(files: list[Path], store: Store, manifest: Manifest) -> None:
-    """An export may be all that is left of a run, or this run's initial weights."""
-    unknown = {_exported_state(path) for path in files} - {(str(manifest.step), manifest.hash)}
-    for event in read_steps_backwards(store) if unknown else ():
-        unknown.discard((str(event.step), event.hash))
-        if not unknown:
-            return
-    if unknown:
-        raise Refused(f"{files[0]} was exported from another run, and would be lost. Move it, or export elsewhere.")
-
-
-def _is_index_of(index: Path, files: list[Path]) -> bool:
-    """An older version wrote the index in place, so one that is cut short counts if there are files to go with it."""
-    try:
-        named = set(json.loads(index.read_bytes())["weight_map"].values())
-    except (OSError, ValueError, LookupError, TypeError, AttributeError):
-        return bool(files)
-    return not named.isdisjoint(path.name for path in files)
-
-
 def _write(store: Store, run: RunRecord, manifest: Manifest, out: Path, form: Form, dtype: torch.dtype | None) -> None:
     created = [folder for folder in (out, *out.parents) if not folder.exists()]
     out.mkdir(parents=True, exist_ok=True)
     sync(*(folder.parent for folder in created))
-    other_files = form.other_files()
-    _refuse_another_run_s(earlier_export(out, other_files), store, manifest)  # Before all the reading.
-    with tempfile.TemporaryDirectory(dir=out, prefix=".export-") as staging, ThreadPoolExecutor(_THREADS) as writers:
-        drafts = _Drafts(Path(staging), manifest, out.stat().st_mode & 0o666, writers)
+    (earlier := EarlierExport(out)).refuse_another_run_s(store, run, manifest)  # Before all the reading.
+    form.begin(manifest)
+    earlier.refuse_to_mix_with(other_files := form.other_files())
+    with staging_folder(out) as (staging, mode), ThreadPoolExecutor(_THREADS) as writers:
+        drafts = _Drafts(staging, metadata_of(run, manifest, other_files), mode, writers)
         small_files: dict[str, State] = {ADAPTERS: {}, EXTRA_STATE: {}}
         flattened = tuple(EXTRA + name for name in _flattened(manifest))
         for tensors in _read_ahead(store, run, [shard for shard in manifest.shards if _is_needed(shard, flattened)]):
-            weights = _weights(tensors, manifest, dtype)
+            weights = _weights(tensors, manifest, dtype, form)
             drafts.add_weights(form.weights(weights))
             small_files[ADAPTERS] |= form.adapters(weights)
             small_files[EXTRA_STATE] |= {name: t for name, t in tensors.items() if name.startswith(flattened)}
@@ -186,7 +142,7 @@ def _write(store: Store, run: RunRecord, manifest: Manifest, out: Path, form: Fo
         files |= {name: drafts.save(tensors) for name, tensors in small_files.items() if tensors}
         files |= {name: drafts.write(data) for name, data in other_files.items()}
         drafts.wait()
-        _replace(out, {out / name: draft for name, draft in files.items()})
+        EarlierExport(out).replace_with(files)
 
 
 def _is_needed(shard: Shard, flattened: tuple[str, ...]) -> bool:
@@ -224,11 +180,11 @@ class _Window(Generic[T]):
         return sum(size for _, size in self._running)
 
 
-def _weights(tensors: State, manifest: Manifest, dtype: torch.dtype | None) -> State:
+def _weights(tensors: State, manifest: Manifest, dtype: torch.dtype | None, form: Form) -> State:
     """A shard's weights and buffers, under each name that `state_dict` gives them."""
     found = {name: tensor for name, tensor in tensors.items() if not name.startswith(EXTRA)}
     for name, tensor in found.items() if dtype else ():
-        if tensor.is_floating_point() and tensor.element_size() > 1 and not name.endswith(extra_state.KEY):
+        if tensor.is_floating_point() and tensor.element_size() > 1 and not form.keeps_type(name):
             found[name] = tensor.to(dtype)
             if (found[name].isinf() & tensor.isfinite()).any():
                 raise Refused(f"{name} has values that are too large for {dtype}. Choose another --dtype.")
@@ -239,11 +195,10 @@ def _weights(tensors: State, manifest: Manifest, dtype: torch.dtype | None) -> S
 class _Drafts:
     """Writes an export's files into a staging folder. They are durable after `wait`."""
 
-    def __init__(self, folder: Path, manifest: Manifest, mode: int, writers: ThreadPoolExecutor) -> None:
+    def __init__(self, folder: Path, metadata: dict[str, str], mode: int, writers: ThreadPoolExecutor) -> None:
         self._writers, self._writes = writers, _Window[None]()
         self._paths = (folder / str(number) for number in itertools.count())
-        self._metadata = {"format": "pt", "step": str(manifest.step), "hash": manifest.hash}
-        self._mode = mode
+        self._metadata, self._mode = metadata, mode
         self._pending: State = {}
         self._pending_bytes = self._total_bytes = 0
         self._saved: dict[Path, list[str]] = {}
@@ -291,17 +246,3 @@ class _Drafts:
     def _save_pending(self) -> None:
         self._saved[self.save(self._pending)] = list(self._pending)
         self._pending, self._pending_bytes = {}, 0
-
-
-def _replace(out: Path, drafts: Mapping[Path, Path]) -> None:
-    """Puts each draft in its place, in order. A crash may leave files missing, but never those of two steps."""
-    earlier = earlier_export(out)
-    (out / INDEX).unlink(missing_ok=True)
-    for old in earlier:
-        if not (old.name == SINGLE and old in drafts):  # A single file is replaced in one step.
-            old.unlink()
-    sync(out)
-    for place, draft in drafts.items():
-        place.parent.mkdir(exist_ok=True)
-        draft.rename(place)
-    sync(*{place.parent for place in drafts} | {out})

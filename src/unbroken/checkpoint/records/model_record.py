@@ -5,6 +5,7 @@ from contextlib import suppress
 
 import msgspec
 
+from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.records import checked_json
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Damaged
@@ -21,6 +22,12 @@ class _Definitions(msgspec.Struct):
     layers: tuple[Definition, ...]
 
 
+class _Files(msgspec.Struct):
+    """All that this module knows of a library's record."""
+
+    files: dict[str, bytes]
+
+
 def record_definitions(store: Store, definitions: tuple[Definition, ...]) -> None:
     """Call it once the job is known to compute the run's bits. Its code may have been tidied since the last start."""
     with suppress(Damaged):
@@ -35,9 +42,24 @@ def read_definitions(store: Store) -> tuple[Definition, ...]:
 
 
 def record_model(store: Store, record: bytes) -> None:
-    """Call it once the job is known to compute the run's bits. The first host's record stays."""
-    if record and _PATH not in store.list(_FOLDER):
-        store.create(_PATH, zlib.compress(record, _FASTEST))
+    """Call it once the job is known to compute the run's bits. The model may have moved, or have another tokenizer."""
+    if not record:
+        return
+    with suppress(Damaged, msgspec.DecodeError):
+        earlier = read_model_record(store)
+        if earlier and earlier != record and saved_steps(store):
+            record = _with_missing_files(record, earlier)
+        if earlier == record:
+            return
+    store.put(_PATH, zlib.compress(record, _FASTEST))
+
+
+def _with_missing_files(record: bytes, earlier: bytes) -> bytes:
+    """A host that has copied only a part of the model's folder must not cost the run its tokenizer."""
+    files, earlier_files = (msgspec.msgpack.decode(one, type=_Files).files for one in (record, earlier))
+    if not files.items() < earlier_files.items():
+        return record
+    return msgspec.msgpack.encode(msgspec.msgpack.decode(record) | {"files": earlier_files})
 
 
 def read_model_record(store: Store) -> bytes | None:

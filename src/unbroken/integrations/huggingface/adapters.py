@@ -14,6 +14,13 @@ _METHODS = ("LORA", "IA3", "LOHA", "LOKR")
 """These only wrap modules. Other methods share tensors among layers, or add to the model's inputs or loss."""
 _INITIALIZATIONS = (True, False, "gaussian", "orthogonal")
 """The others change the model's own weights, or need a pass over the data."""
+_WRAPPED = ("base_layer", "original_module")
+"""What peft's wrappers call the module inside them. Experts get one wrapper for each adapted weight."""
+
+
+def unwrapped(name: str) -> str:
+    """The name that a weight of the model itself has without adapters."""
+    return ".".join(part for part in name.split(".") if part not in _WRAPPED)
 
 
 class Adapters:

@@ -1,28 +1,37 @@
 """Exports a checkpoint for `from_pretrained` or peft, without holding the entire model in memory."""
 
-import json
-from collections.abc import Mapping
-from contextlib import suppress
-from pathlib import Path
+import copy
+from collections import Counter
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import torch
-from msgspec.structs import replace
 from transformers import GenerationConfig
-from transformers.core_model_loading import revert_weight_conversion
+from transformers.conversion_mapping import get_model_conversion_mapping
+from transformers.core_model_loading import WeightConverter, apply_converters, revert_weight_conversion
 
-from unbroken.checkpoint.origin import Origin
+from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records.model_record import read_definitions, read_model_record
 from unbroken.checkpoint.records.run import RunRecord
-from unbroken.errors import Damaged, Refused, UnbrokenError
+from unbroken.errors import Damaged, Refused
+from unbroken.integrations.huggingface.base_model import names_its_base, settings_unlike_the_run_s
 from unbroken.integrations.huggingface.model import new_skeleton
-from unbroken.integrations.huggingface.record import IDLE_SETTINGS, ModelRecord, parse_config
-from unbroken.integrations.huggingface.source import CONFIG, Source, companion_files, find_folder, read_config
+from unbroken.integrations.huggingface.record import BALANCE_LOSS, ModelRecord, config_file, parse_config
+from unbroken.integrations.huggingface.source import (
+    ADAPTER_CONFIG,
+    CONFIG,
+    GENERATION_CONFIG,
+    Source,
+    find_folders,
+    with_one_tokenizer,
+)
+from unbroken.integrations.huggingface.transformers_private import stays_float32
 from unbroken.numerics.state import State
 from unbroken.observe import export as safetensors_export
+from unbroken.observe.export_folder import is_within_an_export
 from unbroken.observe.history import open_run
 
-_ADAPTER_CONFIG, _GENERATION_CONFIG = "adapter_config.json", "generation_config.json"
+_SAVED_COPY, _MAGNITUDE = ".modules_to_save.default.", ".lora_magnitude_vector"
 _WEIGHT = "the weight "
 """Begins a weight's key in `JobIdentity.settings`."""
 
@@ -38,7 +47,7 @@ def export(
 ) -> int:
     """Exports a `CausalLM` job with the configuration and the tokenizer that its run recorded. Returns the step.
 
-    A `source` must have that configuration. If it is a folder, it adds the tokenizer's files that the run lacks.
+    A `source` must have that configuration. If it is a folder, the export gets its tokenizer.
     Without `changed_layers`, it refuses a job that has changed the code or the settings of the model's layers.
     """
     store, run = open_run(directory)
@@ -48,10 +57,7 @@ def export(
             "earlier version began it: repeat its `run` or `reference` command, which checks the job against the "
             "run and records it, even if the run has finished. Otherwise export without --huggingface."
         )
-    record = ModelRecord.decode(stored)
-    if record.whole and run.origin and not all(_has_same_base(record, one) for one in run.origin.lineage()):
-        record = replace(record.whole, files=record.files)
-    form = _Form(record, run, dtype)
+    form = _Form(ModelRecord.decode(stored), run, dtype)
     changed = [index for index, layer in enumerate(read_definitions(store)) if not layer.is_library_s]
     if changed and not changed_layers:
         raise Refused(
@@ -63,72 +69,97 @@ def export(
     return safetensors_export.export(directory, out, form, step=step, dtype=dtype)
 
 
-def _has_same_base(record: ModelRecord, ancestor: Origin) -> bool:
-    """Whether a fork's job names the model that an ancestor began with, and the ancestor has not trained that."""
-
-    def base(one: ModelRecord) -> list[object]:
-        settings = json.loads(one.adapter_config or b"{}")
-        return [settings.get("base_model_name_or_path"), settings.get("revision")]
-
-    with suppress(UnbrokenError):  # That run may be gone.
-        store, run = open_run(ancestor.directory)
-        if run.id == ancestor.run and (stored := read_model_record(store)):
-            earlier = ModelRecord.decode(stored)
-            return base(earlier) == base(record) and record.left_out <= earlier.left_out
-    return False
-
-
 class _Form(safetensors_export.Form):
     def __init__(self, record: ModelRecord, run: RunRecord, dtype: torch.dtype | None) -> None:
-        self._record, self._files = record, dict(record.files)
+        self._stored = self._record = record
+        self._run, self._files = run, dict(record.files)
         types = {key.removeprefix(_WEIGHT): text for key, text in run.job.settings.items() if key.startswith(_WEIGHT)}
         _check_weights(record, types)
-        if record.names and (lacking := record.shapes.keys() - record.names.keys() - record.adapter_names.keys()):
-            raise Damaged(
-                f"The run's record of its model has no name for the weight {min(lacking)}. Delete "
-                "library/model.record, and start the run again: that records it anew."
-            )
-        for name in record.files:
-            if Path(name).is_absolute() or ".." in Path(name).parts:
-                raise Damaged(f"The run's record of its model names the file {name}, which is outside the export.")
-        self._config = parse_config(record.files[CONFIG])
-        trained_as = getattr(torch, next(iter(types.values())).partition("[")[0])
-        self._skeleton = new_skeleton(self._config, dtype or trained_as)
+        _check_names(record)
+        config = parse_config(record.files[CONFIG])
+        trained_as = config.dtype or getattr(torch, next(iter(types.values())).partition("[")[0])
+        self._as_trained, self._dtype = new_skeleton(copy.deepcopy(config), trained_as), dtype or trained_as
+        for part in (config, config.get_text_config(decoder=True)):
+            if getattr(part, BALANCE_LOSS, False):  # `generate` would compute that loss too, and fail on padding.
+                setattr(part, BALANCE_LOSS, False)
+        self._skeleton = new_skeleton(config, self._dtype)
 
     def add_files_of(self, source: Source) -> None:
-        folder = find_folder(source, weights=False)
-        given = new_skeleton(read_config(source, folder, {}), torch.float32).config
-        if folder and getattr(given, "tie_word_embeddings", False):  # The folder's weights may have untied the head.
-            given.tie_word_embeddings = self._config.tie_word_embeddings
-        for name, in_run, here in _differences(self._skeleton.config.to_dict(), given.to_dict()):
+        folders = find_folders(source, weights=False)
+        for name, in_run, here in settings_unlike_the_run_s(source, folders.model, self._as_trained):
             raise Refused(
                 f"This is not the run's configuration: {name} is {in_run!r} in the run and {here!r} here. Give "
                 "--huggingface no argument, and the export has the configuration that the run recorded."
             )
-        self._files = companion_files(folder) | self._files
+        self._files = with_one_tokenizer(self._files, folders.companion_files())
+
+    def begin(self, manifest: Manifest) -> None:
+        self._record = record = self._stored
+        if record.whole and not names_its_base(record, self._run, manifest, self._as_trained):
+            self._record = record.whole
+            _check_names(record.whole)
+        self._converter = _Converter(self._skeleton, self._record.names.values())
+
+    def keeps_type(self, name: str) -> bool:
+        in_model = (self._stored.whole or self._stored).names.get(name.replace(_SAVED_COPY, ".original_module."), "")
+        return stays_float32(self._skeleton, in_model, self._dtype) or super().keeps_type(name)
 
     def weights(self, tensors: State) -> State:
         names = self._record.names
-        renamed = {names[name]: tensor for name, tensor in tensors.items() if name in names}
-        # As `save_pretrained` does: for example, a block's experts get a weight each again.
-        converted: State = revert_weight_conversion(self._skeleton, dict(renamed))
-        for name, tensor in converted.items():
-            if tensor is not renamed.get(name):  # It may be a view, which safetensors does not take.
-                converted[name] = tensor.clone(memory_format=torch.contiguous_format)
-        return converted
+        return self._converter.add({names[name]: tensor for name, tensor in tensors.items() if name in names})
 
     def adapters(self, tensors: State) -> State:
         names = self._record.adapter_names
-        return {names[name]: tensor for name, tensor in tensors.items() if name in names}
+        found = {names[name]: tensor for name, tensor in tensors.items() if name in names}
+        # transformers skips DoRA's magnitudes under their short names. peft takes both.
+        return {name + ".weight" * name.endswith(_MAGNITUDE): tensor for name, tensor in found.items()}
 
     def other_files(self) -> Mapping[str, bytes]:
-        files = {_GENERATION_CONFIG: GenerationConfig.from_model_config(self._config).to_json_string().encode()}
-        files |= self._files | {CONFIG: self._skeleton.config.to_json_string().encode()}
+        generation = GenerationConfig.from_model_config(self._skeleton.config).to_json_string().encode()
+        files = {GENERATION_CONFIG: generation} | self._files | {CONFIG: config_file(self._skeleton)}
         if self._record.adapter_config:
-            files[_ADAPTER_CONFIG] = self._record.adapter_config
+            files[ADAPTER_CONFIG] = self._record.adapter_config
         if not self._record.names:  # With a configuration beside them, transformers would look for the weights too.
             del files[CONFIG]
         return files
+
+
+class _Converter:
+    """Gives weights the form that they have in files, as `save_pretrained` does.
+
+    A block's experts may get a weight each, and q, k and v may become one. Those three can lie in any shards.
+    """
+
+    def __init__(self, skeleton: Any, names: Iterable[str]) -> None:
+        self._skeleton, transforms = skeleton, get_model_conversion_mapping(skeleton, add_legacy=False)
+        converters = [one.reverse_transform() for one in reversed(transforms) if isinstance(one, WeightConverter)]
+        self._group_of = {name: apply_converters(name, converters)[0] for name in names}
+        self._sizes = Counter(self._group_of.values())
+        self._waiting: dict[str, State] = {}
+
+    def add(self, tensors: State) -> State:
+        """Returns what can be converted now."""
+        complete: State = {}
+        for name, tensor in tensors.items():
+            self._waiting.setdefault(group := self._group_of[name], {})[name] = tensor
+            if len(self._waiting[group]) == self._sizes[group]:
+                complete |= self._waiting.pop(group)
+        converted: State = revert_weight_conversion(self._skeleton, dict(complete))
+        for name, tensor in converted.items():
+            if tensor is not complete.get(name):  # It may be a view, which safetensors does not take.
+                converted[name] = tensor.clone(memory_format=torch.contiguous_format)
+        return converted
+
+
+def _check_names(record: ModelRecord) -> None:
+    if record.names and (lacking := record.shapes.keys() - record.names.keys() - record.adapter_names.keys()):
+        raise Damaged(
+            f"The run's record of its model has no name for the weight {min(lacking)}. Delete "
+            "library/model.record, and start the run again: that records it anew."
+        )
+    for name in record.files:
+        if not is_within_an_export(name):
+            raise Damaged(f"The run's record of its model names the file {name}, which is outside the export.")
 
 
 def _check_weights(record: ModelRecord, types: Mapping[str, str]) -> None:
@@ -141,14 +172,3 @@ def _check_weights(record: ModelRecord, types: Mapping[str, str]) -> None:
             raise Refused(f"The run's weight {name} is {text}, which does not fit its configuration. {advice}")
         if name in record.left_out and not text.endswith(" frozen"):
             raise Refused(f"The run has trained {name}, which is not an adapter. {advice}")
-
-
-def _differences(in_run: Mapping[str, Any], here: Mapping[str, Any], prefix: str = "") -> list[tuple[str, Any, Any]]:
-    found = []
-    for name in sorted((in_run.keys() | here.keys()) - IDLE_SETTINGS, key=str):
-        one, other = in_run.get(name), here.get(name)
-        if isinstance(one, Mapping) and isinstance(other, Mapping):
-            found += _differences(one, other, f"{prefix}{name}.")
-        elif json.dumps(one, default=str) != json.dumps(other, default=str) and one != other:
-            found.append((f"{prefix}{name}", one, other))
-    return found

@@ -1,7 +1,9 @@
 """What a run records of its model, so that an export needs neither the job nor the folder that it began with."""
 
 import copy
+import json
 import tempfile
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
@@ -9,9 +11,11 @@ import msgspec
 
 from unbroken.errors import Damaged
 from unbroken.integrations.huggingface.source import CONFIG, read_config
+from unbroken.integrations.huggingface.transformers_private import asks_for_eager_attention
 
 IDLE_SETTINGS = {"architectures", "dtype", "transformers_version", "use_cache", "_name_or_path"}
 """The keys of a configuration that do not change what a model computes from its weights."""
+BALANCE_LOSS = "output_router_logits"
 
 
 class ModelRecord(msgspec.Struct, frozen=True):
@@ -30,7 +34,7 @@ class ModelRecord(msgspec.Struct, frozen=True):
     """If only adapters are exported: the record for exporting the model with them, without the `files`."""
 
     def encode(self) -> bytes:
-        return msgspec.msgpack.encode(self)
+        return msgspec.msgpack.encode(self, order="deterministic")
 
     @staticmethod
     def decode(data: bytes) -> "ModelRecord":
@@ -44,7 +48,15 @@ def config_file(skeleton: Any) -> bytes:
     """The model's config.json."""
     config = copy.deepcopy(skeleton.config)
     config.architectures = [type(skeleton).__name__]
-    return str(config.to_json_string()).encode()
+    settings = json.loads(config.to_json_string())
+    if caps_scores(config) and asks_for_eager_attention(config):
+        settings["attn_implementation"] = "eager"  # transformers does not save that by itself.
+    return json.dumps(settings, indent=2).encode() + b"\n"
+
+
+def caps_scores(config: Any) -> bool:
+    """transformers' default attention leaves out such a cap. Otherwise the choice changes only the rounding."""
+    return bool(getattr(config.get_text_config(decoder=True), "attn_logit_softcapping", None))
 
 
 def parse_config(contents: bytes) -> Any:
@@ -52,3 +64,14 @@ def parse_config(contents: bytes) -> Any:
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, CONFIG).write_bytes(contents)
         return read_config(folder, Path(folder), {})
+
+
+def other_settings(in_run: Mapping[str, Any], here: Mapping[str, Any], prefix: str = "") -> list[tuple[str, Any, Any]]:
+    found = []
+    for name in sorted((in_run.keys() | here.keys()) - IDLE_SETTINGS - {BALANCE_LOSS}, key=str):
+        one, other = in_run.get(name), here.get(name)
+        if isinstance(one, Mapping) and isinstance(other, Mapping):
+            found += other_settings(one, other, f"{prefix}{name}.")
+        elif json.dumps(one, default=str) != json.dumps(other, default=str) and one != other:
+            found.append((f"{prefix}{name}", one, other))
+    return found

@@ -1,11 +1,12 @@
 """Finds a model's folder, configuration and tokenizer, from what the user gave `CausalLM`."""
 
 import copy
+import json
 import os
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from itertools import cycle, islice
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from huggingface_hub import snapshot_download, try_to_load_from_cache
 from huggingface_hub.utils.tqdm import disable_progress_bars
@@ -15,14 +16,42 @@ from unbroken.errors import Refused
 
 Source = Any  # A folder with config.json, a model's name on the hub, or a transformers configuration.
 
-CONFIG = "config.json"
-_WEIGHT_FILES = ("model*.safetensors", "model.safetensors.index.json")
+CONFIG, GENERATION_CONFIG = "config.json", "generation_config.json"
+ADAPTER_CONFIG, ADAPTER_WEIGHTS = "adapter_config.json", "adapter_model.safetensors"
+_WEIGHT_FILES = ("model*.safetensors", "model.safetensors.index.json", ADAPTER_WEIGHTS)
 _COMPANION_FILES = (
     *("*tokenizer*", "tokenization_*.py", "*_tokens*.json", "*vocab*", "merges.txt", "tekken.json"),
     *("*.model", "*.spm", "*.tiktoken", "bpe.codes", "dict.txt", "emoji.json", "byte_maps.json", "word_*.json"),
-    *("chat_template.*", "additional_chat_templates/*.jinja", "*processor_config.json", "generation_config.json"),
+    *("chat_template.*", "additional_chat_templates/*.jinja", "*processor_config.json", GENERATION_CONFIG),
 )
 """The files of transformers' tokenizers and processors, and the settings for `generate`."""
+_NO_VOCABULARY = ("_config.json", ".jinja", "chat_template.json", "_tokens.json", "_tokens_map.json", ".py")
+
+
+class Folders(NamedTuple):
+    model: Path | None
+    """None for a configuration."""
+    adapter: Path | None
+
+    def companion_files(self) -> dict[str, bytes]:
+        return with_one_tokenizer(companion_files(self.model), companion_files(self.adapter))
+
+
+def find_folders(source: Source, weights: bool, revision: str | None = None) -> Folders:
+    """As `from_pretrained` does: an adapter goes on the model in its own folder, or else on the one that it names."""
+    folder = find_folder(source, weights, revision)
+    if not (folder and (folder / ADAPTER_CONFIG).exists()):
+        return Folders(folder, None)
+    try:
+        settings = dict(json.loads((folder / ADAPTER_CONFIG).read_bytes()))
+    except (OSError, ValueError, TypeError) as error:
+        raise Refused(f"Cannot read {folder / ADAPTER_CONFIG}: {error}") from None
+    if not (base := settings.get("base_model_name_or_path")) or ((folder / CONFIG).exists() and not is_on_hub(source)):
+        return Folders(folder, folder)
+    try:
+        return Folders(find_folder(base, weights, settings.get("revision")), folder)
+    except Refused as error:
+        raise Refused(f"The adapter in {folder} needs the model that its {ADAPTER_CONFIG} names. {error}") from None
 
 
 def is_on_hub(source: Source) -> bool:
@@ -37,10 +66,11 @@ def find_folder(source: Source, weights: bool, revision: str | None = None) -> P
         raise Refused(f"CausalLM takes a folder, a name on the hub or a configuration, not a {type(source).__name__}.")
     if not is_on_hub(source):
         return Path(source).expanduser().absolute()
-    patterns = [CONFIG, *_COMPANION_FILES, *(_WEIGHT_FILES if weights else ())]
+    patterns = [CONFIG, ADAPTER_CONFIG, *_COMPANION_FILES, *(_WEIGHT_FILES if weights else ())]
     try:
         # A worker that restarts must build the same model, even if the hub has a newer one by then.
-        if isinstance(cached := try_to_load_from_cache(str(source), CONFIG, revision=revision), str):
+        in_cache = (try_to_load_from_cache(str(source), name, revision=revision) for name in (CONFIG, ADAPTER_CONFIG))
+        for cached in (path for path in in_cache if isinstance(path, str)):
             with disable_progress_bars():
                 return Path(snapshot_download(str(source), revision=Path(cached).parent.name, allow_patterns=patterns))
         return Path(snapshot_download(str(source), revision=revision, allow_patterns=patterns))
@@ -76,3 +106,14 @@ def companion_files(folder: Path | None) -> dict[str, bytes]:
         return {}
     files = {file for pattern in _COMPANION_FILES for file in folder.glob(pattern) if file.is_file()}
     return {file.relative_to(folder).as_posix(): file.read_bytes() for file in sorted(files)}
+
+
+def with_one_tokenizer(files: Mapping[str, bytes], preferred: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Of two sets of `companion_files`. A tokenizer's files only fit each other, so all are taken from one set."""
+
+    def completeness(names: Iterable[str]) -> tuple[bool, bool]:
+        own = {*names} - {CONFIG, GENERATION_CONFIG}
+        return any(not name.endswith(_NO_VOCABULARY) for name in own), bool(own)
+
+    other, chosen = sorted((files, preferred), key=completeness)
+    return {name: other[name] for name in other.keys() & {GENERATION_CONFIG}} | dict(chosen)

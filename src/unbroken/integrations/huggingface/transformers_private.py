@@ -4,8 +4,10 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
+import torch
 from torch import Tensor, nn
 from transformers import PreTrainedModel
+from transformers.core_model_loading import build_glob_alternation
 from transformers.utils import output_capturing
 
 _ROUTER_LOGITS = "router_logits"
@@ -47,3 +49,9 @@ def collecting_router_logits() -> Iterator[list[Tensor]]:
 
 def asks_for_eager_attention(config: Any) -> bool:
     return bool(config._attn_implementation == "eager")
+
+
+def stays_float32(model: Any, name: str, dtype: torch.dtype) -> bool:
+    """Whether `from_pretrained` loads this weight as float32 when it is asked for `dtype`."""
+    patterns = list(model._get_dtype_plan(dtype))
+    return bool(patterns and build_glob_alternation(patterns)[0].search(name))

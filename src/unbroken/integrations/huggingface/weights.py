@@ -46,7 +46,7 @@ class Weights:
         self._made_with: dict[str, str] = {}
         """For each weight that the files have, its key in `_sources`."""
         prefix = skeleton.base_model_prefix
-        for stored in sorted(_list_tensors(folder), key=lambda stored: dot_natural_key(stored.key)):
+        for stored in sorted(_list_tensors(folder, skeleton.config), key=lambda stored: dot_natural_key(stored.key)):
             name, pattern = rename_source_key(stored.key, renamings, converters, prefix, self._shapes)
             if name not in self._shapes and stored.key in self._shapes:
                 name, pattern = stored.key, None
@@ -110,12 +110,13 @@ def _are_equal(one: _Stored, other: _Stored, dtype: torch.dtype) -> bool:
         return all(torch.equal(first[part].to(dtype), second[part].to(dtype)) for part in blocks)
 
 
-def _list_tensors(folder: Path) -> list[_Stored]:
+def _list_tensors(folder: Path, config: Any) -> list[_Stored]:
     single, index = folder / "model.safetensors", folder / "model.safetensors.index.json"
+    usual = index if index.exists() and not single.exists() else single
+    first = folder / (getattr(config, "transformers_weights", None) or usual.name)
     listed: list[_Stored] = []
     try:
-        sharded = index.exists() and not single.exists()
-        names = set(json.loads(index.read_text())["weight_map"].values()) if sharded else {single.name}
+        names = set(json.loads(first.read_bytes())["weight_map"].values()) if first.suffix == ".json" else {first}
         for file in (folder / name for name in sorted(names)):
             with safe_open(file, "pt") as tensors:
                 listed += [_Stored(file, key, tensors.get_slice(key).get_shape()) for key in tensors.keys()]  # noqa: SIM118

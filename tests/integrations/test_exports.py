@@ -1,0 +1,186 @@
+"""What `from_pretrained` makes of an export is the model that was trained, and a job can start from it."""
+
+import json
+import os
+import shutil
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import pytest
+import torch
+from safetensors import safe_open
+from safetensors.torch import load_file, save_file
+from transformers import AutoModelForCausalLM
+
+from tests.integrations import evaluated_model
+from tests.integrations.tiny_models import save_model
+from tests.support.harness import sets, unbroken
+from unbroken.checkpoint.records.model_record import record_model
+from unbroken.checkpoint.store import open_store
+from unbroken.errors import Refused
+from unbroken.huggingface import CausalLM, export
+from unbroken.observe import export as plain
+
+peft = pytest.importorskip("peft")
+JOB, TOKENS = Path(evaluated_model.__file__), evaluated_model.ROWS
+LORA = {"r": 4, "init_lora_weights": False}
+EXPERTS = {"target_modules": ["q_proj"], "target_parameters": ["experts.gate_up_proj", "experts.down_proj"]}
+
+
+def train(source: Path, run: Path, *flags: object, **given: Any) -> float:
+    """Returns the last held-out loss. With `flags` it is a distributed run."""
+    command = ("run", JOB, "--deadline", 60, *flags) if flags else ("reference", JOB)
+    done = unbroken(*command, "--dir", run, "--json", *sets(source=str(source), **given))
+    return float(done.all("evaluated")[-1]["loss"])
+
+
+def loss_of(logits: torch.Tensor) -> Any:
+    loss = torch.nn.functional.cross_entropy(logits[:, :-1].flatten(0, 1), TOKENS[:, 1:].flatten())
+    return pytest.approx(loss.item(), abs=2e-5)
+
+
+def loaded_logits(folder: Path) -> Any:
+    return AutoModelForCausalLM.from_pretrained(folder)(TOKENS).logits
+
+
+def first_logits(source: Path) -> Any:
+    """Those with which a job on that folder begins."""
+    passed = (TOKENS,)
+    for build in CausalLM(source).layers:
+        passed = output if isinstance(output := build().eval()(*passed), tuple) else (output,)
+    return passed[0]
+
+
+def one_tensor_to_a_shard(patch: pytest.MonkeyPatch) -> None:
+    usual = plain._read_ahead
+    patch.setattr(plain, "_read_ahead", lambda *given: ({n: t} for shard in usual(*given) for n, t in shard.items()))
+    patch.setattr(plain, "FILE_BYTES", 20_000)
+
+
+@pytest.mark.parametrize(
+    ("kind", "changes", "lora", "flags"),
+    [
+        ("sarvam_moe", {}, None, ("--workers", 2, "--max-stages", 1)),
+        ("sarvam_moe", {}, {"target_modules": ["o_proj", "q_proj"]}, ()),
+        ("glm4_moe", {"tie_word_embeddings": True}, {"target_modules": ["v_proj"], "use_dora": True}, ()),
+        ("mixtral", {}, EXPERTS, ()),
+        ("gpt_oss", {"tie_word_embeddings": True}, None, ("--workers", 2, "--stages", 2)),
+    ],
+)
+def test_an_export_is_the_trained_model(
+    kind: str, changes: Any, lora: Any, flags: Any, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    base, run, out, half = (tmp_path / name for name in ("base", "run", "out", "half"))
+    save_model(kind, base, depth=2, **changes, output_router_logits=False)
+    trained = train(base, run, *flags, lora=lora and LORA | lora, settings={"output_router_logits": not lora})
+    prompts = torch.tensor([[0, 5, 6], [5, 6, 7]])
+    for change in (partial(plain.export, str(run), str(out)), partial(shutil.rmtree, base)):
+        change()
+        export(str(run), str(out))
+        assert (out / "config.json").exists() == (not lora or not base.exists())
+        model = AutoModelForCausalLM.from_pretrained(out)
+        assert trained == loss_of(model(TOKENS).logits) and trained == loss_of(first_logits(out))
+        made = model.generate(input_ids=prompts, attention_mask=prompts.sign(), min_new_tokens=3, max_new_tokens=3)
+        assert made.shape == (2, 6)
+        one_tensor_to_a_shard(monkeypatch)
+    for dtype in (torch.bfloat16, torch.float16):
+        export(str(run), str(half), dtype=dtype)
+        expected, found = (AutoModelForCausalLM.from_pretrained(one, dtype=dtype).state_dict() for one in (out, half))
+        torch.testing.assert_close(found, expected, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize(
+    "adapters",
+    [
+        peft.LoraConfig(target_modules="all-linear", use_dora=True, use_rslora=True),
+        peft.LoraConfig(target_modules=["embed_tokens", "v_proj"], bias="all"),
+        peft.LoraConfig(target_modules=["q_proj"], layers_to_transform=[1], modules_to_save=["lm_head", "norm"]),
+        peft.LoraConfig(target_modules=["q_proj"], modules_to_save=["embed_tokens"], ensure_weight_tying=True),
+        peft.IA3Config(target_modules=["k_proj", "down_proj"], feedforward_modules=["down_proj"]),
+        peft.LoHaConfig(target_modules=["up_proj"]),
+        peft.LoKrConfig(target_modules=["up_proj"]),
+    ],
+)
+def test_a_job_starts_with_the_adapter_of_its_source(adapters: Any, tmp_path: Path) -> None:
+    save_model("qwen2", base := tmp_path / "base", depth=2, tie_word_embeddings=True)
+    model = peft.get_peft_model(AutoModelForCausalLM.from_pretrained(base), adapters).eval()
+    for weight in (weight for weight in model.parameters() if weight.requires_grad):
+        weight.data += 0.2 * torch.randn_like(weight)
+    model.save_pretrained(tuned := tmp_path / "tuned")
+    assert not torch.allclose(model(TOKENS).logits, first_logits(base), atol=1e-3)
+    torch.testing.assert_close(first_logits(tuned), model(TOKENS).logits, atol=1e-4, rtol=0)
+
+    weights = load_file(file := tuned / "adapter_model.safetensors")
+    save_file(weights | {"spare": torch.ones(1)}, file)
+    with pytest.raises(Refused, match=r"adapter in .* no place for its spare"):
+        CausalLM(tuned)
+
+
+def test_an_adapter_on_a_source_with_an_adapter_is_exported_with_both(tmp_path: Path) -> None:
+    save_model("gemma2", base := tmp_path / "base", depth=2, attn_logit_softcapping=0.1)
+    lora = LORA | {"target_modules": ["q_proj", "up_proj"]}
+    peft.get_peft_model(AutoModelForCausalLM.from_pretrained(base), peft.LoraConfig(**lora)).save_pretrained(base)
+    trained = train(base, tmp_path / "run", "--workers", 2, lora=lora, settings={"attn_implementation": "eager"})
+    export(str(tmp_path / "run"), str(tmp_path / "out"))
+    assert trained == loss_of(loaded_logits(tmp_path / "out")) and trained == loss_of(first_logits(tmp_path / "out"))
+
+
+def test_an_adapter_names_only_the_model_that_it_was_trained_on(tmp_path: Path) -> None:
+    model = save_model("llama", base := tmp_path / "base", depth=1)
+    run, out, lora = tmp_path / "run", tmp_path / "out", LORA | {"target_modules": ["v_proj"]}
+    trained = train(base, run, lora=lora)
+    moved = base.rename(tmp_path / "moved")
+    model.model.norm.weight.data *= 2
+    model.save_pretrained(base)
+    export(str(run), str(out))
+    assert trained == loss_of(loaded_logits(out))
+
+    assert train(moved, run, lora=lora) == trained
+    export(str(run), str(out))
+    assert not (out / "config.json").exists()
+    assert trained == loss_of(peft.AutoPeftModelForCausalLM.from_pretrained(out)(TOKENS).logits)
+
+
+def test_an_export_has_one_tokenizer_and_replaces_the_earlier_export_whole(tmp_path: Path) -> None:
+    def with_tokenizer(name: str, *files: str) -> Path:
+        folder = Path(shutil.copytree(base, tmp_path / name))
+        for file in files:
+            (folder / file).write_text(name)
+        return folder
+
+    def exported_tokenizer(source: Path | None = None) -> dict[str, str]:
+        export(str(run), str(out), source)
+        return {path.name: path.read_text() for pattern in ("tokenizer*", "*.jinja") for path in out.glob(pattern)}
+
+    save_model("llama", base := tmp_path / "base", depth=1)
+    run, out = tmp_path / "run", tmp_path / "out"
+    train(with_tokenizer("first", "tokenizer.json", "chat_template.jinja"), run)
+    assert exported_tokenizer(base) == {"tokenizer.json": "first", "chat_template.jinja": "first"}
+    assert exported_tokenizer(with_tokenizer("given", "tokenizer.model")) == {"tokenizer.model": "given"}
+    for later_start in (with_tokenizer("corrected", "tokenizer.json"), base):
+        record_model(open_store(str(run)), CausalLM(later_start).record())
+        assert exported_tokenizer() == {"tokenizer.json": "corrected"}
+
+    (out / "tokenizer.model").write_text("the user's")
+    with pytest.raises(Refused, match=r"tokenizer\.model is not from an earlier export"):
+        exported_tokenizer(tmp_path / "given")
+    plain.export(str(run), str(out))
+    assert sorted(os.listdir(out)) == ["model.safetensors", "tokenizer.model"]
+
+    export(str(run), str(out))
+    with safe_open(file := out / "model.safetensors", "pt") as opened:
+        of_an_earlier_version = {key: opened.metadata()[key] for key in ("format", "step", "hash")}
+    save_file(load_file(file), file, of_an_earlier_version)
+    plain.export(str(run), str(out))
+    assert not (out / "config.json").exists()
+
+
+def test_a_source_is_read_as_from_pretrained_reads_it(tmp_path: Path) -> None:
+    model = save_model("llama", tmp_path, depth=1)
+    save_file({name: 2 * weight for name, weight in model.state_dict().items()}, tmp_path / "other.safetensors")
+    settings = json.loads((tmp_path / "config.json").read_text()) | {"transformers_weights": "other.safetensors"}
+    (tmp_path / "config.json").write_text(json.dumps(settings))
+    torch.testing.assert_close(first_logits(tmp_path), loaded_logits(tmp_path))
+    model.bfloat16().save_pretrained(tmp_path)
+    assert {CausalLM(tmp_path, dtype=dtype).skeleton.dtype for dtype in ("auto", "bfloat16")} == {torch.bfloat16}
