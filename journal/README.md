@@ -21,6 +21,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [one-optimizer-per-layer.md](one-optimizer-per-layer.md) | Each layer has its own optimizer, so the result cannot depend on how the model was cut into stages. |
 | [sealed-update.md](sealed-update.md) | An update reads no other layer's values, and all that it can reach is saved or never changes. |
 | [prefetch.md](prefetch.md) | Token shards, mixtures, and a process that loads ahead of the compute. |
+| [mixtures.md](mixtures.md) | A mixture is told where it stands, and a fork goes on in each of its sources. |
 | [pinned-data.md](pinned-data.md) | Data is pinned by its contents when it is first used, so an edit cannot change the bits. |
 | [one-arithmetic.md](one-arithmetic.md) | Only the newest arithmetic is kept. An older run resumes with its bits, or goes on as a fork. |
 | [huggingface.md](huggingface.md) | Each layer of a Hugging Face decoder runs its part of the model's own `forward`. |

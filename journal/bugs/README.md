@@ -100,6 +100,15 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [An export mixed two tokenizers, or kept a part of the export before it](export-mixes-files.md) | fixed |
+| [An export named a base that had moved, or had the tokenizer of a start that never trained](export-has-the-first-start-s-record.md) | fixed |
+| [`from_pretrained` made another model of some exports than the run had trained](export-is-not-the-trained-model.md) | fixed |
+| [A job started without the adapter in its model's folder](source-s-adapter-is-dropped.md) | fixed |
+| [Texts with a byte order mark, or in UTF-16, were garbled or refused blindly](texts-from-windows-are-misread.md) | fixed |
+| [`TokenShards` read headers, and halves of wider ids, as tokens](header-is-read-as-tokens.md) | fixed |
+| [`TokenShards` took hidden files on S3, and left out shards behind broken links](pattern-gives-other-shards.md) | fixed |
+| [A fork with other weights repeated or passed over a source's examples](fork-repeats-a-source-s-examples.md) | fixed |
+| [A `Mixture` that was nested, wrapped or held out never reached some examples](nested-mixture-leaves-out-examples.md) | fixed |
 | [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | **open** |
 | [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | cannot be fixed |
 | [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | cannot be fixed |
@@ -263,6 +272,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [`export` ignored the umask](export-ignores-the-umask.md) | fixed |
 | [A forged checkpoint could put a function, a library's object or a path into an optimizer](checkpoint-could-plant-a-function.md) | fixed |
 | [A host with a wrong token is not refused while the run has no coordinator](wrong-token-between-two-coordinators.md) | fixed |
 | [A writer of the store could choose the file that an optimizer's hook writes to](alias-sets-a-hook-s-path.md) | fixed |
@@ -275,6 +285,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A `Mixture` was refused for its weights at positions that the run never has](mixture-asks-beyond-the-run.md) | fixed |
 | [In a lasting cut, a larger side that cannot train keeps deposing the side that can](run-never-settles-after-two-wrong-sums.md) | **open** |
 | [A bad host still ends the run if nothing shows which host it is](bad-host-that-cannot-be-singled-out.md) | **open** |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
@@ -369,6 +380,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A fork would not replace the export of its first checkpoint](fork-refuses-its-own-export.md) | fixed |
 | [If several faults overlap, an eviction can be late, missing or false](seeds-with-late-evictions.md) | **open** |
 | [Evictions are late if most hosts die just after the coordinator has made way for them](doubt-outlives-its-hosts.md) | **open** |
 | [A file that another program writes beside shards that are read in C stops the run](bystander-beside-shards-read-in-c.md) | **open** |
