@@ -159,6 +159,12 @@ def test_a_fork_tells_sources_of_one_length_apart() -> None:
     assert_whole_epochs(trained_on(parent) + trained_on(fork, 2), [a.numbers, b.numbers, c.numbers])
 
 
+@pytest.mark.parametrize(("step", "next_example"), [(1, 16), (3, 20)])
+def test_a_fork_reads_on_in_a_source_that_has_grown(step: int, next_example: int) -> None:
+    parent, job = (counting(Mixture([Numbers(range(size))], [1]), steps=step + 1, shuffle=False) for size in (20, 99))
+    assert trained_on(forked(parent, job, step), step) == list(range(next_example, next_example + BATCH))
+
+
 @pytest.mark.parametrize("weights", [lambda at: (4100 - at, at), lambda at: [(1, 2)][at // 4100]])
 def test_weights_need_not_exist_beyond_the_run(weights: Callable[[int], tuple[int, int]]) -> None:
     job = counting(Mixture([Numbers(range(10**6))] * 2, weights), global_batch=4, steps=1025)

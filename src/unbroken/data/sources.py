@@ -83,8 +83,12 @@ def inherited_orders(model: Model, parent: MixtureRecord, position: int) -> tupl
     sources, of_parent = _sources_of(model, loads=True), list(parent.schedule.turns_before(position))
     same, orders = _same_sources(sources, parent.sources), []
     for number, counted in enumerate(_schedule_of(model.job.dataset).turns_before(position)):
-        order = parent.sources[same[number]].order if number in same else sources[number].order
-        used = order.offset + of_parent[same[number]] if number in same else 0
+        order, used = sources[number].order, 0
+        if number in same:
+            earlier = parent.sources[same[number]].order
+            order, used = replace(order, seed=earlier.seed), earlier.offset + of_parent[same[number]]
+            if order.size != earlier.size:
+                used = min(used, earlier.size)
         orders.append(replace(order, offset=used - counted))
     return tuple(orders)
 
