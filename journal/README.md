@@ -20,7 +20,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [gradient-sum.md](gradient-sum.md) | Gradients are summed as integers, so the order of the additions does not matter. |
 | [one-optimizer-per-layer.md](one-optimizer-per-layer.md) | Each layer has its own optimizer, so the result cannot depend on how the model was cut into stages. |
 | [sealed-update.md](sealed-update.md) | An update reads no other layer's values, and all that it can reach is saved or never changes. |
-| [prefetch.md](prefetch.md) | Token shards, mixtures, and a process that loads ahead of the compute. |
+| [prefetch.md](prefetch.md) | Token shards, mixtures, and why the process that loaded ahead was deleted. |
 | [mixtures.md](mixtures.md) | A mixture is told where it stands, and a fork goes on in each of its sources. |
 | [pinned-data.md](pinned-data.md) | Data is pinned by its contents when it is first used, so an edit cannot change the bits. |
 | [one-arithmetic.md](one-arithmetic.md) | Only the newest arithmetic is kept. An older run resumes with its bits, or goes on as a fork. |
@@ -37,7 +37,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 |---|---|
 | [commit.md](commit.md) | A step is applied on every worker or on none. |
 | [checked-sums.md](checked-sums.md) | Each addition and rounding of the integer sum has a witness, most of them in every step. |
-| [step-costs.md](step-costs.md) | Spot checks within a budget of time, and what the integer sum, the hashes and Python cost a step. |
+| [step-costs.md](step-costs.md) | Why the spot checks' budget of time was undone, and what the integer sum, the hashes and Python cost a step. |
 | [cold-code.md](cold-code.md) | An account of all that a worker spends beyond a plain loop, and the most that a leaner executor can gain. |
 | [checks-all.md](checks-all.md) | With `--checks all`, another machine repeats every pass before the vote. |
 | [cuda-probes.md](cuda-probes.md) | A throwaway port on a real GPU: which bits repeat, and what exactness costs. |

@@ -102,6 +102,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 |---|---|
 | [An export mixed two tokenizers, or kept a part of the export before it](export-mixes-files.md) | fixed |
 | [An export named a base that had moved, or had the tokenizer of a start that never trained](export-has-the-first-start-s-record.md) | fixed |
+| [Loading ahead trained wrong bits, hung workers and leaked processes](loader-trains-wrong-bits.md) | fixed |
+| [The spot checks' budget let a miscalculating machine escape](budget-lets-a-bad-machine-escape.md) | fixed |
 | [`from_pretrained` made another model of some exports than the run had trained](export-is-not-the-trained-model.md) | fixed |
 | [A job started without the adapter in its model's folder](source-s-adapter-is-dropped.md) | fixed |
 | [Texts with a byte order mark, or in UTF-16, were garbled or refused blindly](texts-from-windows-are-misread.md) | fixed |
