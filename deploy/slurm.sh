@@ -3,7 +3,7 @@
 #
 #     sbatch --nodes 8 deploy/slurm.sh job.py --dir /shared/run --workers 4 --stages 2
 #
-# A killed task is restarted on its own. On preemption or at the time limit, the run checkpoints and the job is requeued.
+# A task that ends alone is restarted. On preemption or at the time limit, the run checkpoints and the job is requeued.
 #
 #SBATCH --job-name=unbroken
 #SBATCH --exclusive
@@ -13,10 +13,12 @@
 #SBATCH --open-mode=append
 #SBATCH --signal=TERM@120
 
-previous=
+previous= stop_timeout=60
 for word in "$@"; do
     [[ $previous == --dir ]] && directory=$word
     [[ $word == --dir=* ]] && directory=${word#--dir=}
+    [[ $previous == --stop-timeout ]] && stop_timeout=$word
+    [[ $word == --stop-timeout=* ]] && stop_timeout=${word#--stop-timeout=}
     previous=$word
 done
 [[ $directory ]] || { echo "slurm.sh: give --dir DIR, where the run is kept." >&2; exit 2; }
@@ -32,32 +34,64 @@ if [[ -z $UNBROKEN_TOKEN ]]; then
 fi
 export UNBROKEN_TOKEN
 
+nodes=($(scontrol show hostnames))
+scratch=$(mktemp -d) && mkdir "$scratch/ended" || exit 1
+trap '[[ $etcd ]] && kill -KILL -- "-$etcd"; rm -rf "$scratch"' EXIT
+
+# Only the holders of the token can use this etcd. It has no peers, so their socket is a file in the private folder.
+keep_etcd() {
+    cd "$scratch" && python3 -m unbroken.comm.token_certificate >key.pem || return
+    peers=unix://127.0.0.1:0
+    while true; do
+        etcd --data-dir etcd --log-level error --auto-compaction-retention 1h \
+            --listen-peer-urls $peers --initial-advertise-peer-urls $peers --initial-cluster default=$peers \
+            --client-cert-auth --cert-file key.pem --key-file key.pem --trusted-ca-file key.pem \
+            --listen-client-urls "https://0.0.0.0:$2" --advertise-client-urls "https://$1:$2"
+        rm -rf etcd
+        sleep 1
+    done
+}
+
 # Unless you set ETCD=A:PORT,B:PORT, etcd runs on this node. Slurm ends the job anyway if this node fails.
+etcd=
 if [[ -z $ETCD ]]; then
-    port=$((20000 + SLURM_JOB_ID % 5000 * 2)) data=$(mktemp -d)
-    ETCD=$(hostname):$port
-    etcd --data-dir "$data" --log-level error --auto-compaction-retention 1h \
-        --listen-peer-urls "http://127.0.0.1:$((port + 1))" \
-        --listen-client-urls "http://0.0.0.0:$port" --advertise-client-urls "http://$ETCD" &
+    name=$(hostname) port=$((20000 + SLURM_JOB_ID % 10000))
+    ((${#nodes[@]} > 1)) || name=localhost
+    ETCD=token://$name:$port
+    set -m  # Gives it a process group.
+    keep_etcd "$name" $port &
     etcd=$!
-    trap 'pkill -KILL --parent $etcd; kill -KILL $etcd; rm -rf "$data"' EXIT  # The etcd that pip installs is a wrapper.
+    set +m
 fi
+
+# A stop of the whole job ends every task within --stop-timeout, and so does bad input.
+all_end_soon() {
+    for _ in $(seq "$stop_timeout"); do
+        ended=("$scratch"/ended/*)
+        ((${#ended[@]} == ${#nodes[@]})) && return
+        sleep 1
+    done
+    return 1
+}
 
 # One job step per node, since Slurm cannot restart a single task of a job step.
 keep_host() {
     while true; do
         srun --nodes 1 --ntasks 1 --nodelist "$1" --whole --export ALL unbroken join "${@:2}" --etcd "$ETCD"
         status=$?
+        touch "$scratch/ended/$1"
         case $status in
-            0 | 1 | 2) return $status ;;
-            138 | 140 | 143) return 143 ;;  # Stopped by SIGUSR1, SIGUSR2 or SIGTERM.
+            0 | 1) return $status ;;
+            2) all_end_soon && return 2 ;;  # Otherwise etcd or the store may only have been late.
+            138 | 140 | 143) all_end_soon && return 143 ;;  # Stopped by SIGUSR1, SIGUSR2 or SIGTERM.
         esac
+        rm "$scratch/ended/$1"
         sleep 1
     done
 }
 
 hosts=()
-for node in $(scontrol show hostnames); do
+for node in "${nodes[@]}"; do
     keep_host "$node" "$@" &
     hosts+=($!)
 done

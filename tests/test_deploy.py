@@ -1,5 +1,6 @@
 """The files in deploy/ that no test can run pass their validators, and use only valid flags of `join`."""
 
+import os
 import re
 import shutil
 import subprocess
@@ -10,7 +11,7 @@ import kubernetes_validate
 import pytest
 import yaml
 
-from tests.support.harness import ROOT
+from tests.support.harness import PATIENCE, ROOT
 from unbroken.cli.main import command_line
 
 DEPLOY = ROOT / "deploy"
@@ -35,3 +36,30 @@ def test_systemd_finds_no_fault_in_the_unit(tmp_path: Path) -> None:
     (tmp_path / "unbroken.service").write_text(unit.replace("/opt/unbroken/bin/unbroken", sys.executable))
     done = subprocess.run(["systemd-analyze", "verify", tmp_path / "unbroken.service"], capture_output=True, text=True)
     assert done.returncode == 0 and "unbroken.service" not in done.stdout + done.stderr, done.stderr
+
+
+def batch_job(folder: Path, task: str, stop_timeout: float) -> tuple[int, list[str]]:
+    """Runs slurm.sh on the nodes a and b, with `task` in place of `srun`. Returns its status, and what it started."""
+    stand_ins = {
+        "srun": f"node=$6; echo $node >>log; {task}",
+        "scontrol": "if [ $1 = show ]; then echo a b; else echo $1 >>log; fi",
+        "unbroken": """echo '{"state":"finished"}'""",
+    }
+    for name, text in stand_ins.items():
+        (folder / name).write_text(f"#!/bin/sh\n{text}\n")
+        (folder / name).chmod(0o755)
+    env = {"PATH": f"{folder}:{os.environ['PATH']}", "ETCD": "unused:1", "UNBROKEN_TOKEN": "unused"}
+    words = ["bash", DEPLOY / "slurm.sh", "--dir", "run", f"--stop-timeout={stop_timeout}"]
+    status = subprocess.run(["timeout", str(PATIENCE), *words], cwd=folder, env=env).returncode
+    return status, sorted((folder / "log").read_text().split())
+
+
+@pytest.mark.parametrize("status", [2, 137, 143])
+def test_slurm_restarts_a_task_that_ends_alone(status: int, tmp_path: Path) -> None:
+    first_of_a = f"if [ $node = a ]; then mkdir once && exit {status}; touch twice; fi"
+    assert batch_job(tmp_path, f"{first_of_a}; until [ -e twice ]; do sleep 0.1; done", 1) == (0, ["a", "a", "b"])
+
+
+@pytest.mark.parametrize(("status", "log"), [(2, ["a", "b"]), (143, ["a", "b", "requeue"])])
+def test_slurm_restarts_nothing_if_all_tasks_end(status: int, log: list[str], tmp_path: Path) -> None:
+    assert batch_job(tmp_path, f"[ $node = a ] || sleep 2; exit {status}", PATIENCE) == (1, log)

@@ -6,9 +6,13 @@ import os
 import shutil
 import signal
 import socket
+import ssl
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
+from http.client import HTTPException
 from pathlib import Path
+from urllib.parse import urlsplit
+from urllib.request import HTTPSHandler, ProxyHandler, build_opener
 
 import msgspec
 import psutil
@@ -257,7 +261,7 @@ def test_junk_on_every_port_changes_nothing(tmp_path: Path, exchange: str) -> No
             with ExitStack() as held:
                 reached += throw_junk(port, held)
                 run.wait_for("saved", since=len(run.events))
-        assert reached >= 6, "etcd has two ports, and the coordinator, the workers and the dashboard one each"
+        assert reached >= 6, "etcd, the host, the coordinator, the workers and the dashboard have one port each"
         assert b"unbroken_step " in fetch(metrics) and "Traceback" not in run.errors
         bits = assert_undisturbed_and_stop(run, processes, since)
     assert_equals_reference(bits, tmp_path / "reference")
@@ -268,7 +272,7 @@ def test_a_wrong_token_cannot_join_and_etcd_cannot_steer(tmp_path: Path) -> None
     with Command("run", *job, env={"UNBROKEN_TOKEN": TOKEN}) as run, ExitStack() as held:
         await_more_steps(run)
         processes, since, address = long_lived(run), len(run.events), run.wait_for("started")["etcd"]
-        record, etcd = read_run(open_store(str(tmp_path / "run"))), Etcd(address, timeout=PATIENCE)
+        record, etcd = read_run(open_store(str(tmp_path / "run"))), Etcd(address, PATIENCE, TOKEN)
         assert record is not None
         election = Election(etcd, record.id, keys_of(tmp_path / "run"))
         eventually(lambda: election.look().claim.workers, "the claim to count the workers")
@@ -284,6 +288,20 @@ def test_a_wrong_token_cannot_join_and_etcd_cannot_steer(tmp_path: Path) -> None
         (complaint,) = intruder.wait(2).errors.splitlines()
         assert "UNBROKEN_TOKEN" in complaint and "guess" not in complaint and intruder.output == ""
         assert_undisturbed_and_stop(run, processes, since)
+
+
+def test_by_default_neither_etcd_nor_the_dashboard_serves_a_stranger(tmp_path: Path) -> None:
+    with Command("run", JOBS / "keepsake.py", "--dir", tmp_path, "--json", "--workers", 1) as run:
+        run.wait_for("step")
+        etcd, dashboard = (urlsplit(run.all("started")[0][name]) for name in ("etcd", "dashboard"))
+        assert b"unbroken_step " in fetch(dashboard.geturl() + "metrics")
+        assert not any(dashboard.path.strip("/") in " ".join(process.cmdline()) for process in process_tree(run))
+        (server,) = (process for process in process_tree(run) if process.name() == "etcd")
+        assert [one.laddr.port for one in server.net_connections() if one.status == "LISTEN"] == [etcd.port]
+        guesses = [f"http://{dashboard.netloc}{root}{path}" for root in ("/", "//") for path in ("", "metrics")]
+        for url in (*guesses, f"http://{etcd.netloc}/version", f"https://{etcd.netloc}/version"):
+            with pytest.raises((OSError, HTTPException)):
+                build_opener(ProxyHandler({}), HTTPSHandler(context=ssl._create_unverified_context())).open(url)
 
 
 def test_a_wrong_token_is_refused_while_the_run_is_between_two_coordinators(tmp_path: Path) -> None:
@@ -319,7 +337,10 @@ def test_a_host_of_one_copy_of_a_run_cannot_connect_to_the_other(tmp_path: Path)
         keys, addresses = [], []
         for directory in (tmp_path / "run", tmp_path / "copy"):
             (host := stack.enter_context(Command("run", *job, "--dir", directory, env=env))).wait_for("step")
-            run, etcd = stored_run(open_store(str(directory))) or "", Etcd(host.all("started")[0]["etcd"], PATIENCE)
+            run, etcd = (
+                stored_run(open_store(str(directory))) or "",
+                Etcd(host.all("started")[0]["etcd"], PATIENCE, TOKEN),
+            )
             election = Election(etcd, run, keys_of(directory))
             addresses.append(eventually(lambda election=election: election.look().claim, "a claim").address)
             keys.append(keys_of(directory))
@@ -374,7 +395,9 @@ def test_a_run_on_s3_leaks_no_secret_and_unpickles_nothing(tmp_path: Path, monke
             run.wait_for("step", since=run.events.index(run.wait_for("restored", lambda event: event["step"] > 0)))
             public = [fetch(run.wait_for("started")["dashboard"] + path) for path in ("view.json", "metrics")]
             public += [" ".join(process.cmdline()).encode() for process in process_tree(run)]
-            public += [e.key.encode() + e.value for e in Etcd(run.wait_for("started")["etcd"], PATIENCE).under("")]
+            public += [
+                e.key.encode() + e.value for e in Etcd(run.wait_for("started")["etcd"], PATIENCE, TOKEN).under("")
+            ]
             run.process.terminate()
             run.wait(128 + signal.SIGTERM)
         store = open_store(s3.location("run"))

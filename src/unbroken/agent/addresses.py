@@ -3,6 +3,7 @@
 import ipaddress
 import re
 import socket
+from collections import Counter
 from contextlib import closing, suppress
 
 import psutil
@@ -69,9 +70,31 @@ def find_address(endpoints: str) -> str:
             found.append(Etcd(endpoint).local_address())
     if not found:
         raise EtcdAway(f"There is no route to etcd at {endpoints}. Check --etcd.")
-    names = (endpoint.strip().removeprefix("https://") for endpoint in endpoints.split(","))
-    if not all(name.startswith(("127.", "localhost")) for name in names):
-        # Debian resolves a machine's own name to loopback, so the route may use loopback although etcd is public.
-        for interface in psutil.net_if_addrs().values():
-            found += [entry.address for entry in interface if entry.family == socket.AF_INET]
-    return next((address for address in found if not ipaddress.ip_address(address).is_loopback), found[0])
+    if public := [address for address in found if not _is_loopback(address)]:
+        return public[0]
+    members = [endpoint.strip().rpartition("://")[2] for endpoint in endpoints.split(",")]
+    if all(member.startswith(("127.", "localhost")) for member in members):
+        return found[0]
+    # Debian resolves a machine's own name to loopback, so the route may use loopback although etcd is public.
+    return _address_of_local_etcd({member.rpartition(":")[2] for member in members}) or found[0]
+
+
+def _address_of_local_etcd(ports: set[str]) -> str:
+    """The address at which other hosts reach an etcd on this machine. Empty if the machine is on no network."""
+    running = {name for name, state in psutil.net_if_stats().items() if state.isup}
+    entries = [entry for name, some in psutil.net_if_addrs().items() if name in running for entry in some]
+    own = [entry.address for entry in entries if entry.family == socket.AF_INET and not _is_loopback(entry.address)]
+    if len(own) <= 1:
+        return "".join(own)
+    ends = [(one.laddr, one.raddr) for one in psutil.net_connections("tcp") if one.laddr and one.raddr]
+    clients = {(near.ip.removeprefix("::ffff:"), far.ip) for near, far in ends if str(near.port) in ports}
+    if not (uses := Counter(address for address, _ in clients if address in own)):
+        raise Unreachable(
+            f"This host has the addresses {', '.join(own)}, and no other host has reached its etcd at any of them. "
+            "Start another host, or give --bind the address on the cluster's network."
+        )
+    return uses.most_common(1)[0][0]
+
+
+def _is_loopback(address: str) -> bool:
+    return ipaddress.ip_address(address).is_loopback

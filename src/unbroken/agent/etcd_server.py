@@ -14,10 +14,13 @@ from functools import partial
 from pathlib import Path
 
 from unbroken.agent.linux import die_with_parent
+from unbroken.comm import token_certificate
 
 _FOLDER_PREFIX = "unbroken-etcd-"
 _SCRATCH_MARK = "scratch-of-unbroken-run"
 """An empty file in each folder that may be deleted once its run is gone. A user's folder may have a like name."""
+_KEY_FILE, _PEER_URL = "key.pem", "unix://127.0.0.1:0"
+"""Both name files in etcd's private folder. etcd wants a socket's name to look like an address."""
 _EARLY_DEATH_SECONDS = 5.0
 _MAX_EARLY_DEATHS = 10  # After this many in a row, etcd is reported as unable to start.
 
@@ -41,14 +44,13 @@ def reserve_port(host: str = "127.0.0.1") -> socket.socket:
 class EtcdServer:
     """Starts etcd without waiting for it. Use it from the main thread: etcd dies with its starting thread."""
 
-    def __init__(self, address: str = "127.0.0.1", prefix: Sequence[str] = ()) -> None:
-        """`prefix` goes before etcd's command, to run it in another network namespace."""
-        self._program = [*prefix, etcd_binary()]
+    def __init__(self, address: str = "127.0.0.1", prefix: Sequence[str] = (), token: str = "") -> None:
+        """Only holders of `token` are served, if there is one. `prefix` can run etcd in another network namespace."""
+        self._program, self._token = [*prefix, etcd_binary()], token
         _remove_abandoned_folders()
         with ExitStack() as stack:
-            client, peer = (stack.enter_context(reserve_port()).getsockname()[1] for _ in range(2))
-            self.endpoint = f"{address}:{client}"
-            self._peer_url = f"http://127.0.0.1:{peer}"
+            self._address = f"{address}:{stack.enter_context(reserve_port()).getsockname()[1]}"
+            self.endpoint = token_certificate.SCHEME * bool(token) + self._address
             self._use_new_folder(stack)
             self._process = self._start()
             self._stack = stack.pop_all()
@@ -95,16 +97,20 @@ class EtcdServer:
     def _use_new_folder(self, stack: ExitStack) -> None:
         folder = _scratch_folder(stack)
         self._data, self._log = folder / "data", folder / "log"
+        (folder / _KEY_FILE).write_bytes(token_certificate.key_and_certificate(self._token))
 
     def _start(self) -> subprocess.Popen[bytes]:
+        url = f"{'https' if self._token else 'http'}://{self._address}"
+        tls = ["--client-cert-auth", *(f"--{kind}-file={_KEY_FILE}" for kind in ("cert", "key", "trusted-ca"))]
         command = [
             *self._program,
+            *(tls if self._token else ()),
             f"--data-dir={self._data}",
-            f"--listen-client-urls=http://{self.endpoint}",
-            f"--advertise-client-urls=http://{self.endpoint}",
-            f"--listen-peer-urls={self._peer_url}",
-            f"--initial-advertise-peer-urls={self._peer_url}",
-            f"--initial-cluster=default={self._peer_url}",
+            f"--listen-client-urls={url}",
+            f"--advertise-client-urls={url}",
+            f"--listen-peer-urls={_PEER_URL}",
+            f"--initial-advertise-peer-urls={_PEER_URL}",
+            f"--initial-cluster=default={_PEER_URL}",
             # Even a lone member waits out an election timeout before it answers. At 10 ms, ticks took 5% of a core.
             "--heartbeat-interval=50",
             "--election-timeout=250",
@@ -118,6 +124,7 @@ class EtcdServer:
         with self._log.open("wb") as log:
             return subprocess.Popen(
                 command,
+                cwd=self._log.parent,
                 # A clean environment, since etcd obeys ETCD_* and proxy variables. These keep its address space small.
                 env={"GOMAXPROCS": "2", "MALLOC_ARENA_MAX": "1"},
                 stdin=subprocess.DEVNULL,

@@ -87,15 +87,15 @@ def open_host(
     allow_many_descriptors()
     fork_client = fork_client_type(settings.job.arithmetic, job=settings.job)
     stack.callback(fork_client.close)
-    server = None if settings.etcd else EtcdServer()
+    server = None if settings.etcd else EtcdServer(token=token)
     if server:
         stack.callback(server.stop)
         settings = replace(settings, etcd=server.endpoint, bind="127.0.0.1", advertise="127.0.0.1")
-    etcd = Etcd(settings.etcd, timeout=max(0.5, settings.deadline / 5))
+    etcd = Etcd(settings.etcd, timeout=max(0.5, settings.deadline / 5), token=token)
     store = for_host(open_store(settings.directory), settings.deadline)
     feed = EventFeed(store, show)
     stack.callback(partial(feed.close, is_out_of_time))
-    crowd = Crowd(Etcd(settings.etcd, timeout=settings.deadline), token, settings.directory)
+    crowd = Crowd(Etcd(settings.etcd, timeout=settings.deadline, token=token), token, settings.directory)
     if settings.workers and not server:
         crowd.enter()
         stack.callback(crowd.leave)

@@ -59,10 +59,11 @@ class Fleet:
             stack.callback(self._launchers[-1].close)
         self._network = stack.enter_context(VirtualNetwork(size + 1)) if cuts else None
         network = self._network
-        self._etcd = EtcdServer(network.address(size), network.prefix(size)) if network else EtcdServer()
+        self._size, self._cold, self._token = size, cold, secrets.token_urlsafe(32)
+        address, prefix = (network.address(size), network.prefix(size)) if network else ("127.0.0.1", ())
+        self._etcd = EtcdServer(address, prefix, self._token)
         stack.callback(self._etcd.stop)
         self._settings = msgspec.structs.replace(settings, etcd=self._etcd.endpoint)
-        self._size, self._cold, self._token = size, cold, secrets.token_urlsafe(32)
         self._hosts: dict[int, Child] = {}  # Each host's agent, which leads the host's process group.
         self._selector = stack.enter_context(selectors.DefaultSelector())
         self.slowdowns, self._rotation = Slowdowns(self._throttle), CoreRotation()

@@ -137,7 +137,7 @@ def add_host_flags(parser: Parser) -> None:
 def add_dashboard_flag(parser: Parser, optional: bool) -> None:
     about = "where to serve the dashboard and /metrics" + (", or off" if optional else "")
     parse = (lambda text: None if text == "off" else address(text)) if optional else address
-    parser.option("--dashboard [HOST:]PORT", parse, about, "127.0.0.1:0", unset="any free port on loopback")
+    parser.option("--dashboard [HOST:]PORT", parse, about, ("", 0), unset="a secret URL on loopback")
 
 
 def job_file(args: Namespace) -> JobFile:

@@ -201,14 +201,14 @@ def _trace(args: Namespace) -> int:
 def _dashboard(args: Namespace) -> int:
     from unbroken.observe.dashboard.server import DashboardServer
     from unbroken.observe.history import open_run
-    from unbroken.observe.sidecars import listen, url_of
+    from unbroken.observe.sidecars import listen, root_path, url_of
 
     try:
         open_run(args.dir)
     except Refused as error:  # The dashboard may be started before the run.
         print(f"{error} The dashboard waits for the run to start.", file=sys.stderr)
-    with DashboardServer(listen(*args.dashboard), flags.directory(args)) as server:
-        print(url_of(server.socket), flush=True)
+    with DashboardServer(listen(*args.dashboard), flags.directory(args), root_path(args.dashboard[0])) as server:
+        print(url_of(server.socket, server.root), flush=True)
         server.serve_forever()
     return 0
 

@@ -17,6 +17,7 @@ from unbroken.cli.display import display
 from unbroken.cli.parser import AddCommand, at_least, location
 from unbroken.cli.watched import watched
 from unbroken.comm.etcd import plain_endpoints
+from unbroken.comm.secret import given_token
 from unbroken.comm.settings import InitFrom
 from unbroken.errors import MustStartAgain, Refused
 from unbroken.numerics.job_file import JobFile
@@ -80,21 +81,16 @@ def _with_fork_flags(args: Namespace) -> InitFrom | None:
 
 
 def _run(args: Namespace) -> int:
-    return _run_agent(args, _token() or secrets.token_urlsafe(32))
+    return _run_agent(args, given_token() or secrets.token_urlsafe(32))
 
 
 def _join(args: Namespace) -> int:
     if not args.etcd.strip():
         raise Refused("--etcd needs at least one HOST:PORT.")
     args.etcd = plain_endpoints(args.etcd)
-    if not _token():
+    if not given_token():
         raise Refused("Set UNBROKEN_TOKEN to the run's secret, the same on every host (try `openssl rand -hex 32`).")
-    return _run_agent(args, _token())
-
-
-def _token() -> str:
-    """The run's secret. It is read as bytes, since a random token need not be valid UTF-8."""
-    return os.environb.get(b"UNBROKEN_TOKEN", b"").decode(errors="backslashreplace")
+    return _run_agent(args, given_token())
 
 
 def _start_time() -> float:

@@ -96,9 +96,10 @@ def plain_endpoints(endpoints: str) -> str:
 class Etcd:
     """Safe to share between threads and across a fork, since no two requests use a connection at once."""
 
-    def __init__(self, endpoints: str, timeout: float = 1.0) -> None:
+    def __init__(self, endpoints: str, timeout: float = 1.0, token: str = "") -> None:
+        """`token` is the run's, which a member whose address begins with `token://` demands."""
         self.endpoints = endpoints
-        self._members = [Member(endpoint.strip()) for endpoint in endpoints.split(",")]
+        self._members = [Member(endpoint.strip(), token) for endpoint in endpoints.split(",")]
         self._timeout = timeout
         self._first = 0
 

@@ -1,6 +1,7 @@
 """The connection to one member of an etcd cluster: its address, TLS and login.
 
 With `https://`, the credentials come from the variables that etcdctl reads. Without it, none is ever sent.
+With `token://`, both ends prove that they have the run's token.
 """
 
 import http.client
@@ -18,6 +19,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from unbroken.comm import token_certificate
 from unbroken.comm.system import REAL_SYSTEM
 from unbroken.errors import Refused
 
@@ -58,14 +60,18 @@ def _close_all(connections: list[_Idle]) -> None:
 
 
 class Member:
-    def __init__(self, endpoint: str) -> None:
-        found = re.fullmatch(r"(https://)?([\w-]{1,63}(?:\.[\w-]{1,63})*\.?):(\d{1,5})", endpoint, re.ASCII)
+    def __init__(self, endpoint: str, run_token: str) -> None:
+        found = re.fullmatch(r"(https://|token://)?([\w-]{1,63}(?:\.[\w-]{1,63})*\.?):(\d{1,5})", endpoint, re.ASCII)
         if not found or not 0 < int(found[3]) < 65536:
             shown = endpoint.rpartition("@")[2]  # What comes before is a password.
             raise Refused(f"{shown!r} is not an address of etcd: give each as HOST:PORT or https://HOST:PORT.")
         self.address = found[2], int(found[3])
-        self._tls = _tls_context() if found[1] else None
-        self._credentials = _credentials() if found[1] else None
+        self._is_private = found[1] == token_certificate.SCHEME
+        self._tls: ssl.SSLContext | None = None
+        if found[1]:
+            self._tls = token_certificate.client_context(run_token) if self._is_private else _tls_context()
+            self._tls.sslsocket_class = _TimedTlsSocket
+        self._credentials = _credentials() if found[1] == "https://" else None
         self._token = ""
         self._idle: list[_Idle] = []
         weakref.finalize(self, _close_all, self._idle)
@@ -99,6 +105,8 @@ class Member:
                     if not response.isclosed():  # The rest of the answer would be taken for the next.
                         stream.close()
         except ssl.SSLCertVerificationError as error:
+            if self._is_private:
+                raise Denied("it belongs to a run with another token, so set UNBROKEN_TOKEN to that run's") from None
             reason = error.verify_message.rstrip(".")
             raise Denied(f"its certificate is not trusted ({reason}), so check its name and ETCDCTL_CACERT") from None
         except ssl.SSLError as error:
@@ -207,7 +215,6 @@ def _tls_context() -> ssl.SSLContext:
             f"Cannot load the certificates for etcd ({error.strerror}): "
             "ETCDCTL_CACERT, ETCDCTL_CERT and ETCDCTL_KEY must name PEM files that have no passphrase."
         ) from None
-    context.sslsocket_class = _TimedTlsSocket
     return context
 
 

@@ -88,7 +88,8 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
     if m.timeline_of(generation) > candidacy.timeline:  # The run has gone back. This tells the agent so.
         agent.send(encode(Resigned(generation)))
         return
-    election = Election(Etcd(settings.etcd, timeout=max(1.0, settings.deadline / 5)), credentials.run, keys)
+    etcd = Etcd(settings.etcd, timeout=max(1.0, settings.deadline / 5), token=credentials.token)
+    election = Election(etcd, credentials.run, keys)
     claim = candidacy.claim(generation, address)
     lease = Lease(election, claim, settings.deadline)
     if lease.win(candidacy.revision, candidacy.challenged):
@@ -234,7 +235,7 @@ class _Server:
     def _count_the_crowd(self) -> None:
         """Runs on a thread of its own, until the first layout."""
         settings, token = self._candidacy.settings, self._candidacy.credentials.token
-        crowd = Crowd(Etcd(settings.etcd, timeout=settings.deadline), token, settings.directory)
+        crowd = Crowd(Etcd(settings.etcd, timeout=settings.deadline, token=token), token, settings.directory)
         while self._coordinator.balancer.layout is None:
             if (hosts := crowd.size()) is not None:
                 self._inbox.post(partial(self._dispatcher.hosts_are_starting, hosts))

@@ -6,6 +6,7 @@ All are separate low-priority processes that only read the run's store. The agen
 import errno
 import importlib.util
 import os
+import secrets
 import select
 import socket
 import subprocess
@@ -24,6 +25,8 @@ from unbroken.events import Event, LaidOut
 
 Show = Callable[[Event], None]
 
+ROOT_VARIABLE = "UNBROKEN_DASHBOARD_ROOT"
+"""Gives the dashboard's server its `root_path`. Any user could read that in a command line."""
 _SERVER = "unbroken.observe.dashboard.server"
 _TRACKERS = {"tensorboard": "TensorBoard", "wandb": "The client of Weights & Biases"}
 """By the name of the package, which is also that of our extra, of our command and of the module that writes to it."""
@@ -40,18 +43,26 @@ def sidecars(
 ) -> Iterator[tuple[Show, str | None]]:
     """Starts the requested sidecars. Yields the function to call with each event, and the dashboard's URL."""
     with ExitStack() as stack:
-        listener = stack.enter_context(listen(*dashboard)) if dashboard else None
-        if listener:
-            stack.enter_context(_serve_on_demand(listener, directory))
+        url = None
+        if dashboard:
+            listener, root = stack.enter_context(listen(*dashboard)), root_path(dashboard[0])
+            stack.enter_context(_serve_on_demand(listener, directory, root))
+            url = url_of(listener, root)
         if tensorboard:
             show = stack.enter_context(_write_to("tensorboard", show, directory))
         if wandb_project:
             show = stack.enter_context(_write_to("wandb", show, directory, wandb_project))
-        yield show, url_of(listener) if listener else None
+        yield show, url
+
+
+def root_path(host: str) -> str:
+    """Unless the user has chosen an address, the dashboard's URL has a secret, which keeps other users out."""
+    return "/" if host else f"/{secrets.token_hex(16)}/"
 
 
 def listen(host: str, port: int) -> socket.socket:
-    """Opens the dashboard's listening socket."""
+    """Opens the dashboard's listening socket, by default on loopback."""
+    host = host or "127.0.0.1"
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
         return socket.create_server((host, port), family=family, backlog=socket.SOMAXCONN)
@@ -61,10 +72,10 @@ def listen(host: str, port: int) -> socket.socket:
         raise Refused(f"Cannot listen on {host}:{port}: give --dashboard a local address and a port > 1023.") from None
 
 
-def url_of(listener: socket.socket) -> str:
+def url_of(listener: socket.socket, root: str) -> str:
     host, port, *_ = listener.getsockname()
     host = socket.gethostname() if host in ("0.0.0.0", "::") else f"[{host}]" if ":" in host else host
-    return f"http://{host}:{port}/"
+    return f"http://{host}:{port}{root}"
 
 
 class _Sidecar:
@@ -81,14 +92,15 @@ class _Sidecar:
     def busy(self) -> bool:
         return self._process is not None and self._process.returncode is None
 
-    def run(self, module: str, *args: str, nice: int = _NICE, fds: tuple[int, ...] = ()) -> None:
+    def run(self, module: str, *args: str, nice: int = _NICE, fds: tuple[int, ...] = (), root: str = "") -> None:
+        environment = {name: value for name, value in os.environ.items() if not name.startswith(_SECRETS)}
         with suppress(OSError):  # The host is out of memory or processes. Training takes priority.
             with self._starting:
                 if self.closed.is_set():
                     return
                 self._process = subprocess.Popen(
                     [sys.executable, "-P", "-m", module, str(os.getpid()), *args],
-                    env={name: value for name, value in os.environ.items() if not name.startswith(_SECRETS)},
+                    env=environment | {ROOT_VARIABLE: root},
                     pass_fds=fds,
                     stdin=subprocess.DEVNULL,
                     stdout=subprocess.DEVNULL,
@@ -117,7 +129,7 @@ class _Sidecar:
                 self._process.wait(_LAST_WRITE_SECONDS)
 
 
-def _serve_on_demand(listener: socket.socket, directory: str) -> AbstractContextManager[None]:
+def _serve_on_demand(listener: socket.socket, directory: str, root: str) -> AbstractContextManager[None]:
     """Starts the server whenever a client connects. The server exits by itself when it has been idle for a while."""
     descriptor = listener.fileno()
 
@@ -125,7 +137,7 @@ def _serve_on_demand(listener: socket.socket, directory: str) -> AbstractContext
         poller = select.poll()
         poller.register(descriptor, select.POLLIN)
         while not sidecar.closed.wait(1) and poller.poll():
-            sidecar.run(_SERVER, directory, str(descriptor), fds=(descriptor,))
+            sidecar.run(_SERVER, directory, str(descriptor), fds=(descriptor,), root=root)
 
     return _running(loop, lambda sidecar: time.sleep(_LINGER_SECONDS if sidecar.busy else 0))
 

@@ -17,6 +17,7 @@ from unbroken.checkpoint.records.logs import last_evidence_segments, read_backwa
 from unbroken.checkpoint.records.run import RunState, Status, read_status
 from unbroken.checkpoint.store import Store
 from unbroken.comm.etcd import Etcd, EtcdAway
+from unbroken.comm.secret import given_token
 from unbroken.coordinator.election import has_claim, is_claimed
 from unbroken.errors import UnbrokenError
 from unbroken.events import Evaluated, Failed, Finished, Forked, LaidOut, Started, Stepped
@@ -106,8 +107,8 @@ def _watch(store: Store) -> tuple[Status, bool]:
 
 def _plain_etcd(latest: Status) -> Etcd | None:
     """The store is not trusted with the user's login to etcd, which only https:// would send."""
-    plain = [member for member in latest.etcd.split(",") if member and "/" not in member]
-    return Etcd(",".join(plain), _CONNECT_SECONDS) if plain else None
+    plain = [member for member in latest.etcd.split(",") if member and "https://" not in member]
+    return Etcd(",".join(plain), _CONNECT_SECONDS, given_token()) if plain else None
 
 
 def _has_coordinator(latest: Status, run: str) -> bool:

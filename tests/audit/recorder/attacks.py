@@ -99,7 +99,7 @@ def browse(machine: Machine, _: float) -> None:
 
     def get(path: str, **headers: str) -> int:
         connection = http.client.HTTPConnection(url.netloc, timeout=60)
-        connection.request("GET", path, headers=headers)
+        connection.request("GET", url.path.removesuffix("/") + path, headers=headers)
         return connection.getresponse().status
 
     codes = {"page": get("/"), "foreign_host": get("/metrics", Host="evil.example"), "store_file": get("/../run.json")}

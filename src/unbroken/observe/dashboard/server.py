@@ -1,6 +1,8 @@
 """The dashboard's HTTP server. It answers GET for five fixed paths, and nothing else."""
 
+import hmac
 import ipaddress
+import os
 import re
 import socket
 import sys
@@ -16,6 +18,7 @@ import msgspec
 from unbroken.agent.linux import die_with_parent
 from unbroken.observe.dashboard.metrics import metrics
 from unbroken.observe.dashboard.reader import StoreReader
+from unbroken.observe.sidecars import ROOT_VARIABLE
 
 _FILES = {
     "/": ("page.html", "text/html"),
@@ -32,14 +35,15 @@ _IDLE_SECONDS = 600.0  # As a sidecar, the server exits after this long without 
 
 
 class DashboardServer(ThreadingHTTPServer):
-    """Serves the run in `directory` on a socket that is already listening."""
+    """Serves the run in `directory` on a socket that is already listening, at the paths that begin with `root`."""
 
     timeout = 10
 
-    def __init__(self, listener: socket.socket, directory: str) -> None:
+    def __init__(self, listener: socket.socket, directory: str, root: str) -> None:
         super().__init__(listener.getsockname(), _Handler, bind_and_activate=False)
         self.socket.close()
         self.socket, self.reader, self.last_request = listener, StoreReader(directory), time.monotonic()
+        self.root = root
         self.loopback_only = ipaddress.ip_address(listener.getsockname()[0]).is_loopback
 
     def verify_request(self, *_: Any) -> bool:
@@ -56,11 +60,14 @@ class _Handler(BaseHTTPRequestHandler):
     timeout = 10
 
     def do_GET(self) -> None:
-        path, host = self.path.partition("?")[0], self.headers.get("Host", "")
+        root, host = self.server.root, self.headers.get("Host", "")
+        path = self.path.partition("?")[0][len(root) - 1 :]
         self.server.last_request = time.monotonic()
         # Guards against DNS rebinding, in which a web site points its own name at loopback to read this server.
         if self.server.loopback_only and not re.fullmatch(r"(localhost|127\.[\d.]+|\[::1\])(:\d+)?", host):
             self._send("text/plain", b"Open this as localhost, or give --dashboard another address.\n", 403)
+        elif not hmac.compare_digest(self.path[: len(root)].encode(), root.encode()):
+            self._send("text/plain", b"Open the whole URL that the command has printed.\n", 404)
         elif path in _FILES:
             name, content_type = _FILES[path]
             self._send(content_type, files("unbroken.observe.dashboard").joinpath(name).read_bytes())
@@ -88,6 +95,6 @@ class _Handler(BaseHTTPRequestHandler):
 
 if __name__ == "__main__":  # Started by sidecars.py, with the agent's pid, the run's directory and a socket.
     die_with_parent(int(sys.argv[1]))
-    with DashboardServer(socket.socket(fileno=int(sys.argv[3])), sys.argv[2]) as server:
+    with DashboardServer(socket.socket(fileno=int(sys.argv[3])), sys.argv[2], os.environ[ROOT_VARIABLE]) as server:
         while time.monotonic() - server.last_request < _IDLE_SECONDS or threading.active_count() > 2:
             server.handle_request()
