@@ -40,12 +40,12 @@ trap '[[ $etcd ]] && kill -KILL -- "-$etcd"; rm -rf "$scratch"' EXIT
 
 # Only the holders of the token can use this etcd. It has no peers, so their socket is a file in the private folder.
 keep_etcd() {
-    cd "$scratch" && python3 -m unbroken.comm.token_certificate >key.pem || return
+    cd "$scratch" && python3 -m unbroken.comm.token_certificate || return
     peers=unix://127.0.0.1:0
     while true; do
         etcd --data-dir etcd --log-level error --auto-compaction-retention 1h \
             --listen-peer-urls $peers --initial-advertise-peer-urls $peers --initial-cluster default=$peers \
-            --client-cert-auth --cert-file key.pem --key-file key.pem --trusted-ca-file key.pem \
+            --client-cert-auth --cert-file certificate.pem --key-file key.pem --trusted-ca-file certificate.pem \
             --listen-client-urls "https://0.0.0.0:$2" --advertise-client-urls "https://$1:$2"
         rm -rf etcd
         sleep 1

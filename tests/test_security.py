@@ -337,11 +337,8 @@ def test_a_host_of_one_copy_of_a_run_cannot_connect_to_the_other(tmp_path: Path)
         keys, addresses = [], []
         for directory in (tmp_path / "run", tmp_path / "copy"):
             (host := stack.enter_context(Command("run", *job, "--dir", directory, env=env))).wait_for("step")
-            run, etcd = (
-                stored_run(open_store(str(directory))) or "",
-                Etcd(host.all("started")[0]["etcd"], PATIENCE, TOKEN),
-            )
-            election = Election(etcd, run, keys_of(directory))
+            etcd = Etcd(host.all("started")[0]["etcd"], PATIENCE, TOKEN)
+            election = Election(etcd, stored_run(open_store(str(directory))) or "", keys_of(directory))
             addresses.append(eventually(lambda election=election: election.look().claim, "a claim").address)
             keys.append(keys_of(directory))
         assert [[shakes_hands(own, address) for address in addresses] for own in keys] == [[True, False], [False, True]]

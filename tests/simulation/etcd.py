@@ -40,7 +40,7 @@ class Etcd(Process):
 class ElectionClient:
     """A stand-in for one process's `Election` and etcd client."""
 
-    doubt = Election.doubt
+    doubt, logins = Election.doubt, ()
 
     def __init__(self, server: Etcd, process: Process) -> None:
         self.etcd = self

@@ -445,6 +445,7 @@ class CoordinatorClient:
             made=time.monotonic(),
             challenged=self._challenged,
             was_member=self.standing.workers > 0,
+            etcd_logins=self._election.etcd.logins,
         )
         self.candidates.append(self._fork_client.start(CandidateRole(candidacy)))
 

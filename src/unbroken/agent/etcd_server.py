@@ -14,13 +14,13 @@ from functools import partial
 from pathlib import Path
 
 from unbroken.agent.linux import die_with_parent
-from unbroken.comm import token_certificate
+from unbroken.comm.token_certificate import CERTIFICATE_FILE, KEY_FILE, SCHEME, write_server_files
 
 _FOLDER_PREFIX = "unbroken-etcd-"
 _SCRATCH_MARK = "scratch-of-unbroken-run"
 """An empty file in each folder that may be deleted once its run is gone. A user's folder may have a like name."""
-_KEY_FILE, _PEER_URL = "key.pem", "unix://127.0.0.1:0"
-"""Both name files in etcd's private folder. etcd wants a socket's name to look like an address."""
+_PEER_URL = "unix://127.0.0.1:0"
+"""A socket in etcd's private folder. etcd wants its name to look like an address."""
 _EARLY_DEATH_SECONDS = 5.0
 _MAX_EARLY_DEATHS = 10  # After this many in a row, etcd is reported as unable to start.
 
@@ -50,7 +50,7 @@ class EtcdServer:
         _remove_abandoned_folders()
         with ExitStack() as stack:
             self._address = f"{address}:{stack.enter_context(reserve_port()).getsockname()[1]}"
-            self.endpoint = token_certificate.SCHEME * bool(token) + self._address
+            self.endpoint = SCHEME * bool(token) + self._address
             self._use_new_folder(stack)
             self._process = self._start()
             self._stack = stack.pop_all()
@@ -97,15 +97,15 @@ class EtcdServer:
     def _use_new_folder(self, stack: ExitStack) -> None:
         folder = _scratch_folder(stack)
         self._data, self._log = folder / "data", folder / "log"
-        (folder / _KEY_FILE).write_bytes(token_certificate.key_and_certificate(self._token))
+        write_server_files(self._token, folder)
 
     def _start(self) -> subprocess.Popen[bytes]:
         url = f"{'https' if self._token else 'http'}://{self._address}"
-        tls = ["--client-cert-auth", *(f"--{kind}-file={_KEY_FILE}" for kind in ("cert", "key", "trusted-ca"))]
+        tls = f"--key-file={KEY_FILE}", f"--cert-file={CERTIFICATE_FILE}", f"--trusted-ca-file={CERTIFICATE_FILE}"
         command = [
             *self._program,
-            *(tls if self._token else ()),
             f"--data-dir={self._data}",
+            *((*tls, "--client-cert-auth") if self._token else ()),
             f"--listen-client-urls={url}",
             f"--advertise-client-urls={url}",
             f"--listen-peer-urls={_PEER_URL}",

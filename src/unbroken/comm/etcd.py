@@ -103,6 +103,16 @@ class Etcd:
         self._timeout = timeout
         self._first = 0
 
+    @property
+    def logins(self) -> tuple[str, ...]:
+        """Secret. With these, another process of this host need not log in."""
+        return tuple(member.login for member in self._members)
+
+    @logins.setter
+    def logins(self, logins: tuple[str, ...]) -> None:
+        for member, login in zip(self._members, logins, strict=False):
+            member.login = login
+
     def has_member_of(self, endpoints: str) -> bool:
         """Whether another host's --etcd names a member as this one's does."""
         return not set(plain_endpoints(endpoints).split(",")).isdisjoint(plain_endpoints(self.endpoints).split(","))

@@ -14,17 +14,21 @@ import ssl
 import time
 import weakref
 from collections.abc import Iterator
+from concurrent.futures import Future
 from contextlib import contextmanager, suppress
+from functools import partial
 from typing import Any, NamedTuple
 
 import msgspec
 
+from unbroken import strict_json
 from unbroken.comm import token_certificate
 from unbroken.comm.system import REAL_SYSTEM
 from unbroken.errors import Refused
 
 _ANSWER_LIMIT = 16 << 20
 _IDLE_SECONDS = 8.0  # After longer, a firewall may have forgotten a connection, or its member may have moved.
+_LOGIN_SECONDS = 20.0
 _LOGIN_LAPSED = re.compile(rb"etcdserver: (invalid auth token|revision of auth store is old)")
 _LOGIN = "set ETCDCTL_USER and ETCDCTL_PASSWORD to a user who may read and write under /unbroken/"
 _REMEDIES = {
@@ -72,7 +76,9 @@ class Member:
             self._tls = token_certificate.client_context(run_token) if self._is_private else _tls_context()
             self._tls.sslsocket_class = _TimedTlsSocket
         self._credentials = _credentials() if found[1] == "https://" else None
-        self._token = ""
+        self.login = ""
+        """What etcd has given for the password, and takes in its place."""
+        self._pending_logins: dict[int, Future[str]] = {}  # By process, since a fork has none of the threads.
         self._idle: list[_Idle] = []
         weakref.finalize(self, _close_all, self._idle)
 
@@ -83,14 +89,43 @@ class Member:
         """Logs in first if need be. etcd acts on no request whose login has lapsed, so it is safe to repeat."""
         if not self._credentials:
             return self._post(path, body, timeout)
-        if self._token and not _LOGIN_LAPSED.search(answer := self._post(path, body, timeout, self._token)):
-            return answer
-        login = self._post("auth/authenticate", self._credentials, timeout)
+        if login := self.login:
+            try:
+                if not _LOGIN_LAPSED.search(answer := self._post(path, body, timeout, login)):
+                    return answer
+            except TimeoutError:
+                if not self._refuses_promptly(timeout / 4):
+                    raise
+            self.login = "" if self.login == login else self.login
+        return self._post(path, body, timeout, self.login or self._log_in().result(timeout))
+
+    def _refuses_promptly(self, timeout: float) -> bool:
+        """If so, the login was at fault: an etcd that has come back empty never answers one from before."""
         try:
-            self._token = msgspec.json.decode(login, type=_Login).token
-        except (msgspec.DecodeError, RecursionError):
-            raise ValueError("the login got no proper answer") from None  # A proxy's answer may quote the request.
-        return self._post(path, body, timeout, self._token)
+            self._post("kv/range", b'{"key":"AA=="}', timeout)
+        except (OSError, Denied) as error:
+            return isinstance(error, Denied)
+        return False
+
+    def _log_in(self) -> Future[str]:
+        """Checking a password keeps etcd busy for long. So one login serves all requests, and outlasts their limits."""
+        own, process = Future[str](), os.getpid()
+
+        def log_in() -> None:
+            try:
+                answer = self._post("auth/authenticate", self._credentials or b"", _LOGIN_SECONDS)
+                if not (login := strict_json.decode_or_none(answer, _Login)):
+                    raise ValueError("the login got no proper answer")  # A proxy's answer may quote the request.
+                self.login = login.token
+                settle = partial(own.set_result, login.token)
+            except Exception as error:
+                settle = partial(own.set_exception, error)
+            del self._pending_logins[process]
+            settle()
+
+        if (pending := self._pending_logins.setdefault(process, own)) is own:
+            REAL_SYSTEM.start("etcd-login", log_in)
+        return pending
 
     def _post(self, path: str, body: bytes, timeout: float, token: str = "") -> bytes:
         # With the first header, a member that is cut off from the leader says so at once.

@@ -49,6 +49,7 @@ class Candidacy(msgspec.Struct, frozen=True):
     """The host's name in the run, as `host_of` gives it."""
     was_member: bool = False
     """Whether the host has been part of a run with workers, which will need some time to find this candidate."""
+    etcd_logins: tuple[str, ...] = ()
 
     def claim(self, generation: int, address: str) -> "Claim":
         return Claim(generation, address, workers=None if self.was_member else 0)

@@ -89,6 +89,7 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
         agent.send(encode(Resigned(generation)))
         return
     etcd = Etcd(settings.etcd, timeout=max(1.0, settings.deadline / 5), token=credentials.token)
+    etcd.logins = candidacy.etcd_logins
     election = Election(etcd, credentials.run, keys)
     claim = candidacy.claim(generation, address)
     lease = Lease(election, claim, settings.deadline)
