@@ -274,6 +274,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [Another user of the machine could hang a run through its etcd, and read its dashboard](other-users-reach-etcd-and-the-dashboard.md) | fixed |
+| [On etcd's machine, `join` listened on whichever interface came first](join-listens-on-an-unrelated-interface.md) | fixed |
 | [`export` ignored the umask](export-ignores-the-umask.md) | fixed |
 | [A forged checkpoint could put a function, a library's object or a path into an optimizer](checkpoint-could-plant-a-function.md) | fixed |
 | [A host with a wrong token is not refused while the run has no coordinator](wrong-token-between-two-coordinators.md) | fixed |
@@ -374,9 +376,11 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Two transient wrong sums in one step can fail a sound job](two-wrong-sums-fail-the-job.md) | fixed |
 | [With `--checks all`, a run stays paused after its second machine is back](checks-all-pauses-for-good.md) | fixed |
 | [With a garbling host, a short pause of a sound host ends the run](garbler-and-a-hiccup-end-the-run.md) | fixed |
+| [With logins to etcd, a failover could take minutes, or never end](logins-to-etcd-hold-up-a-failover.md) | fixed |
 | [ZeroMQ could abort a worker that had closed a connection in mid-message](zeromq-aborts-after-a-hang-up.md) | fixed |
 | [`export` of a live run began again for ever if checkpoints were cleaned up faster than it read them](export-outpaced-by-the-run.md) | fixed |
 | [`replay` of a run on S3 died of a segmentation fault](replay-on-s3-crashes.md) | fixed |
+| [deploy/slurm.sh never restarted a task that got SIGTERM, or that found etcd away](slurm-gives-up-a-task-that-ends-alone.md) | fixed |
 
 ## Broken promise
 
