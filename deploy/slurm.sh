@@ -64,14 +64,24 @@ if [[ -z $ETCD ]]; then
     set +m
 fi
 
+others_go_on() {
+    [[ $(unbroken status "$directory" --json 2>/dev/null) =~ ^\{\"state\":\"(training|paused)\".*\"leaving\":0[,}] ]]
+}
+
 # A stop of the whole job ends every task within --stop-timeout, and so does bad input.
+# The status can show sooner that the others stay, once it has had 15 s to hear of a stop.
 all_end_soon() {
-    for _ in $(seq "$stop_timeout"); do
-        ended=("$scratch"/ended/*)
-        ((${#ended[@]} == ${#nodes[@]})) && return
+    for second in $(seq "$stop_timeout"); do
+        ((second == 15)) && others_go_on && break
+        all_have_ended && break
         sleep 1
     done
-    return 1
+    all_have_ended
+}
+
+all_have_ended() {
+    ended=("$scratch"/ended/*)
+    ((${#ended[@]} == ${#nodes[@]}))
 }
 
 # One job step per node, since Slurm cannot restart a single task of a job step.

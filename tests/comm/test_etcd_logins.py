@@ -22,7 +22,7 @@ class Server:
             raise TimeoutError
         if not (token or is_login):
             raise Denied
-        return b'{"token":"%d"}' % self.logins
+        return b'{"token":"%d","header":{"cluster_id":"1"}}' % self.logins
 
 
 @pytest.fixture
@@ -37,13 +37,15 @@ def client(timeout: float = 60) -> Etcd:
 
 
 def test_a_login_that_an_emptied_etcd_never_answers_is_replaced(server: Server) -> None:
-    assert (etcd := client()).get("key") is None
+    etcd = client()
+    assert etcd.get("key") is None
     server.valid_from = 2
     assert etcd.get("key") is None and server.logins == 2
 
 
 def test_an_etcd_that_answers_nobody_gets_no_further_login(server: Server) -> None:
-    assert (etcd := client()).get("key") is None
+    etcd = client()
+    assert etcd.get("key") is None
     server.is_frozen = True
     with pytest.raises(EtcdAway):
         etcd.get("key")

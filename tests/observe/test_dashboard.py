@@ -8,7 +8,7 @@ import signal
 import socket
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from urllib.error import HTTPError
 
@@ -56,7 +56,11 @@ def scrape_until(url: str, wanted: dict[str, float]) -> dict[str, float]:
 
 
 def servers(run: Command) -> list[psutil.Process]:
-    return [process for process in run.survivors() if "unbroken.observe.dashboard.server" in process.cmdline()]
+    found = []
+    for process in run.survivors():
+        with suppress(psutil.NoSuchProcess):  # It has just been killed.
+            found += [process] * ("unbroken.observe.dashboard.server" in process.cmdline())
+    return found
 
 
 def test_a_live_run_is_shown_training_paused_and_dead(tmp_path: Path) -> None:

@@ -32,6 +32,7 @@ def describe(coordinator: Coordinator, time: float, routes: RouteTable, etcd: st
         coordinator=routes.coordinator,
         etcd=etcd,
         joining=tuple(sorted(membership.live.keys() - placed - membership.suspected - membership.leaving)),
+        leaving=len(membership.leaving),
         relays=routes.relays,
         addresses=tuple({host_of(worker): report.peer.address for worker, report in membership.live.items()}.values()),
         speeds=coordinator.balancer.host_speeds(),

@@ -46,6 +46,7 @@ class StatusReport(msgspec.Struct, frozen=True):
     evaluated: Evaluated | None = None  # The latest evaluation.
     relays: tuple[str, ...] = ()
     lineage: tuple[Forked, ...] = ()  # For a fork: where it began, after where its ancestors did.
+    leaving: int = 0  # How many workers belong to hosts that are stopping.
 
 
 def status(directory: str) -> StatusReport:
@@ -82,6 +83,7 @@ def status(directory: str) -> StatusReport:
         evaluated=evaluated,
         relays=latest.relays,
         lineage=lineage(run),
+        leaving=latest.leaving,
     )
 
 

@@ -80,6 +80,7 @@ class Status(msgspec.Struct, frozen=True):
     addresses: tuple[str, ...] = ()  # Of one worker on each host. They show a restart whether any has survived.
     stepped_at: float = 0.0  # The Unix time of the last step that this coordinator knows of.
     failure: Failed | None = None  # Not set for a failed spot check, which has its own mark.
+    leaving: int = 0  # How many workers belong to hosts that are stopping.
 
     @property
     def live(self) -> bool:
