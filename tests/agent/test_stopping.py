@@ -16,7 +16,7 @@ import pytest
 
 from tests.support.checkpoint_runs import JOB, UNHURRIED, assert_exact, last, run, start, step_on
 from tests.support.fault_trial import DEADLINE, Trial, boss, dp_groups, pids, settled
-from tests.support.harness import PATIENCE, Command, Event, sets
+from tests.support.harness import JOBS, PATIENCE, Command, Event, sets
 from tests.support.servers import EtcdCluster, eventually
 from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.records.run import read_status
@@ -602,6 +602,16 @@ def test_a_stop_waits_for_a_frozen_worker_that_alone_holds_the_state(wakes: bool
         host.wait(TERMINATED)
     assert saved_steps(open_store(str(trial.directory))) == [last(host, "step")] * wakes
     assert any("is frozen" in warning["message"] for warning in host.all("warning")) != wakes
+
+
+def test_a_stop_checkpoints_once_a_long_pass_has_put_a_changed_weight_back(tmp_path: Path) -> None:
+    """The emergency checkpoint begins after 6 s."""
+    flags = ("--workers", 1, "--save-every", "1h", "--call-timeout", "1h")
+    with start(tmp_path, *flags, job=JOBS / "borrowed_weights.py", seconds_from_step_3=14.0) as host:
+        host.wait_for("step", lambda event: event["step"] == 2)
+        host.process.terminate()
+        host.wait(TERMINATED)
+    assert saved_steps(open_store(str(tmp_path))) == [2]
 
 
 def test_a_run_whose_updates_outlast_the_stop_timeout_does_not_wait_for_a_stop_to_save(tmp_path: Path) -> None:

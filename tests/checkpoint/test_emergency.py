@@ -30,7 +30,7 @@ def contribute(checkpoints: emergency.EmergencyCheckpoints, name: str) -> Manife
     checkpoints.ledger.store.put(path := f"{prefix}.safetensors", b"x")
     shard = m.Shard(path, 1, digest(b"x"), {name: {name: digest(b"x")}})
     testimony = m.Testimony(name, m.StateHashes(1, {name: _DIGESTS[name]}), None, {}, is_vetted=True)
-    checkpoints.contribute(prefix, testimony, [((name, 0), shard)])
+    checkpoints.contribute(prefix, testimony, [((name, 0), shard)], _HISTORY)
     return checkpoints.assemble(1, checkpoints.contributions(checkpoints.ledger.read(), 1))
 
 

@@ -1,22 +1,24 @@
 """A layer that changes its buffer during each forward pass, and then changes it back."""
 
 import time
+from functools import partial
 
 import torch
 from torch import Tensor, nn
 
-from unbroken import Job
+from unbroken import Job, current_step
 
 
 class Borrowing(nn.Linear):
-    def __init__(self) -> None:
+    def __init__(self, seconds_from_step_3: float) -> None:
         super().__init__(2, 1)
+        self.seconds_from_step_3 = seconds_from_step_3
         for number in range(8):  # So large that a copy in the background meets a pass.
             self.register_buffer(f"table{number}", torch.ones(1 << 22))
 
     def forward(self, x: Tensor) -> Tensor:
         self._flip()
-        time.sleep(0.1)
+        time.sleep(self.seconds_from_step_3 if 3 <= current_step() < 10 else 0.1)
         self._flip()
         return super().forward(x)
 
@@ -25,9 +27,9 @@ class Borrowing(nn.Linear):
             table.data[0].neg_()
 
 
-def job(steps: int = 10**6) -> Job:
+def job(steps: int = 10**6, seconds_from_step_3: float = 0.1) -> Job:
     return Job(
-        layers=[Borrowing],
+        layers=[partial(Borrowing, seconds_from_step_3)],
         dataset=[(torch.tensor([i / 8, 1.0]), torch.tensor([i % 3 + 0.0])) for i in range(8)],
         loss=lambda output, target: ((output - target).square().sum(), len(target)),
         optimizer=lambda named: torch.optim.Adam([p for _, p in named]),

@@ -1,5 +1,7 @@
 """Workers save a stop by themselves, but only a whole state whose update has its evidence, and only unfenced."""
 
+from collections.abc import Callable
+
 import pytest
 
 from tests.simulation.arithmetic import Shape
@@ -10,9 +12,11 @@ from unbroken import events
 from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger import changes as c
+from unbroken.checkpoint.records.logs import read_terms
 from unbroken.comm import messages as m
 from unbroken.comm.settings import KEPT, Cadence
 from unbroken.coordinator.effects import Send
+from unbroken.observe.history_checks import check_no_rollback
 from unbroken.plan.layout import LayoutConfig
 
 pytestmark = pytest.mark.parametrize("seed", JITTERS)
@@ -176,3 +180,84 @@ def test_a_run_that_only_ever_saves_in_emergencies_does_not_fill_the_store(
             host.kill()
         script.run.add_host(2)
     assert steps[0] == 5  # No worker knows how far back a late spot check may reach.
+
+
+def _cut_off_worker_that_has_found_a_checkpoint(seed: int) -> tuple[Script, Worker, Callable[[], None]]:
+    """The worker still reaches the store. The run has since saved later steps. The last result heals the cut."""
+    script = Script(scenario((0, 1, 1, 1), Shape(4, False, 6), LayoutConfig(1, 1), steps=200), seed)
+    script.until_event(events.Stepped, step=4)
+    script.declare("partition", "kill_coordinator", "leave")
+    worker, heal = script.run.workers["h3-0-0"], script.cut(["h3"], ["h0", "h1", "h2", "etcd"])
+    script.until(lambda: worker.protocol.emergency)
+    script.until(lambda: script.run.checks.saved > worker.protocol.emergency.step)
+    return script, worker, heal
+
+
+def test_a_successor_does_not_report_the_old_checkpoint_that_a_leaving_worker_names(seed: int) -> None:
+    script, worker, heal = _cut_off_worker_that_has_found_a_checkpoint(seed)
+    script.wait(0.2)
+    script.leader.kill()
+    heal()
+    # The successor hears this worker before any other, and before the store.
+    script.run.storage.latency, script.run.network.delays = 0.3, {"h1-0-0": 0.5, "h2-0-0": 0.5}
+    worker.leave()
+    script.elect(script.run.hosts[3])
+    script.wait(1.0)
+    script.run.storage.latency, script.run.network.delays = 0.01, {}
+    script.wait(2 * DEADLINE)
+    steps = [saved.step for saved in script.events(events.Saved)]
+    assert steps == sorted(steps) and not list(check_no_rollback(read_terms(script.run.storage.files)))
+
+
+def test_a_worker_that_trains_on_no_longer_names_the_checkpoint_that_it_had_found(seed: int) -> None:
+    """Its reports would never again take the coordinator's short cut."""
+    script, worker, heal = _cut_off_worker_that_has_found_a_checkpoint(seed)
+    heal()
+    script.until(lambda: worker in script.dp_groups()[0])
+    script.wait(DEADLINE)
+    assert worker.protocol.report().emergency is None
+
+
+def _stop_as_processes_do(script: Script, seconds: float) -> list[int]:
+    """Each worker exits as soon as it may, and at the latest after `seconds`."""
+    workers, end = list(script.run.workers.values()), script.run.world.now + seconds
+    for worker in workers:
+        worker.leave()
+    while script.run.world.now < end and any(worker.alive for worker in workers):
+        script.wait(0.1)
+        for worker in workers:
+            if worker.alive and worker._emergency.may_exit(worker.protocol, worker._now() - worker._heard):
+                worker.kill()
+    return catalog.saved_steps(script.run.storage.files)
+
+
+@pytest.mark.parametrize("stages", [1, 2])
+def test_no_worker_exits_in_the_middle_of_a_commit_to_a_slow_store(seed: int, stages: int) -> None:
+    _lose_it_once_step_5_is_decided(script := _training(seed, (1, 1), stages))
+    Ledger(script.run.storage.files).append()  # As a real launch does.
+    script.run.storage.delays = dict.fromkeys(script.run.workers, 1.0)
+    assert _stop_as_processes_do(script, 59) == [5]
+
+
+def test_replicas_that_take_a_decision_from_the_store_also_record_the_step_before(seed: int) -> None:
+    script = _training(seed, (1, 1, 1), 1)
+    hears, *deaf = script.run.workers.values()
+    script.cut(["h0"], ["store"])
+    script.until_event(events.Stepped, step=5)
+    script.until_effect(lambda e: isinstance(e, Send) and isinstance(e.message, m.Work) and e.message.decision)
+    for worker in deaf:
+        worker.misses_commands = True
+    script.until(lambda: hears.trainer.replica.state_hashes.step == 6)
+    _lose_the_coordinator(script)
+    hears.leave()
+    script.until(lambda: any("contribution" in path for path in script.run.storage.files.list("saves")))
+    hears.kill()
+    assert _stop(script, *deaf) == [6]
+    history = [event for term in read_terms(script.run.storage.files) for event in term]
+    assert {event.step for event in history if isinstance(event, events.Stepped)} == set(range(1, 7))
+
+
+def test_a_worker_that_cannot_save_tells_its_host_why(seed: int) -> None:
+    _lose_it_once_step_5_is_decided(script := _training(seed, (1,), 1))
+    script.cut(["h1"], ["store"])
+    assert _stop(script) == [] and script.run.workers["h1-0-0"]._emergency.obstacle == "The store is away."

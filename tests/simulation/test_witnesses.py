@@ -132,3 +132,14 @@ def test_a_witness_needs_no_confirmation_for_its_own_stage_if_that_has_no_witnes
     for worker in workers:
         worker.leave()
     script.until(lambda: ledger.read(script.run.storage.files).newest_step == 9, within=4 * DEADLINE)
+
+
+@pytest.mark.parametrize("machines", [3, 4, 6])
+def test_the_only_survivor_of_a_stage_goes_on_from_a_step_that_was_reported(machines: int) -> None:
+    script = before_step_9((0, *[1] * machines), 1, steps=14)
+    script.declare("kill_host", "kill_coordinator")
+    script.wait(0.02)
+    for host in script.run.hosts[:-1]:
+        host.kill()
+    script.finish()
+    assert not script.events(events.Restored)

@@ -171,9 +171,9 @@ class Worker(Process):
             self.protocol.finished(task, outcome)
             self.report()
 
-    def _found_decision(self, decision: m.Decision) -> None:
+    def _found_decision(self, decision: m.Decision, history: m.RecentHistory) -> None:
         self.world.note(self.name, "decision taken from the store")
-        self._tasks += self.protocol.take_decision(decision)
+        self._tasks += self.protocol.take_decision(decision, history)
         self.training.wake()
 
     def wrote(self, writing: m.Writing) -> None:

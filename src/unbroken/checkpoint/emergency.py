@@ -10,19 +10,22 @@ Each contribution and its shards are an attempt in the sense of attempts.py, so 
 import secrets
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
 
 from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.confirmation import TWO_MACHINES, needs_of, unconfirmed_layer_states
-from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
+from unbroken.checkpoint.ledger import Ledger, LedgerState
 from unbroken.checkpoint.manifest import LARGEST_MANIFEST, Manifest, attempt_of, folder, is_complete, shard_prefix
 from unbroken.checkpoint.records.caught import caught_while_alone
 from unbroken.checkpoint.records.logs import history_log, read_recorded_results
 from unbroken.checkpoint.records.pins import PinLog
 from unbroken.checkpoint.store import Store
+from unbroken.checkpoint.store.side_by_side import begin, side_by_side
 from unbroken.comm import messages as m
+from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.numerics.digests import whole_hash
 
 _SUFFIX = "-contribution.json"
@@ -33,6 +36,12 @@ class Contribution(msgspec.Struct, frozen=True):
     testimony: m.Testimony
     shards: tuple[tuple[m.ShardId, m.Shard], ...]
     """Each has tensors of only one layer state."""
+    history: m.RecentHistory
+    """For a worker that has missed the last command, and with it the report of the step before."""
+
+
+class Rejected(Exception):
+    """The contributions cover the model, but their state does not count. The message says why."""
 
 
 class Run(NamedTuple):
@@ -47,23 +56,22 @@ class Run(NamedTuple):
 class EmergencyCheckpoints:
     """One worker's access to the contributions. Every method may raise what `Ledger` does."""
 
-    def __init__(self, store: Store, run: Run, timeline: int) -> None:
+    def __init__(self, store: Store, run: Run, timeline: int, system: System = REAL_SYSTEM) -> None:
         self.ledger = Ledger(store, run.launch, timeline)
-        self._store, self._run = store, run
+        self._store, self._run, self._system = store, run, system
         self._known: dict[str, Contribution] = {}
 
-    def contribute(self, prefix: str, testimony: m.Testimony, shards: Iterable[tuple[m.ShardId, m.Shard]]) -> None:
-        contribution = Contribution(self._run.launch, testimony, tuple(shards))
+    def contribute(
+        self, prefix: str, testimony: m.Testimony, shards: Iterable[tuple[m.ShardId, m.Shard]], history: m.RecentHistory
+    ) -> None:
+        contribution = Contribution(self._run.launch, testimony, tuple(shards), history)
         self._store.put(prefix + _SUFFIX, msgspec.json.encode(contribution))
         self._known[prefix + _SUFFIX] = contribution
 
     def contributions(self, state: LedgerState, step: int) -> list[Contribution]:
         """Those to `step` that may still count. Another launch may have computed that step with other rates."""
-        for path in self._store.list(folder(step)):
-            if path.endswith(_SUFFIX) and path not in self._known:
-                with suppress(msgspec.DecodeError):
-                    data = self._store.get(path, LARGEST_MANIFEST) or b""
-                    self._known[path] = msgspec.json.decode(data, type=Contribution)
+        new = [path for path in self._store.list(folder(step)) if path.endswith(_SUFFIX) and path not in self._known]
+        side_by_side(self._system, self._read, new)
         found = []
         for path, contribution in sorted(self._known.items()):
             attempt = attempt_of(path)
@@ -71,6 +79,10 @@ class EmergencyCheckpoints:
             if is_open and contribution.launch == self._run.launch:
                 found.append(contribution)
         return found
+
+    def _read(self, path: str) -> None:
+        with suppress(msgspec.DecodeError):
+            self._known[path] = msgspec.json.decode(self._store.get(path, LARGEST_MANIFEST) or b"", type=Contribution)
 
     def assemble(self, step: int, contributions: Sequence[Contribution]) -> Manifest | None:
         """None unless the shards hold every layer state, with hashes that no contribution contradicts."""
@@ -85,30 +97,38 @@ class EmergencyCheckpoints:
     def commit(
         self, manifest: Manifest, testimonies: Sequence[m.Testimony], history: m.RecentHistory, time: float
     ) -> None:
-        """Commits the result of `assemble`, if its update counts. `history` is what this worker remembers."""
-        store, step, (seq, *_) = FencedStore(self.ledger), manifest.step, manifest.attempts
-        recorded = read_recorded_results(store, min(history.recorded, step), skip=lambda _: None).steps
+        """Commits the result of `assemble`, or raises `Rejected`. `history` is what this worker remembers."""
+        store, step, (seq, *_) = self._store, manifest.step, manifest.attempts
         events = {event.step: event for event in history.steps if event.step <= step}
-        if step not in events and step not in recorded:
-            decision = next((testimony.decision for testimony in testimonies if testimony.decision), None)
-            if decision is None or not has_evidence(testimonies, self.ledger.read()):
-                return
+        is_reported = step in events
+        if not is_reported and (decision := next((one.decision for one in testimonies if one.decision), None)):
             events[step] = decision.event(manifest.layer_states, time)
-        reports = [known[step] for known in (events, recorded) if step in known]
-        if any(report.state != whole_hash(manifest.layer_states) for report in reports):
-            return
-        if caught_while_alone(self.ledger.read(), reports[0]):
-            return
-        if catalog.missing_shard(store, manifest):  # A host may have a private copy of --dir.
-            return
-
         # A log has one writer. No coordinator gets to the later half of its generations, so those are free as names.
         generation = m.last_generation(seq.generation) - secrets.randbelow(m.GENERATIONS // 2)
         log, pins = history_log(store, generation), PinLog(store, generation, lambda _: None)
-        for event in (event for _, event in sorted(events.items()) if event.step not in recorded):
-            if event.evaluated:
-                log.append(event.evaluated)
-            log.append(pins.take_pins(event))
+        entries = {number: pins.take_pins(event) for number, event in sorted(events.items())}
+
+        missing_shard = begin(self._system, partial(catalog.missing_shard, store, manifest))
+        pins_are_open = begin(self._system, pins.open)
+        recorded = read_recorded_results(store, min(history.recorded, step), skip=lambda _: None).steps
+        lost, _ = missing_shard(), pins_are_open()
+        state = self.ledger.read()  # This also fences the two logs.
+        if not all(attempts.may_be_committed(state, step, attempt) for attempt in manifest.attempts):
+            return
+        reports = [known[step] for known in (events, recorded) if step in known]
+        if not (reports and (is_reported or step in recorded or has_evidence(testimonies, state))):
+            raise Rejected(f"No second replica has confirmed the update of step {step}.")
+        if any(report.state != whole_hash(manifest.layer_states) for report in reports):
+            raise Rejected(f"The workers' state is not the one that was reported for step {step}.")
+        if caught_while_alone(state, reports[0]):
+            raise Rejected(f"Step {step} comes from a machine that has computed wrongly.")
+        if lost:
+            raise Rejected(f"{lost} was written, but cannot be found. Check that all hosts share one --dir.")
+
+        for number in (number for number in entries if number not in recorded):
+            if evaluated := events[number].evaluated:
+                log.append(evaluated)
+            log.append(entries[number])
         pins.flush()
         log.flush()
         attempts.commit(self.ledger, manifest, seq, retention=None)

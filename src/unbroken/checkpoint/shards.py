@@ -100,6 +100,10 @@ def join(parts: Sequence[Any]) -> Data:
 def write_shard(store: Store, path: str, data: Data, contents: Contents) -> Shard:
     """Uploads a shard. The result has hashes of the uploaded bytes, which the coordinator checks before it commits."""
     store.put(path, data)
+    return describe_shard(path, data, contents)
+
+
+def describe_shard(path: str, data: Data, contents: Contents) -> Shard:
     # A safetensors file is the header's length in 8 bytes, the header, and then the tensors.
     body = 8 + int.from_bytes(read_in(memoryview(data)[:8]), "little")
     header, view = json.loads(bytes(read_in(memoryview(data)[8:body]))), memoryview(data)[body:]

@@ -474,8 +474,8 @@ class EmergencyProgress(msgspec.Struct, frozen=True):
     """The store has all that a worker holds of `step`."""
 
     step: int
-    manifest: str = ""
-    """The manifest's path, once a checkpoint of that step is committed."""
+    is_committed: bool = False
+    """Whether the ledger has a checkpoint of that step."""
 
 
 class TryStore(_Message, frozen=True):

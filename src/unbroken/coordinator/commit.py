@@ -59,9 +59,6 @@ from unbroken.errors import UnbrokenError, error_for
 from unbroken.numerics.step_result import StepResult, nondeterminism_error
 from unbroken.plan.layout import Layout
 
-_SMALL_GROUP = 3
-"""With up to so many parties, a data-parallel group may well lose all but one along with the coordinator."""
-
 
 @dataclass(kw_only=True)
 class CommitProtocol:
@@ -294,7 +291,7 @@ class CommitProtocol:
             return
         assert agreement.state and agreement.state.step == self.state.step + 1, "an update advances by one step"
         groups = self.balancer.layout.replica_groups if self.balancer.layout else ()
-        if workers := {worker for group in groups if 1 < count_parties(group) <= _SMALL_GROUP for worker in group}:
+        if workers := {worker for group in groups if len(group) > 1 for worker in group}:
             self.out.send(workers, m.Agreed(self.round.command.seq))  # See `Referee.unconfirmed`.
         self._publish(agreement.state)
         for learner, command in self.catch_up.agreed(self.state, self.log.unrecorded()).items():

@@ -153,7 +153,7 @@ class Coordinator:
         if self.ending.finding:
             return False
         done = self.stop.is_over() or (self.log.progress <= self.log.saved and (self._idle or not self.round.members))
-        return self.stop.closing and bool(self.checkpointing.checkpoint or not done)
+        return self.stop.closing and bool(self.checkpointing.checkpoint or self.stop.awaits_store or not done)
 
     def effects(self) -> list[Effect]:
         if not (self.ended or self.ending.finding) and (seq := self.checkpointing.clean_up_if_due()):
@@ -510,6 +510,8 @@ class Coordinator:
             self.out.request(Resign(m.term_of(self.config.generation), refusal=refusal))
         elif not isinstance(checkpoint, UnbrokenError):
             restore.take_answer(checkpoint)
+            if checkpoint:
+                self.stop.found(checkpoint)
             if checkpoint and checkpoint.step == steps and not self.evaluations.final_is_owed:
                 self.commit.finish(checkpoint)
             self.commit.advance()

@@ -12,6 +12,7 @@ import math
 from dataclasses import dataclass, field
 
 from unbroken import events
+from unbroken.checkpoint.manifest import Manifest
 from unbroken.comm import messages as m
 from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.checkpointing import Checkpointing
@@ -31,6 +32,8 @@ _STOP_EMERGENCY, _HAND_OVER_EMERGENCY = 0.1, 0.45
 """When the workers are asked for an emergency checkpoint, unless an ordinary one is being written."""
 _SIGNAL_SPREAD = 0.005
 """A hand-over waits so long, in case the other hosts are being stopped too. Those may be unable to save the state."""
+_STORE_PATIENCE = 0.02
+"""For how long the store's answer is awaited, in order to report a checkpoint that the workers have committed."""
 # Multiples of --deadline.
 _ASK_EVERY = 0.2
 _IN_TOUCH = 0.5
@@ -59,6 +62,9 @@ class Stop:
     _ask_again_at: float = 0.0
     _evicted: dict[str, tuple[m.Report, float]] = field(default_factory=dict)
     """The last reports of evicted workers, with their times."""
+    _unreported_step: int = 0
+    """Of a checkpoint that a worker has named, until the store has answered. Otherwise 0."""
+    _awaits_store_until: float = 0.0
 
     @property
     def is_asked(self) -> bool:
@@ -66,6 +72,10 @@ class Stop:
         if self.closing or not self.membership.leaving.isdisjoint(self.round.members):
             return True
         return any(report.leaving for report, _ in self._evicted.values())
+
+    @property
+    def awaits_store(self) -> bool:
+        return self._unreported_step > 0 and self.membership.now < self._awaits_store_until
 
     @property
     def hand_over_is_due(self) -> bool:
@@ -83,12 +93,12 @@ class Stop:
 
     def is_over(self) -> bool:
         """Whether an emergency checkpoint has been committed, or the workers have done all that they can for one."""
-        if not self.is_emergency:
+        if not self.is_emergency or self.awaits_store:
             return False
-        able = [report for report in self._holders() if not report.hung_call]
-        if able and self.round.phase is Phase.LOADING:  # A worker reports the layers that it has got only at the end.
+        holders = self._holders()
+        if holders and self.round.phase is Phase.LOADING:  # A worker reports its new layers only at the end.
             return False
-        return all(report.emergency and report.emergency.step == report.state_hashes.step for report in able)
+        return all(report.emergency and report.emergency.step == report.state_hashes.step for report in holders)
 
     def warn_if_unsaved(self) -> None:
         if self._holders():
@@ -101,13 +111,13 @@ class Stop:
     def hear(self, report: m.Report) -> None:
         """Takes any worker's report, after the membership has."""
         worker, progress = report.peer.id, report.emergency
-        if progress and progress.step < report.state_hashes.step:
-            progress = None  # The worker has trained on, so there may be later checkpoints.
-        if progress and progress.manifest and progress.step > self.log.saved:
+        if progress and progress.is_committed and progress.step > self.log.saved:
             self.evaluations.save_first(progress.step)
             self.log.saved = progress.step
             if self.is_emergency or report.leaving:  # Otherwise a lost worker has only found a rival's checkpoint.
-                self.out.emit(events.Saved(self.out.wall, progress.step, progress.manifest))
+                self._unreported_step = progress.step
+                self._awaits_store_until = self.membership.now + _STORE_PATIENCE * self.timeout
+                self.recovery.restore.request()
         self._evicted.pop(worker, None)
         may_be_needed = self.round.is_quiesce or self.is_emergency or not report.leaving
         if worker not in self.membership.live and self._is_unsaved(report) and may_be_needed:
@@ -115,8 +125,16 @@ class Stop:
             if report.leaving and self.is_over():
                 del self._evicted[worker]
 
+    def found(self, newest: Manifest) -> None:
+        """Reports an emergency checkpoint if the store has no later one. A worker's word may be of any age."""
+        if newest.step == self._unreported_step >= self.log.saved:
+            self.out.emit(events.Saved(self.out.wall, newest.step, newest.path))
+        if newest.step >= self._unreported_step:
+            self._unreported_step = 0
+
     def needs(self, evicted: str) -> bool:
-        return evicted in self._evicted
+        """Whether a leaver must stay: for its state, or so that its host gets the `saved` event before it exits."""
+        return evicted in self._evicted or self.awaits_store
 
     def tend(self, step: int) -> None:
         """Call this at every tick, with the last step that was agreed."""
@@ -124,6 +142,8 @@ class Stop:
         for worker, (_, heard_at) in list(self._evicted.items()):
             if worker in live or now - heard_at > _IN_TOUCH * deadline:
                 del self._evicted[worker]
+        if self.awaits_store:
+            self.recovery.restore.request()  # The last request may have been served before the workers' commit.
         if not self.is_asked:
             self._asked_at, self.is_emergency = math.inf, False
             return

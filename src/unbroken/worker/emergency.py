@@ -3,28 +3,34 @@
 The worker contributes if the coordinator asks it to, or if it is leaving and hears no coordinator. One that hears none
 and is not leaving joins in as soon as another has begun. It needs no layout, no permit and no link to any peer.
 
-The replicas of a stage each write their share first, and later whatever is still missing. Shards are copied one at a
-time from the live state, so the training thread may be in a long pass or builder meanwhile.
+The replicas of a stage each write their share first, and later whatever is still missing. Shards are copied a few
+at a time from the live state, so the training thread may be in a long pass or builder meanwhile.
 """
 
 import math
 import time
-from collections.abc import Callable, Sequence
-from contextlib import suppress
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from functools import partial
 from itertools import chain, count, zip_longest
+from typing import NamedTuple
 
 from unbroken.checkpoint import catalog, emergency, spill
 from unbroken.checkpoint.emergency import Contribution, EmergencyCheckpoints
 from unbroken.checkpoint.ledger import LedgerState
-from unbroken.checkpoint.shards import SHARD_BYTES, LayerStates, cut, encode, join, write_shard
+from unbroken.checkpoint.shards import SHARD_BYTES, LayerStates, cut, describe_shard, encode, join
 from unbroken.checkpoint.store import Store
 from unbroken.checkpoint.store.base import Data, Unreadable
+from unbroken.checkpoint.store.side_by_side import side_by_side
 from unbroken.checkpoint.store.timeouts import ReadThreads, RepeatingStore, request_seconds
 from unbroken.comm import messages as m
 from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.comm.timings import timeout_scale
+from unbroken.device.host import tensor_digest
 from unbroken.errors import UnbrokenError
+from unbroken.numerics.digests import state_hash
+from unbroken.numerics.names import describe_state
+from unbroken.numerics.tensors import dense
 from unbroken.worker.protocol import HeldState, WorkerProtocol
 from unbroken.worker.state_access import StateAccess
 from unbroken.worker.trainer import Trainer
@@ -51,6 +57,21 @@ class _Effort:
     shards: frozenset[m.ShardId] = frozenset()
     done_at: float = math.inf
     """Since when the store has had all that it holds."""
+    idle_seconds: float = 0.0
+    """From then to the beginning of the last look at the store that left nothing to do."""
+    uploads: dict[tuple[str, m.ShardId], m.Shard] = field(default_factory=dict)
+    """By the prefix of their paths. A retry after an error uses these again, or a full store would never have room."""
+
+
+class _LiveShard(NamedTuple):
+    id: m.ShardId
+    tensors: LayerStates
+    hash: str
+    """Of its tensors in the agreed state. Empty while their layer state has other bits, as it may during a pass."""
+
+    @property
+    def size(self) -> int:
+        return sum(tensor.nbytes for tensor in self.tensors[self.id[0]].values())
 
 
 class EmergencyWriter:
@@ -62,10 +83,12 @@ class EmergencyWriter:
         run: emergency.Run,
         trainer: Trainer,
         access: StateAccess,
-        found_decision: Callable[[m.Decision], None],
+        found_decision: Callable[[m.Decision, m.RecentHistory], None],
         system: System = REAL_SYSTEM,
     ) -> None:
         """`found_decision` is called with a decision that this worker has voted for, and that reached only others."""
+        self.obstacle = ""
+        """What last kept the checkpoint from being committed, as a sentence for the host's warning."""
         self._deadline, self._timeout = trainer.settings.deadline, trainer.settings.stop_timeout
         self._store = RepeatingStore(store, request_seconds(self._deadline), threads=ReadThreads(system))
         self._run, self._trainer, self._access, self._system = run, trainer, access, system
@@ -87,13 +110,14 @@ class EmergencyWriter:
 
     def tend(self, protocol: WorkerProtocol, silence: float) -> None:
         """Call this often, with the seconds since the coordinator was last heard."""
+        state, progress = self._trainer.replica.state_hashes, self._progress
         is_asked = self._system.monotonic() - self._asked_at < self._deadline
-        is_asked &= self._trainer.replica.state_hashes.step <= self._asked_up_to
+        is_asked &= state.step <= self._asked_up_to
         self._must_write = is_asked or (protocol.leaving and self._is_lost(silence))
         must_look = self._must_write or silence > self._deadline
-        held = protocol.held(self._trainer.replica.state_hashes) if must_look else None
+        held = protocol.held(state) if must_look else None
         self._held = held if held and not self._is_saved(held) else None
-        protocol.emergency = self._progress
+        protocol.emergency = progress if progress and progress.step >= state.step else None
         if self._held and not self._is_running:
             self._is_running = True
             self._system.start("emergency", self._work)
@@ -107,12 +131,12 @@ class EmergencyWriter:
         if self._is_saved(held):
             return True
         state, effort = held.testimony.state, self._effort
-        done_at = effort.done_at if effort and effort.state == state else math.inf
-        return min(silence, self._system.monotonic() - done_at) > _LINGER * self._deadline
+        idle_seconds = effort.idle_seconds if effort and effort.state == state else 0.0
+        return min(silence, idle_seconds) > _LINGER * self._deadline
 
     def _is_saved(self, held: HeldState) -> bool:
         progress = self._progress
-        return bool(progress and progress.manifest and progress.step >= held.testimony.state.step)
+        return bool(progress and progress.is_committed and progress.step >= held.testimony.state.step)
 
     def _is_lost(self, silence: float) -> bool:
         return silence > min(self._deadline / 2, _SILENCE * self._timeout)
@@ -121,9 +145,11 @@ class EmergencyWriter:
         checkpoints = None
         while held := self._held:
             timeline = m.timeline_of(held.seq.generation)
-            checkpoints = checkpoints or EmergencyCheckpoints(self._store, self._run, timeline)
-            with suppress(UnbrokenError, OSError, Unreadable):  # The host warns if its stop leaves steps unsaved.
+            checkpoints = checkpoints or EmergencyCheckpoints(self._store, self._run, timeline, self._system)
+            try:
                 self._advance(checkpoints, held)
+            except (UnbrokenError, OSError, Unreadable) as error:
+                self.obstacle = str(error) or "A shard that waited in this host's TMPDIR could not be read."
             for _ in range(math.ceil(self._deadline / 2 / _POLL_SECONDS)):
                 self._system.sleep(_POLL_SECONDS * timeout_scale(m.size_of(held.layout)))
                 if self._must_write:
@@ -132,25 +158,41 @@ class EmergencyWriter:
 
     def _advance(self, checkpoints: EmergencyCheckpoints, held: HeldState) -> None:
         """Looks at the store, and does the next thing that the checkpoint needs from this worker."""
-        ledger, own = checkpoints.ledger.read(), held.testimony
+        began, ledger, own = self._system.monotonic(), checkpoints.ledger.read(), held.testimony
         step = own.state.step
         if ledger.newest_step >= step:
             return self._confirm(checkpoints, own.state)
         for later in checkpoints.contributions(ledger, step + 1) if held.prepared else ():
             if (decision := later.testimony.decision) and decision.voted_seq == held.prepared:
-                return self._found_decision(decision)
+                return self._found_decision(decision, later.history)
         contributions = checkpoints.contributions(ledger, step)
         if not (contributions or self._must_write):
             return None
 
-        has_shards_left = self._write_if_due(checkpoints, held, ledger, contributions)
+        effort = self._effort_for(held)
+        has_work = self._write_if_due(checkpoints, held, ledger, contributions)
         contributions = checkpoints.contributions(ledger, step)
         if manifest := checkpoints.assemble(step, contributions):
-            checkpoints.commit(manifest, [one.testimony for one in contributions], held.history, time.time())
-            if checkpoints.ledger.read().newest_step >= step:
+            try:
+                checkpoints.commit(manifest, [one.testimony for one in contributions], held.history, time.time())
+                has_work = checkpoints.ledger.last_read != ledger  # A clean-up may have aborted some shards.
+            except emergency.Rejected as rejection:
+                self.obstacle = str(rejection)
+            if (checkpoints.ledger.last_read or ledger).newest_step >= step:
                 return self._confirm(checkpoints, own.state)
-        self._progress = None if has_shards_left else m.EmergencyProgress(step)
+        elif not has_work:
+            self.obstacle = f"The other workers have not stored the rest of step {step}, or their hashes differ."
+        effort.done_at = math.inf if has_work else min(effort.done_at, self._system.monotonic())
+        effort.idle_seconds = began - effort.done_at
+        self._progress = None if has_work else m.EmergencyProgress(step)
         return None
+
+    def _effort_for(self, held: HeldState) -> _Effort:
+        own = held.testimony
+        if self._effort is None or self._effort.state != own.state:
+            turn = _replicas_in_turn(held).index(own.worker) // _WRITERS
+            self._effort = _Effort(own.state, self._system.monotonic() + turn * _RESERVES * self._timeout)
+        return self._effort
 
     def _confirm(self, checkpoints: EmergencyCheckpoints, state: m.StateHashes) -> None:
         """The ledger has a checkpoint of this state or a later one. It is reported once its entry is durable."""
@@ -160,72 +202,89 @@ class EmergencyWriter:
             with self._access.reading() as is_readable:
                 if is_readable and self._still_holds(state):
                     self._trainer.spot_checks.settle_updates(is_kept)
-        self._progress = m.EmergencyProgress(save.step, save.manifest)
+        self._progress = m.EmergencyProgress(save.step, is_committed=True)
+        self.obstacle = ""
 
     def _write_if_due(
         self, checkpoints: EmergencyCheckpoints, held: HeldState, ledger: LedgerState, found: Sequence[Contribution]
     ) -> bool:
         """Writes one share of the missing shards, with a contribution. Returns whether this worker has more to do."""
         own, began = held.testimony, self._system.monotonic()
-        replicas = _replicas_in_turn(held)
-        turn, place = divmod(replicas.index(own.worker), _WRITERS)
-        if self._effort is None or self._effort.state != own.state:
-            self._effort = _Effort(own.state, began + turn * _RESERVES * self._timeout)
-        effort, has_testified = self._effort, any(contribution.testimony == own for contribution in found)
+        effort, has_testified = self._effort_for(held), any(contribution.testimony == own for contribution in found)
         stored = {shard for contribution in found for shard, _ in contribution.shards}
         if has_testified and effort.shards and effort.shards <= stored:
-            effort.done_at = min(effort.done_at, began)
             return False
+        self._progress, effort.idle_seconds = None, 0.0
         if began < effort.write_at or not (shards := self._cut(own.state)):
             return True
 
-        effort.shards = frozenset(shards)
-        writers = min(len(replicas), _WRITERS)
-        shares = [list(shards)[(place + offset) % writers :: writers] for offset in range(writers)]
-        missing = [[shard for shard in share if shard not in stored] for share in shares]
+        effort.shards, replicas = frozenset(shard.id for shard in shards), _replicas_in_turn(held)
+        place, writers = replicas.index(own.worker), min(len(replicas), _WRITERS)
+        shares = [shards[(place + offset) % writers :: writers] for offset in range(writers)]
+        missing = [[shard for shard in share if shard.hash and shard.id not in stored] for share in shares]
         share = next(filter(None, missing), []) if has_testified else missing[0]
         if share or not has_testified:
             prefix = f"{emergency.new_prefix(ledger, own.state.step, held.seq)}{own.worker}-emergency-"
-            written = []
-            for shard in share:
-                if not (uploaded := self._upload(shards[shard], prefix, own.state)):
+            for batch in _batches([shard for shard in share if (prefix, shard.id) not in effort.uploads]):
+                if not all(side_by_side(self._system, partial(self._upload, effort, prefix), batch)):
                     return True
-                written.append((shard, uploaded))
-            checkpoints.contribute(f"{prefix}{next(self._file_numbers)}", own, written)
+            written = [(shard.id, effort.uploads[prefix, shard.id]) for shard in share]
+            checkpoints.contribute(f"{prefix}{next(self._file_numbers)}", own, written, held.history)
 
-        now, has_more = self._system.monotonic(), sum(map(len, missing)) > len(share)
+        now, has_more = self._system.monotonic(), len(effort.shards - stored) > len(share)
         if has_more and not has_testified:
             effort.write_at = now + (now - began) / 2 + _PEERS * self._timeout
-        effort.done_at = math.inf if has_more else min(effort.done_at, now)
         return has_more
 
-    def _cut(self, state: m.StateHashes) -> dict[m.ShardId, LayerStates]:
-        """The shards as live tensors. Empty if the state is changing, or has changed."""
-        replica = self._trainer.replica
-        shards: dict[m.ShardId, LayerStates] = {}
+    def _cut(self, state: m.StateHashes) -> list[_LiveShard]:
+        """Empty if an update is changing the state, or has changed it."""
+        shards = []
         with self._access.reading() as is_readable:
-            layer_states = dict(replica.model.layer_states)
+            if not is_readable:
+                self.obstacle = f"The optimizer's update of step {state.step + 1} has not ended."
+            layer_states = dict(self._trainer.replica.model.layer_states)
             for name in sorted(state.digests) if is_readable and self._still_holds(state) else ():
-                (share,) = cut({name: layer_states[name].state()}, writers=1)
-                shards |= {(name, index): shard for index, shard in enumerate(share)}
+                tensors = layer_states[name].state()
+                hashes = {key: tensor_digest(dense(tensor)) for key, tensor in tensors.items()}
+                if not (is_intact := state_hash(hashes) == state.digests[name].state):
+                    self.obstacle = f"A pass that has changed the state of {describe_state(name)} has not ended."
+                    self._access.end_the_task()  # Or the next pass would change it again at once.
+                for index, shard in enumerate(cut({name: tensors}, writers=1)[0]):
+                    agreed = state_hash({key: hashes[key] for key in shard[name]}) if is_intact else ""
+                    shards.append(_LiveShard((name, index), shard, agreed))
         return shards
 
-    def _upload(self, shard: LayerStates, prefix: str, state: m.StateHashes) -> m.Shard | None:
-        """None if the checkpoint is no longer wanted, or if the state has changed during the copy."""
-        parts, contents = encode(shard)
+    def _upload(self, effort: _Effort, prefix: str, live: _LiveShard) -> bool:
+        """False if the checkpoint is no longer wanted, or if the tensors have changed since they were cut."""
+        parts, contents = encode(live.tensors)
         copy = self._spiller.spill(parts) if max(map(len, parts)) > SHARD_BYTES else join(parts)
         try:
-            with self._access.reading() as is_readable:
-                if not (is_readable and self._held and self._still_holds(state)):
-                    return None
             data = copy if isinstance(copy, Data) else spill.read(copy)
-            return write_shard(self._store, f"{prefix}{next(self._file_numbers)}.safetensors", data, contents)
+            shard = describe_shard(f"{prefix}{next(self._file_numbers)}.safetensors", data, contents)
+            is_wanted = self._held and self._still_holds(effort.state)
+            if not (is_wanted and state_hash(shard.tensors[live.id[0]]) == live.hash):
+                return False
+            self._store.put(shard.path, data)
+            effort.uploads[prefix, live.id] = shard
+            return True
         finally:
             spill.free(copy)
 
     def _still_holds(self, state: m.StateHashes) -> bool:
         now = self._trainer.replica.state_hashes
         return now.step == state.step and state.digests.items() <= now.digests.items()
+
+
+def _batches(shards: Sequence[_LiveShard]) -> Iterator[list[_LiveShard]]:
+    """Groups small shards, so that those which are uploaded together need no more memory than a large one."""
+    batch, size = list[_LiveShard](), 0
+    for shard in shards:
+        if batch and size + shard.size > SHARD_BYTES:
+            yield batch
+            batch, size = [], 0
+        batch.append(shard)
+        size += shard.size
+    yield batch
 
 
 def _replicas_in_turn(held: HeldState) -> list[str]:

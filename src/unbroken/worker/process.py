@@ -123,8 +123,8 @@ def work(
     trainer = Trainer(settings, Replica(model, profile, Numerics()), transport, backend, reader, writer, spot_checks)
     trainer.data = data
 
-    def found_decision(decision: m.Decision) -> None:
-        inbox.post(lambda: training.add(protocol.take_decision(decision)))
+    def found_decision(decision: m.Decision, history: m.RecentHistory) -> None:
+        inbox.post(lambda: training.add(protocol.take_decision(decision, history)))
 
     run = emergency.Run(credentials.run, credentials.launch, frozenset(profile.layer_states()), profile.aliases)
     saver = EmergencyWriter(store, run, trainer, training.access, found_decision)
@@ -265,6 +265,7 @@ class _NetworkThread:
         health = unreachable, transport.reached(), self._hung_call(now), transport.lost_from
         self._collect_problems()
         self._emergency.tend(self._protocol, now - coordinator.last_heard)
+        self._watchdog.obstacle = self._emergency.obstacle
         if self._emergency.may_exit(self._protocol, now - coordinator.last_heard):
             self._exit()
         if now >= self._heartbeat_due:

@@ -261,8 +261,9 @@ class WorkerProtocol:
         testimony = m.Testimony(self._peer.id, state, decision, witnesses, self._is_vetted and not may_be_dropped)
         return HeldState(testimony, self.seq, self._prepared, self._history(), self.layout)
 
-    def take_decision(self, decision: m.Decision) -> list[Task]:
+    def take_decision(self, decision: m.Decision, history: m.RecentHistory) -> list[Task]:
         """For a decision that another worker has left in the store. This worker then needs a quiesce to go on."""
+        self.remember(history)
         if tasks := self._apply((decision,)):
             self._last_task, self._answer = tasks[-1], None
             self.report_problem(m.Problem("broken", "it has taken a decision from the store", self.seq.generation))

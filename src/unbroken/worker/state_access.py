@@ -1,7 +1,7 @@
 """Lets another thread read a worker's state while the training thread is busy, as in a pass that lasts an hour.
 
-Only an update changes a valid layer state. If a layer does touch a buffer in a pass, a copy that is made meanwhile
-lacks the agreed hash, and is never committed.
+Only an update changes a valid layer state. A layer may change a weight for the length of a pass, so a reader
+compares its copy with the agreed hash.
 """
 
 import threading
@@ -42,6 +42,10 @@ class StateAccess:
             self._is_updating, self._is_reseeded = isinstance(task, Apply | CatchUp), False
         yield
         self._is_updating = False
+
+    def end_the_task(self) -> None:
+        """For a reader. The running task then ends after its present call into the user's code."""
+        self._is_reseeded = True
 
     def is_reader_s_call(self) -> bool:
         """Runs before and after each call into the user's code. In a task, it may raise `TaskSpoilt`."""

@@ -102,14 +102,19 @@ class PinLog:
         add_pins(self._pending, event.pins)
         return replace(event, pins={})
 
-    def flush(self) -> None:
+    def open(self) -> Log:
+        """Reads all that `flush` needs, and writes nothing."""
         if self._log is None or (self._may_have_newer and self._store.get(_baseline_path(self._number + 1))):
             self._log = self._open()
         self._may_have_newer = False
+        return self._log
+
+    def flush(self) -> None:
+        log = self.open()
         if self._pending:
-            self._log.append(_Added(self._pending))
+            log.append(_Added(self._pending))
             self._pending = {}
-        self._log.flush()
+        log.flush()
 
     def _open(self) -> Log:
         number, baseline = read_baseline(self._store)
