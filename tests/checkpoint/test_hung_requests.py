@@ -13,7 +13,7 @@ from tests.simulation.world import Process, Thread, World
 from tests.support.fault_trial import Trial, settled
 from tests.support.servers import eventually
 from unbroken.checkpoint.store import NoRoom, StoreError
-from unbroken.checkpoint.store.timeouts import MAX_READS, ReadThreads, RepeatingStore
+from unbroken.checkpoint.store.timeouts import MAX_READS, ReadThreads, RepeatingStore, StoreWatchdog
 
 LIMIT = 10.0
 SHARD = "saves/a.safetensors"
@@ -80,6 +80,25 @@ def test_a_caller_that_gives_up_gets_through_a_slow_store_at_last() -> None:
         timed.store.get("a")
 
     assert timed.time(read) < 300
+
+
+def test_a_store_that_stays_slow_is_called_silent_only_at_first() -> None:
+    timed, barks = Timed(1.2 * LIMIT), list[float]()
+    watchdog = StoreWatchdog(timed, LIMIT, lambda _, silence: barks.append(silence), timed.threads)
+
+    def barks_at(seconds: float) -> bool:
+        def work() -> None:
+            with watchdog.watching():
+                timed.world.sleep(seconds)
+
+        barks.clear()
+        timed.time(work)
+        return bool(barks)
+
+    assert [barks_at(5 * LIMIT) for _ in range(3)] == [True, False, False]
+    timed.time(lambda: timed.world.sleep(2 * LIMIT))
+    timed.seconds = [math.inf]
+    assert not barks_at(0.1) and barks_at(1.5 * LIMIT), "once the store is quick again, so is the watchdog"
 
 
 class Cramped(Timed):

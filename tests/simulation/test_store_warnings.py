@@ -158,3 +158,18 @@ def test_checkpoints_go_on_while_etcd_is_away_and_only_the_coordinator_s_host_la
     script.wait(DEADLINE)
     saved = script.run.checks.saved
     script.until(lambda: script.run.checks.saved > saved, within=10 * DEADLINE)
+
+
+@pytest.mark.parametrize(("latency", "steps_down"), [(0.01, True), (DEADLINE, False)])
+def test_a_silence_deposes_a_coordinator_only_if_the_store_is_far_quicker_for_others(
+    latency: float, steps_down: bool
+) -> None:
+    harness, _ = _working_dp_groups_of_two()
+    machine, live = harness.machine, harness.machine.membership.live
+    writing = m.Writing(machine.command.seq, asks=1, latency=latency)
+    machine.checkpointing.checkpoint = Checkpoint(writing.seq, 2, 0, {"b"}, {"b"}, heard_at=0, progress_at=0)
+    live["b"] = replace(live["b"], peer=replace(live["b"].peer, host="b"), writing=writing)
+    machine.checkpointing.hear("b", writing, cannot_write=False)
+    machine.membership.now += DEADLINE
+    machine.store_silent(StoreError("The store has not answered."), 1.5 * DEADLINE)
+    assert any(isinstance(effect, Resign) for effect in machine.effects()) == steps_down

@@ -36,6 +36,7 @@ _VERDICT_DEADLINES = 2  # How long a host that has marked a failed spot check wa
 _MARK_SECONDS = 1.0  # The store gets this long to take a mark even if the hand-over has used up --stop-timeout.
 _WIND_UP, _MAX_WIND_UP_SECONDS = 0.1, 1.0
 """The last part of --stop-timeout, which is kept for workers and the coordinator to write their last records."""
+_LAST_RECORDS_SECONDS = 600.0  # For the coordinator of a run that has ended. It gives up a dead store by itself.
 _OVERTIME_SECONDS = 5.0  # This long after --stop-timeout, the process exits whatever it is waiting for.
 _RELAY_DRAIN = 0.3  # The fraction of the deadline for which a stopping agent keeps relaying for other hosts.
 
@@ -221,7 +222,7 @@ class Supervisor:
         candidates = self.client.candidates
         for child in candidates:
             child.hang_up()
-        timeout = 2 * self._deadline if self._ended else math.inf
+        timeout = _LAST_RECORDS_SECONDS if self._ended else math.inf
         self._run_until(lambda: all(child.frozen for child in candidates), timeout)
 
     def _run_until(self, done: Callable[[], bool], seconds: float = math.inf) -> bool:

@@ -694,6 +694,8 @@ class Writing(msgspec.Struct, frozen=True, omit_defaults=True):
     """The number of the `Permit` that it waits for. Asking implies that it has no upload running, and can write."""
     tries: int = 0
     """How many writes for a `TryStore` have succeeded."""
+    latency: float = 0.0
+    """The seconds that the worker's last small write took."""
     refusals: int = 0
     """How many writes the store has refused for lack of room."""
     holdings: tuple[Holding, ...] = ()

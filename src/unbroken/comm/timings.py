@@ -14,6 +14,11 @@ def timeout_scale(world_size: int) -> float:
     return min(max(world_size / 250, 1.0), 4.0)
 
 
+def silence_limit(latency: float) -> float:
+    """For how many seconds a store's silence shows nothing, if it takes `latency` seconds for a small request."""
+    return 4 * latency
+
+
 def heartbeat(deadline: float, world_size: int) -> float:
     """Seconds between a worker's reports. Frequent ones show a freeze early, but the coordinator reads them all."""
     return deadline / 40 if world_size <= 128 else deadline / 10

@@ -16,7 +16,7 @@ from unbroken.checkpoint.ledger.state import LedgerState
 from unbroken.checkpoint.manifest import Manifest, describe_beyond_the_end
 from unbroken.checkpoint.records.results import RecordedResults
 from unbroken.comm import messages as m
-from unbroken.comm.timings import Stopwatch, timeout_scale
+from unbroken.comm.timings import Stopwatch, silence_limit, timeout_scale
 from unbroken.coordinator.admission import Admission
 from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.catch_up import CatchUpTracker
@@ -565,6 +565,9 @@ class Coordinator:
 
     def store_silent(self, error: UnbrokenError, silence: float) -> None:
         """The coordinator's requests have hung for `silence` seconds. It resigns if another host wrote meanwhile."""
+        writings = [report.writing for report in self._on_other_hosts().values() if report.writing]
+        if silence < silence_limit(min((one.latency for one in writings if one.latency), default=0.0)):
+            return  # The store is as slow for them.
         self.store_failed(error, "store silent")
         if self.checkpointing.workers_that_wrote(silence) & self._on_other_hosts().keys():
             self._resign_as_unfit()

@@ -230,7 +230,8 @@ class _Server:
             # so the wait for the store is short then. Its workers know the steps that are not yet written.
             self._return_the_store()
             self._storage.status = self._status(stopped=self._is_last)
-            self._storage.close(deadline if self._is_last or coordinator.ended else _LINGER_SECONDS)
+            is_the_end = self._is_last or coordinator.ended is not None
+            self._storage.close(deadline if is_the_end else _LINGER_SECONDS, outwaits_slowness=is_the_end)
         return None
 
     def _count_the_crowd(self) -> None:

@@ -19,7 +19,7 @@ from unbroken.checkpoint.records.results import unbound
 from unbroken.checkpoint.records.run import Status, read_status
 from unbroken.checkpoint.records.status_writer import StatusWriter
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
-from unbroken.checkpoint.store.timeouts import RepeatingStore, StoreWatchdog, request_seconds
+from unbroken.checkpoint.store.timeouts import ReadThreads, RepeatingStore, StoreWatchdog, request_seconds
 from unbroken.comm.messages import OpenChecks, SequenceNumber, timeline_of
 from unbroken.comm.settings import FEWEST_KEPT, KEPT
 from unbroken.comm.system import REAL_SYSTEM
@@ -39,6 +39,8 @@ from unbroken.events import Event, Evicted, Failed, LaidOut, Pins, Stepped
 
 _FLUSH_SECONDS = 1.0
 _RETRY_SECONDS = 0.5
+_FIRST_LATENCY = 2.5
+"""Seconds that a request is assumed to take until one has ended, or a slow store would depose each new coordinator."""
 _FULL_SECONDS, _FEWER_SECONDS = 10.0, 3600.0
 """For how long only old evidence is deleted to make room, and for how long fewer checkpoints are kept after that."""
 _NO_ROOM = (
@@ -92,7 +94,10 @@ class StorageThread:
         self._full_since, self._keeps_fewer_until = math.inf, -math.inf
         """Since when the store has refused writes with no commit between, and until when that limits what is kept."""
         self._old_evidence = PruningThread(FencedStore(self._clean_up_ledger), lambda: coordinator.log.progress)
-        self._watchdog = StoreWatchdog(store, coordinator.config.deadline, self._report_silence)
+        self._troubled_since = math.inf
+        """Since when the store has failed, or been silent."""
+        (probes := ReadThreads()).latency = _FIRST_LATENCY
+        self._watchdog = StoreWatchdog(store, coordinator.config.deadline, self._report_silence, probes)
         self._thread = REAL_SYSTEM.start("storage", self._run)
         REAL_SYSTEM.start("clean-up", self._run_clean_ups)
 
@@ -141,17 +146,20 @@ class StorageThread:
             self._changed.notify()
         return done
 
-    def close(self, seconds: float) -> None:
-        """Writes what is left, waiting at most `seconds` for it."""
+    def close(self, seconds: float, outwaits_slowness: bool = False) -> None:
+        """Writes what is left. It waits at most `seconds`, which with `outwaits_slowness` run only during trouble."""
         with self._changed:
             self._closing = True
             self._changed.notify()
         self._thread.join(seconds)
+        while outwaits_slowness and self._thread.is_alive() and time.monotonic() - self._troubled_since < seconds:
+            self._thread.join(_RETRY_SECONDS)
 
     def _found_pins(self, stored: Pins) -> None:
         self._post(partial(self._coordinator.log.found_pins, stored))
 
     def _report_silence(self, error: StoreError, seconds: float) -> None:
+        self._troubled_since = min(self._troubled_since, time.monotonic() - seconds)
         self._post(partial(self._coordinator.store_silent, error, seconds))
 
     def _run(self) -> None:
@@ -163,6 +171,7 @@ class StorageThread:
             try:
                 with self._watchdog.watching():
                     self._work(requests)
+                self._troubled_since = math.inf
                 if closing or flushes:
                     self._clean_up_if_due()
                 for _ in range(flushes):
@@ -174,6 +183,7 @@ class StorageThread:
                     self.make_room()
                 if isinstance(error, NoRoom) and any(isinstance(request, CommitCheckpoint) for request in requests):
                     self._clean_up_due.set()  # The coordinator asks for none while it waits for a commit.
+                self._troubled_since = min(self._troubled_since, time.monotonic())
                 self._post(partial(self._coordinator.store_failed, error))
                 time.sleep(_RETRY_SECONDS)
             except WentBack:
@@ -215,13 +225,19 @@ class StorageThread:
         if self._refused:
             self._ledger.update(lambda state: [Reinstate()] if state.set_aside else [])
             self._refused = False
-        if status := self.status:
+        if (status := self.status) and not self._commit_is_waiting:
             self.status = None
             try:
                 self._status_writer.write(status)
             except StoreError:
                 self.status = self.status or status  # It may be the last.
                 raise
+
+    @property
+    def _commit_is_waiting(self) -> bool:
+        """A stop may have no time for a status first. The last status must not be left out, though."""
+        is_last = self._closing or self._flushes
+        return not is_last and any(isinstance(request, CommitCheckpoint) for request in list(self._requests))
 
     def _ends_in_doubt(self, requests: list[_Request]) -> bool:
         """Marks a failed spot check, or finds another's mark. After either, no checkpoint is loaded or committed.

@@ -12,6 +12,7 @@ from typing import NoReturn, TypeVar
 
 from unbroken.checkpoint.store.base import Data, Store, StoreError
 from unbroken.comm.system import REAL_SYSTEM, System
+from unbroken.comm.timings import silence_limit
 from unbroken.errors import UnbrokenError
 
 T = TypeVar("T")
@@ -45,6 +46,8 @@ class ReadThreads:
         self.system = system
         self.slowness: dict[tuple[str, bool], float] = {}
         """The factor by which time limits are raised, for each kind of request and for whether it is large."""
+        self.latency = 0.0
+        """The seconds that a watchdog has lately seen a small request take."""
         self._unanswered: dict[str, tuple[int, float]] = {}
         """For each subject, and under "" for all: the requests since the last answer, and when the latest began."""
 
@@ -82,7 +85,10 @@ class ReadThreads:
 
 
 class StoreWatchdog:
-    """Calls `on_silence` repeatedly, with the seconds of silence, while the store is silent beyond `timeout`."""
+    """Calls `on_silence` repeatedly, with the seconds of silence, while the store is silent beyond `timeout`.
+
+    A store that has lately answered slowly gets its `silence_limit`.
+    """
 
     def __init__(
         self,
@@ -104,8 +110,10 @@ class StoreWatchdog:
         if not self._waiting:
             self._heard = self._clock()
             self._waiting = True
+        began = self._clock()
         yield
         self._waiting = False
+        self._readers.latency = min(self._readers.latency, self._clock() - began)
 
     def close(self) -> None:
         self._closed.set()
@@ -120,14 +128,18 @@ class StoreWatchdog:
             due = silence > _FIRST_PROBE * self.timeout and now - probed > _PROBE_INTERVAL * self.timeout
             if due and self._readers.start(self._probe):
                 probed = now
-            if silence > self.timeout:
+            if silence > max(self.timeout, silence_limit(self._readers.latency)):
                 error = StoreError(f"The store has not answered for {silence:.0f} s; check it, and the network to it.")
                 self._on_silence(error, silence)
 
     def _probe(self) -> None:
         with suppress(UnbrokenError):
+            began = self._clock()
             self._store.get("absent")
             self._heard = self._clock()
+            # A probe that has sat out an outage says little, so the limit at most doubles.
+            latency = self._readers.latency
+            self._readers.latency = min(self._heard - began, max(2 * latency, self.timeout / 2))
 
 
 def give_up(error: StoreError, _: float) -> NoReturn:
