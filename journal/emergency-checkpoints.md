@@ -40,6 +40,6 @@ and the ledger may have no mismatch from that step on. The committer then writes
 ## What remains
 
 - A stop inside an update that outlasts the timeout [saves nothing](bugs/stop-in-a-long-update-saves-nothing.md).
-- One contribution with other hashes blocks the commit, even against a majority. So does a shard in which a bit has flipped since the update.
-- Each layer state takes a file, and a worker uploads one at a time. A stage of thousands of tiny layers on S3 may run out of time.
+- One contribution with other hashes blocks the commit, even against a majority.
+- Each layer state takes a file. A worker uploads up to 16 small ones at a time.
 - Without a coordinator, the history gets no `saved` event, and the status does not say `stopped`. The ledger has the checkpoint.

@@ -36,6 +36,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A new coordinator finished the run on a manifest that was never synced](unsynced-manifest-is-trusted.md) | fixed |
 | [A paused run that held every layer was stopped without a checkpoint](stop-in-a-pause-saves-nothing.md) | fixed |
 | [A quiesce while full workers traded layers sent the run back to its checkpoint, though no worker had died](quiesce-in-a-move-loses-the-state.md) | fixed |
+| [A reported step was given up although a worker held it](large-group-is-never-told-that-it-agrees.md) | fixed |
 | [A requeued job of Slurm did not wait for a late mount, or was locked out](slurm-token-changes-at-each-requeue.md) | fixed |
 | [A restart within a minute replaced a hook's newest snapshot with a miniature](rotation-loses-a-snapshot.md) | fixed |
 | [A restore replayed the scheduler on the restored state, and so never had the agreed hash](scheduler-replay-ruins-the-restore.md) | fixed |
@@ -46,12 +47,17 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A run that a cut has paused is not saved if its coordinator's host is stopped first](paused-coordinator-stops-first.md) | fixed |
 | [A run that failed on a bad example could not go on, if the fingerprint had sampled that example](mended-example-is-refused.md) | fixed |
 | [A run that loses hosts more often than a checkpoint takes never saves, and never warns](steady-churn-prevents-every-checkpoint.md) | fixed |
+| [A run without faults goes back to its last checkpoint if a witness's own stage has no witness](witness-drops-its-own-stage.md) | fixed |
 | [A scheduler with hidden state that added a parameter group could not be restored](replay-adds-a-group-again.md) | fixed |
 | [A short stop gave up the load that would have let it save](stop-gives-up-the-load-that-would-save.md) | fixed |
+| [A slow store deposed every coordinator, so nothing was saved](slow-store-deposes-every-coordinator.md) | fixed |
 | [A spent --retract was obeyed again after a refused going back](spent-retract-acts-again.md) | fixed |
 | [A spot check overwrote the weights that a hook had saved](spot-check-overwrites-saved-weights.md) | fixed |
 | [A spot check that failed late left no checkpoint to go back to, or named one that was in doubt](late-finding-has-no-checkpoint.md) | fixed |
 | [A spot check that fails on a host that was long silent may find no checkpoint to go back to](finding-of-a-long-silent-host.md) | fixed |
+| [A stop after a lost decision left a gap in the history](decision-from-the-store-lacks-a-step.md) | fixed |
+| [A stop killed frozen workers that alone held the state](stop-kills-a-frozen-holder.md) | fixed |
+| [A stop saved nothing during a long pass that changes a weight and puts it back](stop-copies-a-swapped-weight.md) | fixed |
 | [A stop saved nothing if one forward or backward pass outlasted --stop-timeout](stop-in-a-long-pass-saves-nothing.md) | fixed |
 | [A stop saved nothing if the coordinator was gone and etcd was away](stop-with-no-coordinator-saves-nothing.md) | fixed |
 | [A stop saved nothing if the step under way outlasted --stop-timeout](stop-in-a-long-step-saves-nothing.md) | fixed |
@@ -59,6 +65,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A stop that comes during a checkpoint needs time for two](stop-during-a-checkpoint.md) | fixed |
 | [A stop that had given up a load never handed over while the store was away](given-up-load-blocks-a-hand-over.md) | fixed |
 | [A stop that has gone back to a long load misses a mount that returns late](stop-goes-back-to-a-long-load.md) | fixed |
+| [A worker exited in the middle of committing an emergency checkpoint](emergency-commit-is-cut-short.md) | fixed |
 | [A worker that gave its state to many newcomers over a slow link was evicted as cut off](giver-of-state-evicted-as-cut-off.md) | fixed |
 | [A worker that received frozen layers held them twice, and ran out of memory](frozen-layers-held-twice.md) | fixed |
 | [A write to S3 that arrived late took steps out of the history](late-s3-write-shortens-the-history.md) | fixed |
@@ -392,7 +399,6 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A file that another program writes beside shards that are read in C stops the run](bystander-beside-shards-read-in-c.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
 | [An eviction is late if the coordinator fails just before it, and no election fits in the rest of the deadline](election-outlasts-the-rest-of-a-deadline.md) | **open** |
-| [An old checkpoint is reported again, and `verify` then fails a sound run](old-checkpoint-is-reported-again.md) | **open** |
 | [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **open** |
 | [A busy coordinator evicts workers whose reports it has yet to read](busy-coordinator-evicts-unread.md) | fixed |
 | [A host that became a relay and a watcher took ten more file descriptors](watcher-s-descriptors.md) | fixed |
@@ -505,6 +511,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An export lacks sparse buffers, and extra state that is not one tensor](export-needs-strict-false.md) | fixed |
 | [An isolated host that wins a second time reports the healthy workers](isolated-host-wins-again.md) | fixed |
 | [An object in a batch that notes its process was taken for other data](process-id-in-a-batch.md) | fixed |
+| [An old checkpoint is reported again, and `verify` then fails a sound run](old-checkpoint-is-reported-again.md) | fixed |
 | [An older run that multiplied its injected mean loss by a fixed count is refused](mean-weighted-on-purpose-is-refused.md) | fixed |
 | [An optimizer that acted on the length of a saved deque was refused](saved-deque-refused.md) | fixed |
 | [Emergency checkpoints pile up](emergency-checkpoints-pile-up.md) | fixed |
