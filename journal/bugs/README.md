@@ -29,6 +29,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A full etcd stopped the run in silence](full-etcd-stops-the-run.md) | fixed |
 | [A hook can still delete or add files in the preflight's trials](trials-delete-a-hook-s-files.md) | fixed |
 | [A host of fae5830 that was frozen during the upgrade undid --from-save](older-host-undoes-from-save.md) | fixed |
+| [A job that crashed, or failed in its optimizer, lost all steps since its last checkpoint](failure-that-destroys-the-state-saves-nothing.md) | fixed |
 | [A job that fails loses the steps since its last checkpoint](failed-job-loses-its-good-steps.md) | fixed |
 | [A job whose `collate` padded in `torch.empty` could never be resumed](uninitialised-padding-blocks-a-resume.md) | fixed |
 | [A late write and a stale listing together hid the newest checkpoint](late-hint-and-a-stale-listing.md) | fixed |
@@ -66,6 +67,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A stop that had given up a load never handed over while the store was away](given-up-load-blocks-a-hand-over.md) | fixed |
 | [A stop that has gone back to a long load misses a mount that returns late](stop-goes-back-to-a-long-load.md) | fixed |
 | [A worker exited in the middle of committing an emergency checkpoint](emergency-commit-is-cut-short.md) | fixed |
+| [A worker that could not be started again ended its host, without a checkpoint](failed-restart-ends-the-host.md) | fixed |
 | [A worker that gave its state to many newcomers over a slow link was evicted as cut off](giver-of-state-evicted-as-cut-off.md) | fixed |
 | [A worker that received frozen layers held them twice, and ran out of memory](frozen-layers-held-twice.md) | fixed |
 | [A write to S3 that arrived late took steps out of the history](late-s3-write-shortens-the-history.md) | fixed |

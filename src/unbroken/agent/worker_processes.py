@@ -16,7 +16,7 @@ from unbroken.agent.setbacks import Setbacks
 from unbroken.comm.messages import Incident, Route, Setback
 from unbroken.comm.settings import Settings
 from unbroken.comm.sockets import encode
-from unbroken.errors import OUT_OF_MEMORY, JobFailed
+from unbroken.errors import OUT_OF_MEMORY, JobFailed, UnbrokenError
 from unbroken.numerics.names import BETWEEN_CALLS
 from unbroken.worker.watchdog import Call, CallWatchdog
 
@@ -150,9 +150,20 @@ class WorkerProcesses:
         return self._restarting and (limit is None or slot.starts <= limit)
 
     def _start(self, slot: _Slot, now: float) -> None:
-        slot.watchdog = CallWatchdog()
         role = self._role(f"{slot.name}-{slot.starts}")
-        slot.child = self._fork_client.start(role, slot.watchdog.descriptor, slot.rates_file)
+        try:
+            slot.watchdog = CallWatchdog()
+            slot.child = self._fork_client.start(role, slot.watchdog.descriptor, slot.rates_file)
+        except (OSError, UnbrokenError) as error:
+            if not slot.starts:
+                raise
+            # A lack of memory or descriptors may pass, and the host's other workers may hold unsaved steps.
+            self._warn(f"Worker {slot.name} cannot be started again yet. {error}")
+            if slot.watchdog:
+                slot.watchdog.close()
+            slot.started = now
+            slot.vacate(now)
+            return
         slot.starts, slot.started, slot.loads = slot.starts + 1, now, 0
         if self._route:
             slot.child.tell(encode(self._route))

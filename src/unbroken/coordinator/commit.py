@@ -41,6 +41,7 @@ from unbroken.coordinator.disputes import Referee
 from unbroken.coordinator.effects import EffectQueue
 from unbroken.coordinator.ending import Ending
 from unbroken.coordinator.evaluations import Evaluations
+from unbroken.coordinator.last_good_step import LastGoodStep
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.next_action import Action, Situation, next_action
@@ -89,6 +90,7 @@ class CommitProtocol:
     """The last such events, for hosts that connect later. A layout ends a pause."""
     step_started_at: float = 0.0
     """When the current attempt at a step began."""
+    _last_good_step: LastGoodStep = field(default_factory=LastGoodStep)
     _step_timer: StepTimer = field(default_factory=StepTimer)
 
     def advance(self) -> None:
@@ -141,7 +143,7 @@ class CommitProtocol:
         assert decision is None or decision.result.step == self.state.step + 1, "steps are decided one at a time"
         step, seq = decision.result.step if decision else self.state.step, self.round.next_seq()
         is_last = step >= self.config.profile.steps or self.stop.ends_training()
-        must_save = is_last or (step > self.log.saved and self.checkpointing.is_permanent(step))
+        must_save = is_last or self._waits_for_checkpoint(step)
         phase = self._phase_after(step, must_save)
         cannot_write = self.checkpointing.cannot_write(self.balancer.layout)
         writers = self.round.members - cannot_write
@@ -167,6 +169,16 @@ class CommitProtocol:
             blame=self.recovery.blame.news(self.out.wall),
         )
         self.round.start(command, phase)
+
+    def _waits_for_checkpoint(self, step: int) -> bool:
+        """Whether training goes on after `step` only once that is saved."""
+        return step > self.log.saved and (self.checkpointing.is_permanent(step) or self._seconds_to_rescue(step) > 0)
+
+    def _seconds_to_rescue(self, step: int) -> float:
+        """The time left to save a step that is at risk. It is 0 for any other step, and negative once it is over."""
+        if not self._last_good_step.is_at_risk(step, self.recovery.blame.faults):
+            return 0
+        return self.config.stop_timeout - self._last_good_step.waited_seconds(step, self.membership.now)
 
     def _phase_after(self, step: int, must_save: bool) -> Phase:
         """What the members do once they have the state of `step`."""
@@ -326,7 +338,9 @@ class CommitProtocol:
         self._work(None)
 
     def _while_saving(self) -> None:
-        if self.checkpointing.checkpoint or self.stop.is_emergency:
+        is_needed = self.stop.ends_training() or self._waits_for_checkpoint(self.state.step)
+        gives_up = not is_needed and self._seconds_to_rescue(self.state.step) < 0
+        if (self.checkpointing.checkpoint and not gives_up) or self.stop.is_emergency:
             return
         if self.state.step > self.log.saved:
             self._work(None)  # The attempt was abandoned, or was one of an earlier step. This starts the next.
@@ -602,7 +616,7 @@ class CommitProtocol:
     def _only_computing_is_next(self) -> bool:
         step = self.state.step
         is_last = step >= self.config.profile.steps or self.stop.is_asked or self.stop.ends_training()
-        must_save = step > self.log.saved and self.checkpointing.is_permanent(step)
+        must_save = self._waits_for_checkpoint(step)
         is_unusual = self.evaluations.is_due(step) or self.counter.input_disputes.of(step + 1) is not None
         return not (is_last or must_save or is_unusual or self.recovery.loops.is_experimenting)
 
@@ -632,6 +646,7 @@ class CommitProtocol:
         layout, previous, out = command.layout, self.balancer.layout, self.out
         if (restored := self.recovery.restore.finish(command.step)) and (command.step or previous):
             out.emit(restored)
+            self._last_good_step.restored_in = command.seq.generation
         self.state, self.balancer.layout, self.round.members = state, layout, set(layout.workers)
         self.dismiss(self.membership.leaving - self.round.members - self.membership.suspected)
         self.counter.input_disputes.laid_out(layout.workers, command.step)
