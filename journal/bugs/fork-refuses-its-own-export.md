@@ -8,7 +8,7 @@ Severity: broken promise. Status: fixed.
 
 **Cause.** A run knew its exports by its `step` events, and a fork has none for its first step.
 
-**Fix.** An export has its run's id. One without an id may also be of the fork's first step.
+**Fix.** The fork's first step counts too, unless the export has the id of another run, such as the parent. Going by the id alone was wrong: a copy of a run has the same id, and may have trained further.
 
 **Cost.** None.
 

@@ -59,9 +59,9 @@ class EarlierExport:
 
     def refuse_another_run_s(self, store: Store, run: RunRecord, manifest: Manifest) -> None:
         """An export may be all that is left of a run, or this run's initial weights."""
-        others = [metadata for metadata in self._weights.values() if metadata.get("run") != run.id]
-        unknown = {(metadata["step"], metadata["hash"]) for metadata in others} - {(str(manifest.step), manifest.hash)}
-        if run.origin and run.first_step and not any("run" in metadata for metadata in others):
+        earlier = self._weights.values()
+        unknown = {(metadata["step"], metadata["hash"]) for metadata in earlier} - {(str(manifest.step), manifest.hash)}
+        if run.origin and run.first_step and all(metadata.get("run", run.id) == run.id for metadata in earlier):
             unknown.discard((str(run.first_step), run.origin.hash))
         for event in read_steps_backwards(store) if unknown else ():
             unknown.discard((str(event.step), event.hash))
