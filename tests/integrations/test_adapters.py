@@ -43,6 +43,7 @@ def job(folder: str):
         peft.LoraConfig(target_modules="all-linear", use_dora=True),
         peft.LoraConfig(target_modules=["embed_tokens", "v_proj"], bias="lora_only"),
         peft.LoraConfig(target_modules=["q_proj"], layers_to_transform=[1], modules_to_save=["lm_head"]),
+        peft.LoraConfig(target_modules=["q_proj"], modules_to_save=["embed_tokens"], ensure_weight_tying=True),
         peft.IA3Config(target_modules=["k_proj", "down_proj"], feedforward_modules=["down_proj"]),
     ],
 )
@@ -131,3 +132,9 @@ def test_the_older_name_of_dtype_counts() -> None:
 def test_other_adapters_are_refused(adapters: Any, complaint: str) -> None:
     with pytest.raises(Refused, match=complaint):
         CausalLM(tiny_config("llama"), adapters)
+
+
+def test_tied_adapters_that_are_views_of_each_other_are_refused_by_their_setting(tmp_path: Path) -> None:
+    save_model("llama", tmp_path, depth=1, tie_word_embeddings=True)
+    with pytest.raises(Refused, match="ensure_weight_tying"):
+        CausalLM(tmp_path, peft.LoraConfig(target_modules=["embed_tokens"], ensure_weight_tying=True))

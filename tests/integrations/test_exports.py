@@ -12,19 +12,23 @@ import torch
 from safetensors import safe_open
 from safetensors.torch import load_file, save_file
 from transformers import AutoModelForCausalLM
+from transformers.models.llama import modeling_llama
 
 from tests.integrations import evaluated_model
-from tests.integrations.tiny_models import save_model
+from tests.integrations.tiny_models import job_of, save_model, tiny_config
 from tests.support.harness import sets, unbroken
 from unbroken.checkpoint.records.model_record import record_model
 from unbroken.checkpoint.store import open_store
 from unbroken.errors import Refused
 from unbroken.huggingface import CausalLM, export
+from unbroken.numerics.model import empty_model
 from unbroken.observe import export as plain
+from unbroken.preflight.definitions import define
 
 peft = pytest.importorskip("peft")
 JOB, TOKENS = Path(evaluated_model.__file__), evaluated_model.ROWS
 LORA = {"r": 4, "init_lora_weights": False}
+TIED = {"target_modules": ["q_proj"], "modules_to_save": ["embed_tokens"], "ensure_weight_tying": True}
 EXPERTS = {"target_modules": ["q_proj"], "target_parameters": ["experts.gate_up_proj", "experts.down_proj"]}
 
 
@@ -65,6 +69,7 @@ def one_tensor_to_a_shard(patch: pytest.MonkeyPatch) -> None:
         ("sarvam_moe", {}, {"target_modules": ["o_proj", "q_proj"]}, ()),
         ("glm4_moe", {"tie_word_embeddings": True}, {"target_modules": ["v_proj"], "use_dora": True}, ()),
         ("mixtral", {}, EXPERTS, ()),
+        ("llama", {"tie_word_embeddings": True}, TIED, ()),
         ("gpt_oss", {"tie_word_embeddings": True}, None, ("--workers", 2, "--stages", 2)),
     ],
 )
@@ -184,3 +189,16 @@ def test_a_source_is_read_as_from_pretrained_reads_it(tmp_path: Path) -> None:
     torch.testing.assert_close(first_logits(tmp_path), loaded_logits(tmp_path))
     model.bfloat16().save_pretrained(tmp_path)
     assert {CausalLM(tmp_path, dtype=dtype).skeleton.dtype for dtype in ("auto", "bfloat16")} == {torch.bfloat16}
+
+
+@pytest.mark.parametrize("change", ["nothing", "order", "rotate_half", "create_causal_mask", "attention", "softmax"])
+def test_a_change_that_an_export_cannot_hold_is_noted(change: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    library = CausalLM(tiny_config("llama", depth=2))
+    if change == "order":
+        library.layers[1:3] = library.layers[2], library.layers[1]
+    elif change == "attention":
+        monkeypatch.setitem(modeling_llama.ALL_ATTENTION_FUNCTIONS._global_mapping, "sdpa", lambda: None)
+    elif change != "nothing":
+        monkeypatch.setattr(torch.nn.functional if change == "softmax" else modeling_llama, change, lambda: None)
+    (model := empty_model(job_of(library))).build(1, at_start=True)
+    assert define(model, 1).is_library_s == (change == "nothing")

@@ -11,7 +11,7 @@ from collections import deque
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from enum import Enum
-from functools import cache, partial
+from functools import cache, cached_property, partial, partialmethod
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
@@ -29,12 +29,15 @@ from unbroken.numerics.update.contents import attributes_of, by_class, is_value
 from unbroken.numerics.update.libraries import is_standard, package_of
 from unbroken.numerics.update.sealed import SealedUpdate
 from unbroken.preflight.fingerprint import Definition
-from unbroken.torch_private import is_persistent
+from unbroken.torch_private import gradient_hooks, is_persistent
 
 AS_BUILT = "definition_as_built"
 """The attribute in which a library's layer keeps `describe_layer(layer, with_patches=False)` from its own builder."""
-_IDLE = {AS_BUILT, "training", "transformers_version", "use_cache", "architectures"}
+PLACES = "places_as_built"
+"""The attribute in which it keeps the indices that it may have among the job's layers."""
+_IDLE = {AS_BUILT, PLACES, "training", "transformers_version", "use_cache", "architectures"}
 _HOOKS = ("_forward_hooks", "_forward_pre_hooks")
+_BACKWARD_HOOKS = ("_backward_hooks", "_backward_pre_hooks")
 _NOT_IN_A_PASS = {f"__{name}__" for name in ("init", "post_init", "repr", "eq", "hash", "setattr", "delattr")}
 _NOT_IN_A_PASS |= {"extra_repr", "reset_parameters"}
 _MOST_OBJECTS, _DEEPEST, _FEW_NUMBERS = 5000, 20, 16
@@ -48,13 +51,16 @@ def define(model: Model, index: int) -> Definition:
     updates = {name: state.update for name, state in model.layer_states.items()}
     values = {name: first_values(update) for name, update in updates.items() if update and update.graph}
     functions = {} if index else describe_functions(model.job)
-    return Definition(modules, values, vars(layer).get(AS_BUILT) == modules, functions)
+    functions[f"a function that layer {index} calls"] = _IndirectText(layer).hash()
+    is_library_s = vars(layer).get(AS_BUILT) == modules and index in vars(layer).get(PLACES, ())
+    return Definition(modules, values, is_library_s, functions)
 
 
 def describe_functions(job: Job) -> dict[str, str]:
     """The hash of the code and the settings of all but the layers and the data set."""
     parts = {"the loss": job.loss, "`collate`": job.collate, "`optimizer`": optimizer_function(job)}
-    return {name: _FunctionText(part).hash() for name, part in parts.items()}
+    indirect = {f"a function that {name} calls": _IndirectText(part).hash() for name, part in parts.items()}
+    return {name: _FunctionText(part).hash() for name, part in parts.items()} | indirect
 
 
 def describe_layer(layer: nn.Module, with_patches: bool = True) -> dict[str, str]:
@@ -125,7 +131,7 @@ class _ModuleText:
             yield from self._class_parts(value)
         elif not isinstance(value, FunctionType | ModuleType):
             yield getattr(value, "__name__", None) if isinstance(value, type(len)) else type(value)
-        elif not _is_the_job_s(value):
+        elif not is_the_job_s(value):
             yield from (value.__name__, vars(value).get("__wrapped__"))
         elif isinstance(value, ModuleType):
             yield from (vars(value)[name] for name in sorted(self._names & vars(value).keys()))
@@ -134,7 +140,7 @@ class _ModuleText:
 
     def _class_parts(self, kind: type) -> Iterator[Any]:
         for base in kind.__mro__:
-            if not _is_the_job_s(base):
+            if not is_the_job_s(base):
                 yield from (base.__name__, *(_patches(base) if self._with_patches else ()))
                 continue
             for name, member in sorted(vars(base).items()):
@@ -164,6 +170,36 @@ class _FunctionText(_ModuleText):
         return super()._text(value, depth)
 
 
+class _IndirectText(_FunctionText):
+    """Also follows caches, the hooks of a backward pass, and the attributes of parameters.
+
+    Its hashes have names of their own, since runs have stored the others, which must not change.
+    """
+
+    def _text(self, value: Any, depth: int) -> str:
+        if not isinstance(value, nn.Module):
+            return super()._text(value, depth)
+        if id(value) in self._seen:
+            return ""
+        self._seen[id(value)] = len(self._seen), value
+        parameters = list(value.parameters(recurse=False))
+        hooks = [hook for name in (*_HOOKS, *_BACKWARD_HOOKS) for hook in vars(value).get(name, {}).values()]
+        hooks += [hook for parameter in parameters for hook in gradient_hooks(parameter)]
+        marks = [mark for parameter in parameters for name, mark in vars(parameter).items() if name in self._names]
+        public = {name: one for name, one in vars(value).items() if name not in _module_internals()}
+        own = self._text((type(value), *hooks, *marks), depth) + self._fields(value, public, depth)
+        return own + "".join(self._text(child, depth) for child in value.children())
+
+    def _parts(self, value: Any) -> Iterator[Any]:
+        yield from super()._parts(value)
+        if isinstance(value, cached_property):
+            yield value.func
+        elif isinstance(value, partialmethod):
+            yield from (value.func, value.args, sorted(value.keywords.items()))
+        elif callable(value) and not isinstance(value, FunctionType | MethodType | type):
+            yield attributes_of(value).get("__wrapped__")
+
+
 @cache
 def _instructions(code: CodeType) -> str:
     """The hash of what the code does. Comments, docstrings, lines and the names of local variables do not count."""
@@ -183,13 +219,13 @@ def _module_internals() -> set[str]:
     return set(vars(nn.Module()))
 
 
-def _is_the_job_s(code: object) -> bool:
+def is_the_job_s(code: object) -> bool:
     return (package := package_of(code)).partition(".")[0] != "unbroken" and is_own_module(package)
 
 
 @by_class
 def _has_library_settings(kind: type) -> bool:
-    packages = {package_of(base) for base in kind.__mro__ if base is not nn.Module and not _is_the_job_s(base)}
+    packages = {package_of(base) for base in kind.__mro__ if base is not nn.Module and not is_the_job_s(base)}
     return any(not is_standard(package) and not package.startswith("unbroken.") for package in packages)
 
 
@@ -198,7 +234,7 @@ def _patches(kind: type) -> list[object]:
     members, forward = list(vars(kind).values()), inspect.unwrap(vars(kind).get("forward", len))
     if isinstance(forward, FunctionType):
         members += [forward.__globals__.get(name) for name in sorted(names_in(forward.__code__).globals)]
-    return [member for member in members if isinstance(member, FunctionType) and _is_the_job_s(member)]
+    return [member for member in members if isinstance(member, FunctionType) and is_the_job_s(member)]
 
 
 def _rounded(constant: Any) -> str:

@@ -34,6 +34,11 @@ class Adapters:
             self._wrapped = get_peft_model(copy.deepcopy(skeleton), copy.deepcopy(config))
         except (ValueError, TypeError) as error:
             raise Refused(f"peft cannot adapt {type(skeleton).__name__}: {error}") from None
+        if getattr(self._wrapped.peft_config["default"], "target_modules_to_tie", None):
+            raise Refused(
+                "With ensure_weight_tying, the head's adapter would be a transposed view of the embedding's, which two "
+                "layers cannot share. Name the embedding in modules_to_save instead of target_modules."
+            )
         self.skeleton = self._wrapped.get_base_model()
         """The model with its adapters."""
         pairs = enumerate(zip(skeleton.get_submodule(blocks), self.skeleton.get_submodule(blocks), strict=True))
@@ -42,6 +47,7 @@ class Adapters:
     def add_to(self, model: Any) -> None:
         """Adds the adapters to a `hollow_copy` of the model, and freezes the model's own weights."""
         from peft import get_peft_model
+        from peft.utils.other import ModulesToSaveWrapper
 
         blocks = model.get_submodule(self._blocks)
         if self._adapted_blocks and not any(blocks[index].state_dict() for index in self._adapted_blocks):
@@ -50,6 +56,12 @@ class Adapters:
         with warnings.catch_warnings():
             warnings.simplefilter("ignore")  # They were given for the whole model.
             get_peft_model(model, copy.deepcopy(self._config))
+        for wrapper in (module for module in model.modules() if isinstance(module, ModulesToSaveWrapper)):
+            trained, original = wrapper.modules_to_save["default"], wrapper.original_module
+            for name, weight in original.named_parameters(recurse=False):
+                # `ensure_weight_tying` gives the head the embedding's copy, which has values only in the first layer.
+                if getattr(trained, name, None) is not None and getattr(trained, name).is_meta and not weight.is_meta:
+                    setattr(trained, name, torch.nn.Parameter(weight.detach().clone()))
 
     def saved_names(self) -> dict[str, str]:
         """Maps the names of the weights that peft saves to their names in its file."""
