@@ -15,6 +15,8 @@ from unbroken.errors import UnbrokenError
 
 _PATH, _LARGEST = "no-coordinator", 1024
 _SECONDS = 1.0
+REFERENCE = "reference"
+"""Stands for the launch in the signals of `unbroken reference`, by which `status` knows that it is alive."""
 
 
 def read(store: Store, launch: str) -> bytes:

@@ -92,7 +92,7 @@ def format_status(report: "StatusReport") -> str:
 def _status_rows(report: "StatusReport") -> Iterator[tuple[str, str]]:
     yield "state", f"{report.state}. {report.detail}" if report.detail else report.state
     yield "step", f"{report.step} of {report.steps}"
-    yield "loss", "none yet" if report.loss is None else f"{report.loss:.4f}"
+    yield "loss", ("none" if report.step else "none yet") if report.loss is None else f"{report.loss:.4f}"
     if evaluated := report.evaluated:
         yield "eval loss", f"{format_loss(evaluated.loss)} at step {evaluated.step}"
     yield "checkpoint", f"step {report.saved}" if report.saved else "none yet"

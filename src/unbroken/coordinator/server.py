@@ -173,6 +173,7 @@ class _Server:
         self._proofs = ProofReader(store, self._inbox.post, self._coordinator.lenders, self._send_request)
         self._dispatcher.take_reply, self._dispatcher.take_proof_request = self._take_reply, self._proofs.take_request
         self._leave_at: float | None = None
+        self._host_is_stopping = False
         self._resigned = False
         self._is_borrowing = False
         """Stays set if the lender fails."""
@@ -285,6 +286,7 @@ class _Server:
 
     def _carry_out(self, now: float) -> None:
         effects = self._coordinator.effects()
+        self._host_is_stopping |= self._coordinator.config.agent in map(m.host_of, self._coordinator.membership.leaving)
         if any(isinstance(effect, Emit) and not isinstance(effect.event, events.Stepped) for effect in effects):
             self._storage.status = self._status()  # A user who sees a pause may ask for the status at once.
         for effect in effects:
@@ -297,7 +299,9 @@ class _Server:
                     for worker in effect.workers:
                         self._dispatcher.command(worker, effect.message, now)
                 case Emit():
-                    self._storage.record(effect.event)
+                    # A stop is no pause. If other hosts stay and must wait, the next coordinator records that.
+                    if not (self._host_is_stopping and isinstance(effect.event, events.Paused)):
+                        self._storage.record(effect.event)
                     if effect.event is self._coordinator.ended:  # A host that hears of it ends its workers.
                         self._return_the_store()
                     self._subscribers.publish(effect.event)

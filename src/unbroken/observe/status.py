@@ -11,6 +11,7 @@ from typing import Literal
 import msgspec
 import psutil
 
+from unbroken.agent import beacon
 from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import last_evidence_segments, read_backwards
@@ -143,15 +144,17 @@ def _is_a_later_process(connection: socket.socket, written: float) -> bool:
 
 def _wait_for_change(store: Store, first: Status, seconds: float) -> tuple[Status, bool]:
     """The latest status, and whether it is of a live run and was not rewritten within `seconds`."""
-    latest, end = first, time.monotonic() + seconds
+    latest, end, signal = first, time.monotonic() + seconds, beacon.read(store, beacon.REFERENCE)
     while latest.live and latest.time == first.time and time.monotonic() < end:
         time.sleep(0.1)
+        if beacon.read(store, beacon.REFERENCE) != signal:
+            return latest, False
         latest = _latest_status(store)
     return latest, latest.live and latest.time == first.time
 
 
 def _progress(store: Store, latest: Status, saved: int, dead: bool) -> tuple[int, float | None]:
-    """The latest step whose loss is known, and that loss.
+    """The latest step whose result is known, and its loss. A skipped step has none.
 
     After a failover or a restore the status has a step but no loss, so the history is searched. The history may lag
     if the store was unreachable, and a dead run's history may be ahead of its status.
@@ -161,7 +164,9 @@ def _progress(store: Store, latest: Status, saved: int, dead: bool) -> tuple[int
     reported = (event for event in _results_backwards(store) if isinstance(event, Stepped))
     lowest, highest = (saved, math.inf) if dead else (min(latest.saved, latest.step), latest.step)
     last = next((event for event in reported if lowest <= event.step <= highest), None)
-    return (last.step, last.loss) if last else (0 if latest.loss is None else latest.step, latest.loss)
+    if last:
+        return last.step, None if last.skipped else last.loss
+    return 0 if latest.loss is None else latest.step, latest.loss
 
 
 def _results_backwards(store: Store) -> Iterator[Stepped | Evaluated]:

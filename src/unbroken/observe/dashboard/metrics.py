@@ -29,10 +29,10 @@ def _lines(view: View) -> Iterator[str]:
     yield from _metric("saved_step", "The step of the newest checkpoint.", saved)
     yield from _metric("loss", "Loss of the current step.", view.loss)
     yield from _metric("eval_loss", "Loss of the latest evaluation.", view.eval_loss)
-    yield from _metric("grad_norm", "Gradient norm of the latest step, before clipping.", view.grad_norm)
+    yield from _metric("grad_norm", "Gradient norm of the current step, before clipping.", view.grad_norm)
     own = {name: value for name, value in view.metrics.items() if name != "lr"}
-    yield from _metric("learning_rate", "Learning rate of the latest step.", view.metrics.get("lr"))
-    yield from _metric("metric", "The job's own metrics in the latest step.", _by_name(own))
+    yield from _metric("learning_rate", "Learning rate of the current step.", view.metrics.get("lr"))
+    yield from _metric("metric", "The job's own metrics in the current step.", _by_name(own))
     yield from _metric("eval_metric", "The job's own metrics in the latest evaluation.", _by_name(view.eval_metrics))
     yield from _metric("status_age_seconds", "Time since the coordinator last wrote its status.", view.status_age)
     yield from _metric("step_age_seconds", "Time since the latest step.", view.since_step)
@@ -49,6 +49,7 @@ def _lines(view: View) -> Iterator[str]:
     seconds = {f'use="{use}"': totals.seconds.get(use, 0.0) for use in get_args(Use)}
     yield from _metric("time_seconds_total", "Wall-clock time by use.", seconds)
     yield from _metric("tokens_total", "Items trained on. A recomputed step counts once.", totals.tokens)
+    yield from _metric("skipped_steps_total", "Steps that had no update, since they were not finite.", view.skipped)
     yield from _metric("evictions_total", "Workers that were evicted or crashed.", totals.evictions)
     yield from _metric("failovers_total", "Times that a new coordinator took over.", totals.failovers)
     yield from _metric("restores_total", "Times that a failure sent the run back to a checkpoint.", totals.restores)

@@ -22,6 +22,7 @@ const integer = (n) => Math.round(n).toLocaleString("en");
 const short = (n) => n.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 3 });
 const precise = (n) => (n === null ? "–" : String(+n.toPrecision(4)));
 const percent = (share) => `${(100 * share).toFixed(1)}%`;
+const meanLoss = (s) => (s.loss === null ? null : s.loss / (s.steps - s.skipped));
 const count = (state) => view.workers.filter((worker) => worker.state === state).length;
 
 function fill(node, attributes, children) {
@@ -74,7 +75,7 @@ function drawFigures() {
   const moving = view.health === "training" && pace.seconds > 0 && !view.unread, each = pace.seconds / pace.steps;
   const left = moving ? `, ${duration((view.steps - view.step) * each)} left` : "";
   const figures = [
-    ["Step", integer(view.step), `of ${integer(view.steps)}${left}`],
+    ["Step", integer(view.step), `of ${integer(view.steps)}${left}${view.skipped ? `, ${integer(view.skipped)} skipped` : ""}`],
     ["Loss", precise(view.loss), view.eval_loss === null ? `gradient norm ${precise(view.grad_norm)}` : `eval loss ${precise(view.eval_loss)}, norm ${precise(view.grad_norm)}`],
     ["Tokens per second", moving ? integer(pace.tokens / pace.seconds) : "–", moving ? `${duration(each)} per step` : "not training"],
     ["Goodput", elapsed ? percent((view.seconds.training ?? 0) / elapsed) : "–", `${short(totals.tokens / (elapsed || 1))} tokens/s over ${duration(elapsed)}`],
@@ -100,20 +101,22 @@ function drawChart() {
   if (!buckets.length) return chart.replaceChildren(svg("text", { x: left, y: 100 }, "No step yet."));
   const first = buckets[0].step - buckets[0].steps, last = buckets.at(-1).step;
   const x = (step) => left + ((right - left) * (step - first)) / (last - first);
-  const points = (values, y) => values.map((value, i) => `${x(buckets[i].step)},${y(value)}`);
+  const points = (values, y, of = buckets) => values.map((value, i) => `${x(of[i].step)},${y(value)}`);
   const label = (text, atX, atY, anchor) => svg("text", { x: atX, y: atY, "text-anchor": anchor }, text);
   const rule = (y, text) => [svg("line", { x1: left, x2: right, y1: y, y2: y }), label(text, left - 6, y + 4, "end")];
 
   function loss(top, bottom) {
-    const lows = buckets.map((s) => s.low), highs = buckets.map((s) => s.high), means = buckets.map((s) => s.loss / s.steps);
+    const trained = buckets.filter((s) => s.loss !== null);
+    if (!trained.length) return [label("All these steps were skipped.", left, 100, "start")];
+    const lows = trained.map((s) => s.low), highs = trained.map((s) => s.high), means = trained.map(meanLoss);
     const scored = buckets.filter((s) => s.eval_loss !== null), scores = scored.map((s) => s.eval_loss);
     const low = Math.min(...lows, ...scores), high = Math.max(...highs, ...scores, low + Math.abs(low) * 1e-3 + 1e-9);
     const y = (value) => bottom - ((bottom - top) * (value - low)) / (high - low);
     return [
       ...ticks(low, high, 6).flatMap((value) => rule(y(value), precise(value))),
-      svg("polygon", { points: [...points(highs, y), ...points(lows, y).reverse()].join(" ") }),
-      svg("polyline", { id: "loss", points: points(means, y).join(" ") }),
-      svg("circle", { cx: right, cy: y(means.at(-1)), r: 3 }),
+      svg("polygon", { points: [...points(highs, y, trained), ...points(lows, y, trained).reverse()].join(" ") }),
+      svg("polyline", { id: "loss", points: points(means, y, trained).join(" ") }),
+      svg("circle", { cx: x(trained.at(-1).step), cy: y(means.at(-1)), r: 3 }),
       ...scored.map((s) => svg("circle", { class: "evaluated", cx: x(s.step), cy: y(s.eval_loss), r: scored.length > MAX_GUIDES ? 1.5 : 3.5 })),
     ];
   }
@@ -155,8 +158,9 @@ function drawChart() {
 function drawTip(s, at, toTheLeft) {
   $("tip").textContent = [
     s.steps > 1 ? `steps ${integer(s.step - s.steps + 1)} to ${integer(s.step)}` : `step ${integer(s.step)}`,
-    `loss ${precise(s.loss / s.steps)}${s.eval_loss === null ? "" : `, eval loss ${precise(s.eval_loss)}`}`,
+    `loss ${precise(meanLoss(s))}${s.eval_loss === null ? "" : `, eval loss ${precise(s.eval_loss)}`}`,
     `${duration(s.seconds / s.steps)} per step, ${integer(s.workers)} workers`,
+    ...(s.skipped ? [`skipped: ${integer(s.skipped)}`] : []),
     ...Object.keys(MARKS).filter((kind) => s.marks[kind]).map((kind) => `${kind}: ${integer(s.marks[kind])}`),
   ].join("\n");
   $("tip").hidden = false;
@@ -171,10 +175,11 @@ function drawMetrics() {
   $("sparks").replaceChildren(...names.map((name) => {
     const having = buckets.filter((s) => Object.hasOwn(s.metrics, name)), means = having.map((s) => s.metrics[name][0] / s.metrics[name][1]);
     const low = Math.min(...means), high = Math.max(...means), first = buckets[0].step, steps = buckets.at(-1).step - first || 1;
-    const points = having.map((s, i) => `${(s.step - first) / steps},${high > low ? (high - means[i]) / (high - low) : 0.5}`).join(" ");
+    const [least, greatest] = range === "overall" ? view.ranges[name] : [low, high]; // The means of a constant differ by rounding.
+    const points = having.map((s, i) => `${(s.step - first) / steps},${greatest > least && high > low ? (high - means[i]) / (high - low) : 0.5}`).join(" ");
     const evaluated = Object.hasOwn(view.eval_metrics, name) ? `, eval ${precise(view.eval_metrics[name])}` : "";
     const chart = svg("svg", { viewBox: "0 0 1 1", preserveAspectRatio: "none", role: "img", "aria-label": `${name} by step` }, svg("polyline", { points }));
-    return html("div", {}, `${name} `, html("b", {}, precise(latest[name] ?? null)), html("small", {}, ` ${precise(low)} to ${precise(high)}${evaluated}`), chart);
+    return html("div", {}, `${name} `, html("b", {}, precise(latest[name] ?? null)), html("small", {}, ` ${precise(least)} to ${precise(greatest)}${evaluated}`), chart);
   }));
 }
 
@@ -218,7 +223,7 @@ function drawWorkers() {
     return html("div", { class: "row" }, html("span", {}, ...name), html("div", {}, ...cells));
   }));
   const key = (state) => html("span", {}, html("i", { class: state }), `${integer(count(state))} ${state}`);
-  $("states").replaceChildren(...WORKER_STATES.map(key), view.coordinator && html("span", {}, `coordinator on ${view.coordinator}`));
+  $("states").replaceChildren(...[...WORKER_STATES, ...["stopped"].filter(count)].map(key), view.coordinator && html("span", {}, `coordinator on ${view.coordinator}`));
   $("attention").replaceChildren(...["evicted", "slow"].flatMap((state) => {
     const cells = view.workers.filter((worker) => worker.state === state), word = () => html("b", { class: state }, state);
     const rest = cells.length > MAX_LISTED ? [row("", word(), `and ${integer(cells.length - MAX_LISTED)} more`, "")] : [];
@@ -232,8 +237,12 @@ function draw() {
 
 // A page that cannot reach its server must not keep looking healthy.
 function drawOffline() {
-  if (["finished", "failed", "stopped"].includes(view?.health)) return;
   const since = answered ? ` for ${duration((Date.now() - answered) / 1000)}. The data below is from its last answer` : "";
+  if (["finished", "failed", "stopped"].includes(view?.health)) {
+    $("notice").textContent = `The dashboard's host has not answered${since}. If the run has been resumed, open the URL that it printed.`;
+    $("notice").hidden = false;
+    return;
+  }
   banner("offline", "No answer", `The dashboard's host has not answered${since}. The run may have ended, or continue without that host: try "unbroken dashboard DIR".`);
   document.querySelector("main").className = "old";
 }

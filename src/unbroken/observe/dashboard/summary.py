@@ -12,6 +12,7 @@ from unbroken.observe.totals import Totals
 
 _MAX_POINTS = 600  # When the chart of the entire run has this many points, neighbours are merged.
 _RECENT_STEPS = 300
+_PACE_STEPS = 20  # Throughput is averaged over this many steps.
 _MAX_NOTES = 8
 _MAX_CHARTED_METRICS = 24
 _MAX_LOST_WORKERS = 2000
@@ -22,7 +23,7 @@ class ChartPoint(msgspec.Struct):
 
     step: int = 0
     steps: int = 0
-    loss: float = 0.0  # A sum over the steps, like `tokens` and `seconds`.
+    loss: float | None = None  # A sum over the steps, like `tokens` and `seconds`. None if all were skipped.
     low: float = math.inf  # The lowest loss.
     high: float = -math.inf
     tokens: float = 0.0
@@ -31,10 +32,12 @@ class ChartPoint(msgspec.Struct):
     marks: dict[str, int] = {}  # Number of events of each kind.
     eval_loss: float | None = None  # Of the last evaluation.
     metrics: dict[str, tuple[float, int]] = {}  # With `grad_norm`. Each has its sum, and the number of steps summed.
+    skipped: int = 0  # How many of the steps have no loss.
 
     def merge(self, later: "ChartPoint") -> "ChartPoint":
         self.workers = min(self.workers, later.workers) if self.steps else later.workers
-        self.step, self.steps, self.loss = later.step, self.steps + later.steps, self.loss + later.loss
+        self.step, self.steps, self.skipped = later.step, self.steps + later.steps, self.skipped + later.skipped
+        self.loss = self.loss if later.loss is None else (self.loss or 0.0) + later.loss
         self.low, self.high = min(self.low, later.low), max(self.high, later.high)
         self.tokens, self.seconds = self.tokens + later.tokens, self.seconds + later.seconds
         self.eval_loss = self.eval_loss if later.eval_loss is None else later.eval_loss
@@ -67,6 +70,10 @@ class Summary:
         self._evictions: events.SeenEvictions = {}
         self.overall: list[ChartPoint] = []
         self.recent: deque[ChartPoint] = deque(maxlen=_RECENT_STEPS)
+        self.pace: deque[ChartPoint] = deque(maxlen=_PACE_STEPS)  # With only the seconds that were spent training.
+        self.ranges: dict[str, tuple[float, float]] = {}  # The least and greatest value of each charted metric.
+        self.skipped = 0
+        self._results: deque[events.Stepped] = deque(maxlen=_RECENT_STEPS)
         self.notes: deque[Note] = deque(maxlen=_MAX_NOTES)
         self.stages: dict[str, int] = {}  # Each worker's last stage, including recently lost workers.
         self.last: events.Stepped | None = None
@@ -80,12 +87,15 @@ class Summary:
     def add(self, event: events.Event) -> None:
         if events.is_repeated(event, self._evictions):
             return None
-        failovers, workers = self.totals.failovers, self.totals.workers
+        failovers, workers, was_paused = self.totals.failovers, self.totals.workers, self.totals.use == "paused"
+        trained = self.totals.seconds.get("training", 0.0)
         if not self.totals.add(event):
             return self._follow_repeat(event)
         match event:
             case events.Stepped():
                 self._add_step(event)
+                seconds = self.totals.seconds.get("training", 0.0) - trained
+                self.pace.append(ChartPoint(event.step, 1, tokens=event.count, seconds=seconds))
             case events.Saved():
                 for point in self._points_of(event.step):
                     point.mark("saved")
@@ -97,7 +107,7 @@ class Summary:
                 self._record_stages(event)
                 if self.totals.failovers > failovers:
                     self._note(event, "failover", f"a new coordinator, on {event.coordinator.host}")
-                if len(event.workers) != workers:
+                if was_paused or len(event.workers) != workers:
                     self._note(event, "layout", f"{len(event.workers)} workers in {self.totals.stages} stages")
             case events.Evicted():
                 self._note(event, "evicted", f"{event.worker}: {event.reason}")
@@ -119,6 +129,10 @@ class Summary:
                 self.ended = event
         return None
 
+    def result_of(self, step: int) -> events.Stepped | None:
+        """None unless it is one of the latest steps."""
+        return next((event for event in (self.last, *reversed(self._results)) if event and event.step == step), None)
+
     def _follow_repeat(self, event: events.Event) -> None:
         """After --from-save, the latest results are those of steps that the charts have already."""
         if isinstance(event, events.Stepped) and (self.last is None or event.step > self.last.step):
@@ -127,15 +141,20 @@ class Summary:
             self.evaluated = event
 
     def _add_step(self, event: events.Stepped) -> None:
-        if event.skipped and self.last:  # It has no figures of its own, so the curves stay level.
-            event = msgspec.structs.replace(event, loss=self.last.loss, grad_norm=self.last.grad_norm)
         elapsed, loss = self.totals.elapsed, event.loss
         seconds, self._elapsed = elapsed - self._elapsed, elapsed
         point = ChartPoint(event.step, 1, loss, loss, loss, event.count, seconds, self.totals.workers, self._next.marks)
-        metrics = {"grad_norm": event.grad_norm} | event.metrics
+        if event.skipped:
+            point.loss, point.low, point.high, point.skipped = None, math.inf, -math.inf, 1
+            self.skipped += 1
+        metrics = {"grad_norm": None if event.skipped else event.grad_norm} | event.metrics
         charted = islice(metrics.items(), _MAX_CHARTED_METRICS)
         point.metrics = {name: (value, 1) for name, value in charted if value is not None}
+        for name, (value, _) in point.metrics.items():
+            low, high = self.ranges.get(name, (value, value))
+            self.ranges[name] = min(low, value), max(high, value)
         self.last, self._next = event, ChartPoint()
+        self._results.append(event.brief())
         self.eval_seconds = event.seconds if event.evaluated else self.eval_seconds
         self.recent.append(point)
         if len(self.overall) == _MAX_POINTS and self.overall[-1].steps >= self._width:
@@ -159,4 +178,4 @@ class Summary:
         self._next.mark(kind)
         last, step = self.notes[-1] if self.notes else None, self.totals.step
         more = self.notes.pop().more + 1 if last and (last.kind, last.step) == (kind, step) else 0
-        self.notes.append(Note(event.time, step, kind, text[:500], more))
+        self.notes.append(Note(event.time, step, kind, text[:2000], more))

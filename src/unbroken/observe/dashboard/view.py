@@ -14,12 +14,11 @@ from unbroken.observe.totals import Totals, Use
 
 Health = Literal[RunState, "stalled", "stale", "unknown"]
 """Stalled: no step completes. Stale: the status is not being written. Unknown: the store cannot be read."""
-WorkerState = Literal["working", "slow", "joining", "evicted"]
+WorkerState = Literal["working", "slow", "joining", "evicted", "stopped"]
 
 _STALE_SECONDS = 15.0  # A live coordinator writes every second, and a dead one is replaced within two deadlines.
 _STALL_STEPS, _STALL_SECONDS, _RECOVERY_SECONDS = 5, 60.0, 600.0
 """A run is stalled after 5 step times without a step, and at least 60 s, or 600 s while it may load a checkpoint."""
-_PACE_STEPS = 20  # Throughput is averaged over this many steps.
 
 
 class WorkerView(msgspec.Struct, frozen=True):
@@ -57,6 +56,8 @@ class View(msgspec.Struct, frozen=True):
     notes: list[Note]
     unread: int  # Segments of the history that are still to be read.
     error: str  # Why the store cannot be read. Empty if it can.
+    skipped: int  # How many steps had no update, since they were not finite.
+    ranges: dict[str, tuple[float, float]]  # Of the metrics, over the entire run.
 
 
 def view(name: str, summary: Summary, status: Status | None, status_age: float, unread: int, error: str) -> View:
@@ -67,14 +68,20 @@ def view(name: str, summary: Summary, status: Status | None, status_age: float, 
     idle = 0.0 if unread or error else now - (totals.booked or now)
     health, detail = _health(summary, status, status_age, idle, error)
     pace, seconds = ChartPoint(), dict(totals.seconds)
-    for point in list(summary.recent)[-_PACE_STEPS:]:
+    for point in summary.pace:
         pace.merge(point)
     if health in ("starting", "recovering", "paused", "stalled", "stale") and idle > 0:
         use: Use = "down" if health == "stale" else "faults" if totals.use == "training" else totals.use
         seconds[use] = seconds.get(use, 0.0) + idle
+    elif health in ("stopped", "failed") and totals.use != "training" and idle > status_age > 0:
+        seconds[totals.use] = seconds.get(totals.use, 0.0) + idle - status_age  # It lasted until the run ended.
     evaluated = None if unread else summary.evaluated
     recorded = last.step if last else totals.saved
     step = (status.step or totals.saved) if status and (unread or health != "stale") else recorded
+    result = summary.result_of(step)  # The history may be ahead of the status, or behind it.
+    loss, grad_norm = status.loss if status and status.step == step else None, None
+    if result and not result.skipped:
+        loss, grad_norm = result.loss if loss is None else loss, result.grad_norm
     return View(
         name=name,
         time=now,
@@ -85,10 +92,10 @@ def view(name: str, summary: Summary, status: Status | None, status_age: float, 
         step=step,
         steps=status.steps if status else totals.steps,
         saved=status.saved if status and (status.saved or unread) else totals.saved,
-        loss=_loss(step, summary, status),
-        grad_norm=last.grad_norm if last and not unread else None,
+        loss=loss,
+        grad_norm=grad_norm,
         eval_loss=evaluated.loss if evaluated else None,
-        metrics=last.metrics if last and not unread else {},
+        metrics=result.metrics if result else {},
         eval_metrics=evaluated.metrics if evaluated else {},
         pace=pace,
         totals=totals,
@@ -101,16 +108,9 @@ def view(name: str, summary: Summary, status: Status | None, status_age: float, 
         notes=list(reversed(summary.notes)),
         unread=unread,
         error=error,
+        skipped=summary.skipped,
+        ranges=summary.ranges,
     )
-
-
-def _loss(step: int, summary: Summary, status: Status | None) -> float | None:
-    """The loss of exactly this step. The history may be ahead of the status, or behind it."""
-    if status and status.step == step and status.loss is not None:
-        return status.loss
-    if summary.last and summary.last.step == step:
-        return summary.last.loss
-    return next((point.loss for point in reversed(summary.recent) if point.step == step), None)
 
 
 def _health(summary: Summary, status: Status | None, status_age: float, idle: float, error: str) -> tuple[Health, str]:
@@ -140,7 +140,9 @@ def _workers(status: Status, summary: Summary) -> Iterator[WorkerView]:
     joining = set(status.joining)
     for worker in sorted(placed.keys() | joining | status.missing.keys()):
         stage = placed.get(worker, summary.stages.get(worker))
-        if worker in status.slow and (worker in joining or worker not in status.missing):
+        if not status.live and (worker in joining or worker not in status.missing):
+            yield WorkerView(worker, placed.get(worker), "stopped")
+        elif worker in status.slow and (worker in joining or worker not in status.missing):
             yield WorkerView(worker, stage, "slow", f"at {status.slow[worker]:.0%} of the usual speed")
         elif worker in joining:
             yield WorkerView(worker, None, "joining", "catching up, or spare")
