@@ -19,22 +19,42 @@ from unbroken.observe.export_folder import EXTRA_STATE, INDEX, SINGLE
 def load_export(model: nn.Module, folder: str | os.PathLike[str]) -> None:
     """Loads what `unbroken export` wrote into `nn.Sequential(*layers)`. Refuses a missing or spare weight.
 
+    An export has the weights as they were trained, so no module gets to convert them as it loads.
     Sparse buffers, and extra state that a checkpoint cannot hold, are constants. They stay as their builders made them.
     """
     tensors = _read(Path(folder))
-    state: dict[str, Any] = {name: tensor for name, tensor in tensors.items() if not name.startswith(EXTRA)}
+    held: State = dict((*model.named_parameters(remove_duplicate=False), *model.named_buffers(remove_duplicate=False)))
+    entries, weights = model.state_dict(keep_vars=True), set(held.values())
+    for name, built in (entries | held).items():
+        if isinstance(built, Tensor) and built.dtype == torch.complex128 and name in tensors:
+            tensors[name] = torch.view_as_complex(tensors[name].double())  # safetensors has it as pairs of float64.
+    trained = {name: tensor for name, tensor in tensors.items() if name in held}
+    state: dict[str, Any] = {
+        name: tensor
+        for name, tensor in tensors.items()
+        if not name.startswith(EXTRA) and (name in entries or name not in trained)
+    }
     constants = set()
-    for name, built in model.state_dict().items():
+    for name, built in entries.items():
         is_extra = name.endswith(extra_state.KEY)
         if is_extra and EXTRA + name in tensors and can_flatten(built):
             state[name] = unflatten(read_json(tensors[EXTRA + name]), tensors, torch.device("cpu"))[0]
         elif (is_extra and not can_flatten(built)) or (isinstance(built, Tensor) and built.layout != torch.strided):
             constants.add(name)
-        elif isinstance(built, Tensor) and built.dtype == torch.complex128 and name in state:
-            state[name] = torch.view_as_complex(state[name].double())  # safetensors has it as pairs of float64.
+        elif not is_extra and not (isinstance(built, Tensor) and built in weights):
+            state[name] = built.detach().clone() if isinstance(built, Tensor) else built  # A converted weight.
     missing, unexpected = model.load_state_dict(state, strict=False)
-    if problems := [f"lacks {name}" for name in missing if name not in constants] + [f"has {n}" for n in unexpected]:
+    filled = {id(found[name]) for found in (held, entries) for name in found.keys() & tensors.keys()}
+    stored = (name for name, weight in held.items() if name in entries or isinstance(weight, nn.Parameter))
+    missing = [*missing, *(name for name in stored if id(held[name]) not in filled)]
+    if problems := [
+        *(f"lacks {name}" for name in missing if name not in constants and name not in trained),
+        *(f"has {name}" for name in unexpected),
+        *(f"has another shape of {name}" for name, tensor in trained.items() if tensor.shape != held[name].shape),
+    ]:
         raise Refused(f"The export in {folder} does not fit this model: it {problems[0]}. Build the job's own layers.")
+    for name, tensor in trained.items():
+        held[name].detach().copy_(tensor)
 
 
 def _read(folder: Path) -> State:

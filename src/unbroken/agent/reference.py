@@ -10,7 +10,7 @@ from typing import cast
 import msgspec
 
 from unbroken import events
-from unbroken.agent import older_runs
+from unbroken.agent import beacon, older_runs
 from unbroken.agent.fork_server import warm_up
 from unbroken.agent.init_from import start as init_from
 from unbroken.agent.init_from.copying import copy_checkpoint
@@ -34,7 +34,7 @@ from unbroken.checkpoint.records.logs import (
     read_recorded_results,
 )
 from unbroken.checkpoint.records.results import unbound
-from unbroken.checkpoint.records.run import open_registered, register_run, update_run_record
+from unbroken.checkpoint.records.run import open_registered, record_job_file, register_run, update_run_record
 from unbroken.checkpoint.shards import read_layer_states, serialise, write_shard
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.comm.messages import SequenceNumber, StateHashes, first_generation, first_term
@@ -75,6 +75,8 @@ def reference(
         if catalog.newest_step(store) > job.steps:
             raise Refused(f"{directory} holds a checkpoint beyond the job's {job.steps} steps. Use another --dir.")
         update_run_record(store, preflight)
+        record_job_file(store, preflight)
+        stack.enter_context(beacon.Beacon(store, beacon.REFERENCE).signalling())
         recorded = read_recorded_results(store, 0, lambda message: show(events.Warned(time.time(), unbound(message))))
         timeline = _drop_a_damaged_checkpoint(ledger := Ledger(store), job.steps)
         generation = first_generation(max(highest_term(store), first_term(timeline)) + 1, 0)

@@ -8,12 +8,14 @@ from itertools import chain
 
 import msgspec
 
+from unbroken.checkpoint.catalog import newest_step
 from unbroken.checkpoint.records.logs import changed_results, read_terms
 from unbroken.checkpoint.records.run import RunRecord, read_run
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.errors import Damaged, Refused
 from unbroken.events import Event, Evicted, Forked, Saved, SeenEvictions, Stepped, is_overtaken, is_repeated
 from unbroken.numerics.job_file import JobFile
+from unbroken.observe.history_checks import first_reports, gaps
 
 
 def open_run(directory: str) -> tuple[Store, RunRecord]:
@@ -23,7 +25,9 @@ def open_run(directory: str) -> tuple[Store, RunRecord]:
     except StoreError as error:
         raise Refused(str(error)) from None
     if run is None:
-        raise Refused(f"There is no run in {directory}. Give the --dir of a `run`, `join` or `reference`.")
+        raise Refused(
+            f"There is no run in {directory}. Give the --dir of a `run`, `join` or `reference`, which has a run.json."
+        )
     return store, run
 
 
@@ -61,6 +65,11 @@ def terms_with_examples(store: Store, run: RunRecord) -> list[list[Event]]:
     return [list(map(completed, term)) for term in read_terms(store)]
 
 
+def refuse_changed_results(store: Store) -> None:
+    for change in changed_results(store):
+        raise Damaged(f"The run's record is damaged: {change}.")
+
+
 def lineage(run: RunRecord) -> tuple[Forked, ...]:
     """The forks that led to this run, oldest first."""
     origins = reversed(list(run.origin.lineage())) if run.origin else ()
@@ -74,15 +83,17 @@ def history(directory: str, examples: bool) -> Iterator[Event]:
     """A step recomputed after a restore appears twice. A fork has its lineage first, and then only its own steps."""
     evictions: SeenEvictions = {}
     store, run = open_run(directory)
+    saved = newest_step(store)  # Before the history, which a live run completes before it saves.
     terms = terms_with_examples(store, run) if examples else read_terms(store)
-    for change in changed_results(store):
-        raise Damaged(f"The run's record is damaged: {change}.")
+    refuse_changed_results(store)
     yield from lineage(run)
     for event in _in_order(chain.from_iterable(terms)):
         if isinstance(event, Stepped):
             event = msgspec.structs.replace(event.brief(), examples=event.examples if examples else None)
         if not is_repeated(event, evictions):
             yield event.brief() if isinstance(event, Evicted) else event
+    for gap in gaps(first_reports(terms), run.first_step, min(saved, newest_step(store))):
+        raise Damaged(f"The run's record is damaged: {gap}. If this is a copy of a live run, copy history/ again.")
 
 
 def _in_order(events: Iterable[Event]) -> list[Event]:

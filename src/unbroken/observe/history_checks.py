@@ -1,6 +1,7 @@
 """Checks that a run's history is consistent. Several coordinators wrote it, and during a partition two at once."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import pairwise
 
 from unbroken.events import Evaluated, Event, Finished, LaidOut, Restored, Saved, Started, Stepped, differing_metrics
 from unbroken.numerics.data_order import DataOrder, HeldOut
@@ -28,15 +29,21 @@ def differences(first: Stepped, second: Stepped) -> str:
     return ", ".join(found + ["other examples"] * (first.examples != second.examples))
 
 
-def check_steps(terms: Sequence[Term], steps: Mapping[int, Stepped], first_step: int = 0) -> Iterator[Finding]:
+def gaps(steps: Iterable[int], first_step: int, last: int) -> Iterator[str]:
+    """Describes the stretches after `first_step`, up to `last`, that the history's `steps` lack."""
+    for previous, step in pairwise(sorted({first_step, *(step for step in steps if step <= last), last + 1})):
+        if step > previous + 1 and previous >= first_step:
+            gap = f"steps {previous + 1} to {step - 1}" if step > previous + 2 else f"step {step - 1}"
+            yield f"the history lacks {gap}"
+
+
+def check_steps(
+    terms: Sequence[Term], steps: Mapping[int, Stepped], first_step: int = 0, saved: int = 0
+) -> Iterator[Finding]:
     """No step after `first_step` may be missing, and every report of a step must equal its first."""
     named = {e.step for term in terms for e in term if isinstance(e, Saved | Restored | Finished)}
-    previous = first_step
-    for step in sorted(steps.keys() | {max(named | steps.keys(), default=0) + 1}):
-        if step > previous + 1:
-            gap = f"steps {previous + 1} to {step - 1}" if step > previous + 2 else f"step {step - 1}"
-            yield Promise.EXACT, f"the history lacks {gap}"
-        previous = step
+    for gap in gaps(steps.keys(), first_step, max([saved, *named, *steps])):
+        yield Promise.EXACT, gap
     for event in (event for term in terms for event in term):
         if isinstance(event, Stepped) and (differing := differences(steps[event.step], event)):
             yield Promise.EXACT, f"step {event.step} was reported in two ways: {differing}"
@@ -53,6 +60,8 @@ def compare_evaluations(terms: Sequence[Term], others: Mapping[int, Evaluated], 
         other = others.get(event.step, event)
         if (a := (event.loss, event.count)) != (b := (other.loss, other.count)):
             yield Promise.EXACT, f"the evaluation of step {event.step} differs from {name}: loss and count {a} and {b}"
+        for metric, own, theirs in differing_metrics(event.metrics, other.metrics):
+            yield Promise.EXACT, f"the evaluation of step {event.step} differs from {name}: {metric} {own} and {theirs}"
 
 
 def check_evaluations(
@@ -61,9 +70,13 @@ def check_evaluations(
     """An evaluation is due before the next step is reported, and the final one before the last checkpoint."""
     if held_out is None:
         return
-    found, due = evaluations(terms), {step for step in range(0, last, held_out.every) if step >= first_step}
-    for term in terms:
-        due |= {e.step for e in term if isinstance(e, Finished)}
+    found, due = evaluations(terms), set[int]()
+    for event in (event for term in terms for event in term):
+        if isinstance(event, Finished):
+            due.add(event.step)
+        elif isinstance(event, Started):  # An evaluation is retracted with the step after it.
+            due -= {event.retracts_from - 1, event.discards_from - 1}
+    due |= {step for step in range(0, last, held_out.every) if step >= first_step}
     for step in sorted(due - found.keys()):
         yield Promise.EXACT, f"the history lacks the evaluation of step {step}"
     yield from compare_evaluations(terms, found, "another report of it")

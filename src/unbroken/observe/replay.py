@@ -14,6 +14,7 @@ from unbroken.agent.reference import load_checkpoint, preflight_in_child
 from unbroken.checkpoint.catalog import check_checkpoint_exists, is_kept, saved_steps
 from unbroken.checkpoint.records.logs import Evidence, read_evidence
 from unbroken.checkpoint.records.run import RunRecord, read_bits
+from unbroken.checkpoint.records.texts import TextPin
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Damaged, Refused
 from unbroken.events import Saved, Stepped
@@ -23,18 +24,18 @@ from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.names import describe_state
 from unbroken.numerics.planned_optimizer import with_plan
-from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.numerics.reference import build_whole, train
 from unbroken.numerics.step import Step
 from unbroken.observe import history_checks
-from unbroken.observe.history import lineage, open_run, terms_with_examples
-from unbroken.preflight.fingerprint import bits_differences, job_differences
+from unbroken.observe.history import lineage, open_run, refuse_changed_results, terms_with_examples
+from unbroken.preflight.fingerprint import PreflightResult, bits_differences, job_differences
 
 
 def replay(directory: str, file: JobFile, number: int, from_save: int | None, show: Callable[[str], None]) -> bool:
     """Replays up to step `number` or the first step that differs from the history. Returns whether all matched."""
     store, run = open_run(directory)
     terms = terms_with_examples(store, run)
+    refuse_changed_results(store)
     reports = history_checks.first_reports(terms)
     if run.origin and min(number - 1, number if from_save is None else from_save) < run.first_step:
         raise Refused(f"This run is a fork of {run.origin}. Replay the steps up to {run.origin.step} in that run.")
@@ -43,7 +44,7 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sh
     once_saved = any(isinstance(event, Saved) and event.step < number for term in terms for event in term)
     start = _choose_start(saved_steps(store), number, from_save, once_saved)
     try:
-        model, rates = _load_model(directory, store, run, file, number, start)
+        model, preflight = _load_model(directory, store, run, file, number, start)
     except Damaged:
         if not start or is_kept(store, start):
             raise
@@ -61,11 +62,11 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sh
     for step, _, after, result in train(model, start):
         totals = result.loss, result.grad_norm, result.count
         new = Stepped(0, result.step, *totals, model_hash(after), 0, result.examples, metrics=result.metrics)
-        found = list(_contradictions(step, after, evidence[new.step]))
+        found = list(_contradictions(step, after, evidence[new.step], model.in_graphs()))
         if differing := history_checks.differences(new, reports.get(new.step, new)):
             found.insert(0, f"replay and history: {differing}")
         if found and new.step in reports:
-            _refuse_other_inputs(store, model, rates, reports[new.step])
+            _refuse_other_inputs(store, model, preflight, reports[new.step])
         outcome = "DIFFERS" if found else "as recorded" if new.step in reports else "not in the history"
         show(f"step {new.step}  loss {new.loss:.4f}  grad_norm {new.grad_norm:.4f}  hash {new.hash}  {outcome}")
         matches = matches and not found
@@ -94,7 +95,7 @@ def _choose_start(checkpoints: list[int], number: int, from_save: int | None, on
 
 def _load_model(
     directory: str, store: Store, run: RunRecord, file: JobFile, last: int, start: int
-) -> tuple[Model, RateHashes]:
+) -> tuple[Model, PreflightResult]:
     """Loads the model as of step `start`. Refuses a changed job or processor, which would look like corruption."""
     preflight, bits = older_runs.guarded(preflight_in_child(file), store, directory), read_bits(store)
     job = with_plan(open_job(file, older_run=preflight.older_run), preflight.optimizers)
@@ -107,13 +108,15 @@ def _load_model(
     model.sparse_dims = preflight.profile.sparse_dims
     build_whole(model)
     load_checkpoint(model, store, start)
-    return model, preflight.rates
+    return model, preflight
 
 
-def _refuse_other_inputs(store: Store, model: Model, rates: RateHashes, report: Stepped) -> None:
-    """They too would look like corruption."""
+def _refuse_other_inputs(store: Store, model: Model, preflight: PreflightResult, report: Stepped) -> None:
+    """Other code, data or rates would look like corruption too. An edit that changes no result, as a print, is fine."""
+    for edit in pin.compare(preflight, None, 0).refused if (pin := TextPin(store)).job else ():
+        raise Refused(f"Step {report.step} differs, but this is not the run's job: {edit}. Give --job and --set.")
     try:
-        InputCheck(store, None, lambda _: None).check_step(BatchReader(model.job, math.inf), rates, report)
+        InputCheck(store, None, lambda _: None).check_step(BatchReader(model.job, math.inf), preflight.rates, report)
     except Refused as error:
         raise Refused(
             f"Step {report.step} cannot be replayed here: {error}. If this machine's files are the right ones, the run "
@@ -121,13 +124,20 @@ def _refuse_other_inputs(store: Store, model: Model, rates: RateHashes, report: 
         ) from None
 
 
-def _contradictions(step: Step, after: Mapping[str, Digests], evidence: list[Evidence]) -> Iterator[str]:
+def _contradictions(
+    step: Step, after: Mapping[str, Digests], evidence: list[Evidence], in_graphs: tuple[str, ...]
+) -> Iterator[str]:
     """Where a worker's own log disagrees with the replay. This identifies the worker that miscalculated."""
     for record in evidence:
         for batch, loss in sorted(record.losses.items()):
             if loss != (correct := step.losses.get(batch)):
                 yield f"{record.worker} got the loss and count {loss} for micro-batch {batch}, not {correct}"
-        if differing := [describe_state(name) for name, digests in record.after.items() if digests != after.get(name)]:
+        of_format_2 = set(in_graphs) - set(record.in_graphs)  # Only their weights are still hashed alike.
+        if differing := [
+            describe_state(name)
+            for name, digests in record.after.items()
+            if (digests.weights != after[name].weights if name in of_format_2 else digests != after.get(name))
+        ]:
             yield f"{record.worker} had a different state of {', '.join(differing)}"
 
 

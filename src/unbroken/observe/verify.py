@@ -8,10 +8,10 @@ from unbroken.checkpoint.ledger import entries
 from unbroken.checkpoint.ledger.changes import Save
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.origin import Origin
-from unbroken.checkpoint.records import fingerprints, in_doubt
+from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import changed_results, read_evidence, read_steps, retractions
 from unbroken.checkpoint.records.old_evidence import first_kept_step
-from unbroken.checkpoint.records.run import RunRecord, read_bits
+from unbroken.checkpoint.records.run import RunRecord
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Damaged
 from unbroken.events import Event, Failed, Stepped
@@ -22,6 +22,7 @@ from unbroken.observe.checked_tensors import read_checked
 from unbroken.observe.evidence_checks import EvidenceCheck
 from unbroken.observe.history import lineage, open_run, terms_with_examples
 from unbroken.observe.promises import Finding, Promise, Verification
+from unbroken.observe.record_checks import damaged_records
 
 _MOST_LISTED = 256
 
@@ -42,7 +43,8 @@ def _verify(directory: str, against: str | None) -> Verification:
     store, run = open_run(directory)
     other_terms = terms_with_examples(*open_run(against)) if against is not None else []
     other_steps, other_evaluations = history_checks.first_reports(other_terms), history_checks.evaluations(other_terms)
-    # The history is read first: in a live run, everything that it refers to is then already in the store.
+    saved = catalog.newest_step(store)  # A live run completes its history before it saves.
+    # The history is read next: everything that it refers to is then already in the store.
     terms = terms_with_examples(store, run)
     events = [event for term in terms for event in term]
     steps = history_checks.first_reports(terms)
@@ -52,7 +54,7 @@ def _verify(directory: str, against: str | None) -> Verification:
     independent = [step for step in common if steps[step].time != other_steps[step].time]
     found = [
         *((Promise.EXACT, change) for change in changed_results(store)),
-        *history_checks.check_steps(terms, steps, run.first_step),
+        *history_checks.check_steps(terms, steps, run.first_step, saved),
         *history_checks.check_examples(steps, run.order),
         *history_checks.check_evaluations(terms, max(steps, default=0), run.job.held_out, run.first_step),
         *history_checks.compare_evaluations(terms, other_evaluations, str(against)),
@@ -69,13 +71,8 @@ def _verify(directory: str, against: str | None) -> Verification:
     found += [(Promise.CHECKPOINTS, problem) for problem in entries.problems(store)]
     if (last := history_checks.last_reported_checkpoint(terms)) > max(checkpoints, default=0):
         found.append((Promise.CHECKPOINTS, f"step {last} was reported as saved, but the ledger lacks its entry"))
-    if read_bits(store) is None and checkpoints:
-        found.append((Promise.CHECKPOINTS, "arithmetic.json is missing, so no host can resume the run"))
-    try:
-        fingerprints.check_readable(store)
-    except Damaged as error:
-        found.append((Promise.CHECKPOINTS, f"{error} No host can resume until it is put back or deleted"))
-    for save in state.checkpoints:
+    found += [(Promise.CHECKPOINTS, problem) for problem in damaged_records(store, run, state)]
+    for save in (*state.checkpoints, *state.set_aside):
         found += _check_checkpoint(store, run, save, evidence.after[save.step])
     checked = {
         Promise.CHECKPOINTS: f"rehashed the saves of steps {checkpoints}" if checkpoints else "no checkpoint yet",
@@ -130,7 +127,7 @@ def _check_checkpoint(store: Store, run: RunRecord, save: Save, witnessed: Mappi
         problems = [str(error)]
     else:
         reported = [report.hash for report in read_steps(store, range(step, step + 1))]
-        reported = [run.origin.hash] if run.origin and step == run.origin.step else reported
+        reported = [run.origin.hash] if run.origin and step == run.first_step else reported
         problems = list(_check_manifest(manifest, witnessed, reported))
         for shard in manifest.shards:
             try:
@@ -142,7 +139,7 @@ def _check_checkpoint(store: Store, run: RunRecord, save: Save, witnessed: Mappi
 
 def _check_manifest(manifest: Manifest, witnessed: Mapping[str, Digests], reported: list[str]) -> Iterator[str]:
     path = manifest.path
-    if reported != [manifest.hash]:
+    if reported not in ([], [manifest.hash]):  # `check_steps` reports a step that the history lacks.
         yield f"{path} does not have the hash that the history gives for step {manifest.step}"
     for name in (name for name, digests in witnessed.items() if manifest.layer_states.get(name) != digests):
         yield f"layer state {name} in {path} is not what the workers had after step {manifest.step}"

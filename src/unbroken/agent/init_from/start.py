@@ -84,13 +84,14 @@ def open_or_begin(
         except Refused:
             if not read_run(store):  # Otherwise another host was quicker, and the parent is no longer needed.
                 raise
-    if flag and (run := read_run(store)):
-        _refuse_another_origin(flag, run)
+    found = read_run(store) if flag else None
+    if flag and found:
+        _refuse_another_origin(flag, found)
     try:
         run = register_run(origin)
     except Refused as error:
         raise Refused(f"{error}{_advice_to_fork(store, directory, preflight)}") from None
-    if flag:
+    if flag and not found:
         _refuse_another_origin(flag, run)  # Another host may have been first, with another flag.
     if run.origin and run.first_step and not catalog.newest_step(store):
         attempts.commit_first(store, parts.assemble(store, run, run.origin.parts, preflight.profile.aliases))
@@ -103,9 +104,8 @@ def _refuse_another_origin(flag: InitFrom, run: RunRecord) -> None:
     if (origin := run.origin) is None:
         raise refusal(flag, f"--dir already holds a run that is not a fork. {remedy}")
     named = None
-    if flag.directory != origin.directory:
-        with suppress(StoreError, Damaged):
-            named = read_run(for_host(open_store(flag.directory), _LOOKUP_SECONDS))
+    with suppress(StoreError, Damaged):
+        named = read_run(for_host(open_store(flag.directory), _LOOKUP_SECONDS))
     if flag.step not in (None, origin.step) or (named and named.id != origin.run):
         raise refusal(flag, f"--dir already holds a fork of {origin}. {remedy}")
     if (flag.skip_examples, flag.weights_only) != (origin.skipped, origin.weights_only):

@@ -7,6 +7,7 @@ import msgspec
 
 from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.records import checked_json
+from unbroken.checkpoint.records.texts import count_texts, has_trained
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Damaged
 from unbroken.preflight.fingerprint import Definition
@@ -38,7 +39,11 @@ def record_definitions(store: Store, definitions: tuple[Definition, ...]) -> Non
 
 def read_definitions(store: Store) -> tuple[Definition, ...]:
     """Empty if only earlier versions have trained the run."""
-    return found.layers if (found := checked_json.read(store, _DEFINITIONS, _Definitions)) else ()
+    if found := checked_json.read(store, _DEFINITIONS, _Definitions):
+        return found.layers
+    if has_trained(store) and count_texts(store) and store.get(_DEFINITIONS, _LARGEST) is None:
+        raise Damaged(f"{_DEFINITIONS} is missing. Start the run again: that records it anew.")
+    return ()
 
 
 def record_model(store: Store, record: bytes) -> None:

@@ -6,6 +6,7 @@ steps have added. N rises by one each time the data is mended, and only the high
 
 import re
 from collections.abc import Callable
+from itertools import islice
 
 import msgspec
 from msgspec.structs import replace
@@ -57,6 +58,14 @@ def read_baseline(store: Store) -> tuple[int, Baseline | None]:
     while found := checked_json.read(store, _baseline_path(number + 1), Baseline):
         number, newest = number + 1, found
     return number, newest
+
+
+def unlisted_baselines(store: Store) -> list[str]:
+    """The path of the first one, if any, that the listing lacks although it has files which were written later."""
+    listed = set(store.list(FOLDER))
+    numbers = [int(name) for name in (path.split("/")[1] for path in listed) if name.isdecimal()]
+    paths = map(_baseline_path, range(max(numbers, default=0 if _LOADER in listed else -1) + 1))
+    return list(islice((path for path in paths if path not in listed), 1))
 
 
 def create_baseline(store: Store, number: int, baseline: Baseline) -> bool:

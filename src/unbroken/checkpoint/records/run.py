@@ -12,9 +12,9 @@ from unbroken.checkpoint.catalog import LARGEST_RECORD, RUN_RECORD, saved_steps
 from unbroken.checkpoint.ledger import older_hosts
 from unbroken.checkpoint.ledger.changes import End
 from unbroken.checkpoint.origin import Origin
-from unbroken.checkpoint.records import checked_json
+from unbroken.checkpoint.records import checked_json, pins
 from unbroken.checkpoint.records.model_record import record_definitions, record_model
-from unbroken.checkpoint.records.texts import TextPin
+from unbroken.checkpoint.records.texts import TextPin, count_texts, has_trained, texts_path
 from unbroken.checkpoint.store import Owner, Store, open_store
 from unbroken.comm.messages import timeline_of
 from unbroken.errors import Damaged, Refused
@@ -34,6 +34,7 @@ RunState = Literal["starting", "training", "recovering", "paused", "stopped", "f
 
 _RUN, _BITS, _STATUS = RUN_RECORD, "arithmetic.json", "status.json"
 _LARGEST = LARGEST_RECORD
+_FIRST_WITH_PINS = 3  # A format.
 
 
 class RunRecord(msgspec.Struct, frozen=True, rename={"layer_states": "parts"}):
@@ -42,8 +43,9 @@ class RunRecord(msgspec.Struct, frozen=True, rename={"layer_states": "parts"}):
     id: str  # Keeps apart the runs that share an etcd cluster, or a path. It must come first: see `Owner`.
     job: JobIdentity
     layer_states: tuple[str, ...]
-    file: JobFile | None = None  # As given to the host that wrote this record. Only `replay` reads it.
+    file: JobFile | None = None  # As given to the host that made the latest launch, for `replay`.
     origin: Origin | None = None  # Set for a fork.
+    texts: int = 0  # How many files texts/ had at the latest launch. 0 if that is not known.
 
     @property
     def first_step(self) -> int:
@@ -106,11 +108,13 @@ def register_run(
     With an `origin`, a new run is a fork.
     """
     proposed = RunRecord(
-        secrets.token_hex(8), preflight.job, tuple(preflight.profile.layer_states()), preflight.file, origin
+        secrets.token_hex(8), preflight.job, tuple(preflight.profile.layer_states()), preflight.file, origin, texts=1
     )
     run = _write_once(store, _RUN, proposed)
     _refuse(_explained(list(job_differences(run.job, preflight.job)), preflight))
     if computes:
+        if run.id != proposed.id:
+            check_pins_exist(store, run)
         bits, here = _write_once(store, _BITS, preflight.bits, run.first_step), preflight.bits
         # If only examples differ, `changed_inputs` knows whether they have been mended.
         if not changed_inputs or any(bits_differences(msgspec.structs.replace(bits, examples={}), here)):
@@ -119,6 +123,28 @@ def register_run(
         record_model(store, preflight.model_record)
         record_definitions(store, preflight.definitions)
     return run
+
+
+def check_pins_exist(store: Store, run: RunRecord) -> None:
+    """Raises `Damaged` for a lost pin. A resume would take the run for an older one, and accept an edit."""
+    if not has_trained(store):
+        return
+    began_with_texts = (run.job.first_format or run.job.format) >= _FIRST_WITH_PINS
+    remedies = dict.fromkeys(map(texts_path, range(run.texts or began_with_texts)), "fork the run with --init-from")
+    remedies |= dict.fromkeys(pins.unlisted_baselines(store), "delete all of pins/ if the data has not changed")
+    for path, remedy in remedies.items():
+        if store.get(path, _LARGEST) is None:
+            raise Damaged(f"The run's record is damaged: {path} is missing. Put it back, or {remedy}.")
+
+
+def record_job_file(store: Store, preflight: PreflightResult) -> None:
+    """For a host that makes a launch. A resume may have other arguments, and `replay` needs those for its steps."""
+    if not (run := read_run(store)):
+        return
+    renewed = msgspec.structs.replace(run, file=preflight.file, texts=count_texts(store) or run.texts)
+    # Nothing has compared the texts of a host without workers yet.
+    if renewed != run and (pin := TextPin(store)).job and not pin.compare(preflight, None, 0).refused:
+        store.put(_RUN, _encode(renewed))
 
 
 def update_run_record(store: Store, preflight: PreflightResult) -> None:

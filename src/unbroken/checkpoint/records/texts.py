@@ -16,6 +16,22 @@ from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.preflight.texts.changes import Changes, JobTexts, Text, compare
 
 
+def count_texts(store: Store) -> int:
+    """How many times the run's texts have been pinned, as far as no file is lost."""
+    listed = set(store.list("texts"))
+    return next(number for number in count() if texts_path(number) not in listed)
+
+
+def texts_path(number: int) -> str:
+    return f"texts/{number}.json"
+
+
+def has_trained(store: Store) -> bool:
+    """Whether the run has ever saved a step of its own."""
+    state = ledger.read(store)
+    return state.highest_save > state.first_step
+
+
 class _Pinned(msgspec.Struct, frozen=True):
     job: JobTexts
     after: float
@@ -28,7 +44,7 @@ class TextPin:
     def __init__(self, store: Store) -> None:
         self._store, newest = store, None
         for number in count():
-            self._free_path = f"texts/{number}.json"
+            self._free_path = texts_path(number)
             if not (found := checked_json.read(store, self._free_path, _Pinned)):
                 break
             newest = found

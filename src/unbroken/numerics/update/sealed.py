@@ -15,6 +15,7 @@ from torch.optim import Optimizer, SparseAdam
 from unbroken.job import Job
 from unbroken.numerics.calls import Calls
 from unbroken.numerics.digests import NOTES, PLACES
+from unbroken.numerics.fork_start import fork_start_of
 from unbroken.numerics.names import describe_state
 from unbroken.numerics.planned_optimizer import optimizer_function, plain_names, plan_of, stand_in
 from unbroken.numerics.state import EXTRA, State, read_json, write_json
@@ -24,6 +25,7 @@ from unbroken.numerics.update.disguise import QUESTIONS
 from unbroken.numerics.update.frozen import Frozen
 from unbroken.numerics.update.graph import Graph
 from unbroken.numerics.update.guard import PER_LAYER, READS, guarded
+from unbroken.numerics.update.kept_weights import keeping_values
 from unbroken.numerics.update.reach import Reach, Unsealed
 from unbroken.numerics.update.rehearsal import CallNotes, Rehearsals
 from unbroken.numerics.update.stock_state import StockState, other_optimizer
@@ -197,7 +199,8 @@ class SealedUpdate:
         whole = {spec.name: self._stand_ins.get(spec.name) for spec in specs} | own
         self._marks = tuple(value for one in whole.values() for value in vars(one).values())
         """What the builders have put on the parameters. Several layers may have the same objects there."""
-        self.built = build(self._job, self._calls, self.name, list(whole.items()))  # type: ignore[arg-type]
+        with keeping_values(own.values()) if fork_start_of(self._job).read_weights else nullcontext():
+            self.built = build(self._job, self._calls, self.name, list(whole.items()))  # type: ignore[arg-type]
         self._subject = f"The optimizer {type(self.optimizers[0]).__name__} of {describe_state(self.name)}"
         for optimizer in self.optimizers:
             closure = inspect.signature(optimizer.step).parameters.get("closure")

@@ -1,0 +1,137 @@
+"""`verify`, `replay`, `status` and `export` tell the truth about sound runs, and about damaged ones."""
+
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+import torch
+from safetensors.torch import load_file
+from torch import nn
+
+from tests.jobs import recorded
+from tests.support.harness import JOBS, Command, sets, unbroken
+from tests.support.warm import Ended, WarmCommands
+from unbroken.device.arithmetic import Arithmetic
+from unbroken.exports import load_export
+from unbroken.observe.status import status
+from unbroken.observe.verify import verify
+
+JOB = JOBS / "recorded.py"
+
+
+class Commands(WarmCommands):
+    def reference(self, directory: Path, *flags: object, job: Path = JOB, status: int = 0, **values: object) -> Ended:
+        return self("reference", job, "--dir", directory, "--json", *flags, *sets(**values), status=status)
+
+
+@pytest.fixture(scope="module")
+def command() -> Iterator[Commands]:
+    with Commands(Arithmetic()) as commands:
+        yield commands
+
+
+def run(directory: Path, *flags: object, job: Path = JOB, status: int = 0, **values: object) -> Command:
+    line = "run", job, "--dir", directory, "--json", "--workers", 1, "--deadline", 60
+    return unbroken(*line, *flags, *sets(**values), status=status)
+
+
+def edited_job(folder: Path) -> Path:
+    """It differs only in step 7."""
+    (job := folder / JOB.name).write_text(JOB.read_text().replace("LATE_SCALE = 1.0", "LATE_SCALE = 2.0"))
+    return job
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        {"init": "in place"},
+        {"init": "in place", "kind": "master"},
+        {"init": "anew", "kind": "master", "per_layer": True},
+    ],
+    ids=str,
+)
+def test_a_fork_keeps_weights_that_its_optimizer_initialises(command: Commands, tmp_path: Path, job: dict) -> None:
+    trained = command.reference(tmp_path / "parent", steps=2).bits()[2][3]
+    flags = "--init-from", tmp_path / "parent", "--weights-only"
+    assert command.reference(tmp_path / "fork", *flags, steps=1, rate=0.0, **job).bits()[1][3] == trained
+
+
+def test_a_fork_is_refused_if_another_run_has_replaced_its_parent(command: Commands, tmp_path: Path) -> None:
+    command.reference(parent := tmp_path / "parent", steps=1)
+    command.reference(tmp_path / "fork", "--init-from", parent, steps=2)
+    shutil.rmtree(parent)
+    command.reference(tmp_path / "fork", "--init-from", parent, steps=3)
+    command.reference(parent, steps=1)
+    assert "already holds a fork of" in command.reference(tmp_path / "fork", "--init-from", parent, status=2).errors
+
+
+def test_verify_reads_the_first_weights_of_a_fork(command: Commands, tmp_path: Path) -> None:
+    command.reference(tmp_path / "parent", steps=2)
+    command.reference(fork := tmp_path / "child", "--init-from", tmp_path / "parent", "--weights-only", steps=2)
+    assert verify(str(fork)).ok
+    for pattern in ("fork/*.safetensors", "fork/*.json"):
+        (lost := min(fork.glob(pattern))).unlink()
+        assert not (result := verify(str(fork))).ok and lost.name in str(result)
+
+
+def test_an_export_is_not_converted_as_it_is_loaded(command: Commands, tmp_path: Path) -> None:
+    command.reference(tmp_path / "run", steps=2, transposes=True)
+    command("export", tmp_path / "run", tmp_path / "out")
+    model = nn.Sequential(*(build() for build in recorded.job(transposes=True).layers))
+    load_export(model, tmp_path / "out")
+    (shard,) = (tmp_path / "run").glob("saves/*/*.safetensors")
+    assert all(torch.equal(weight, load_file(shard)[name]) for name, weight in model.named_parameters())
+
+
+def test_a_lost_pin_fails_verify_and_a_resume(command: Commands, tmp_path: Path) -> None:
+    run(sound := tmp_path / "run", steps=2)
+    for number, name in enumerate(("texts/0.json", "pins/0/start.json", "layers.json")):
+        ((copy := shutil.copytree(sound, tmp_path / str(number))) / name).unlink()
+        assert not (result := verify(str(copy))).ok and f"{name} is missing" in str(result)
+    assert "texts/0.json is missing" in run(tmp_path / "0", job=edited_job(tmp_path), status=1).errors
+    assert "pins/0/start.json is missing" in run(tmp_path / "1", status=1).errors
+    # The advice of each message works.
+    shutil.rmtree(tmp_path / "1" / "pins")
+    forked = command.reference(tmp_path / "fork", "--init-from", tmp_path / "0").bits()
+    for name in "12":
+        assert run(tmp_path / name).bits() == forked and verify(str(tmp_path / name)).ok
+
+
+def test_verify_passes_a_run_that_was_retracted_to_an_earlier_end(command: Commands, tmp_path: Path) -> None:
+    for steps in (2, 4):
+        command.reference(tmp_path, steps=steps, eval_every=3)
+    run(tmp_path, "--from-save", 2, "--retract", steps=4, eval_every=3)
+    assert (result := verify(str(tmp_path))).ok, result
+
+
+def test_a_copy_whose_history_is_behind_its_ledger_is_called_that(command: Commands, tmp_path: Path) -> None:
+    command.reference(tmp_path)
+    (log,) = tmp_path.glob("history/*")
+    log.write_text("".join(log.read_text().splitlines(keepends=True)[:4]))
+    assert [text for found in verify(str(tmp_path)).findings.values() for text in found] == [
+        "the history lacks steps 4 to 8"
+    ]
+    listed = command("history", tmp_path, status=1)
+    assert list(listed.bits()) == [1, 2, 3] and "lacks steps 4 to 8" in listed.errors
+
+
+def test_replay_blames_no_worker_for_an_edit(command: Commands, tmp_path: Path) -> None:
+    command.reference(tmp_path / "run")
+    replayed = unbroken("replay", tmp_path / "run", "--step", 7, "--job", edited_job(tmp_path), status=2)
+    assert "not the run's job" in replayed.errors and "DIFFERS" not in replayed.output
+
+
+def test_replay_has_the_arguments_of_the_latest_launch(command: Commands, tmp_path: Path) -> None:
+    command.reference(tmp_path, job=JOBS / "skipping.py", on_nonfinite="stop", status=1)
+    command.reference(tmp_path, job=JOBS / "skipping.py", on_nonfinite="skip")
+    (tmp_path / "run.json").chmod(0o600)
+    assert "DIFFERS" not in unbroken("replay", tmp_path, "--step", 6).output
+
+
+def test_a_reference_is_live_however_long_its_step_takes(tmp_path: Path) -> None:
+    directory = tmp_path / "run"
+    with Command("reference", JOB, "--dir", directory, "--json", *sets(gate=str(tmp_path / "gate"))) as reference:
+        reference.wait_for("step", lambda event: event["step"] == 6)
+        assert status(str(directory)).live
+    assert status(str(directory)).state == "dead"
