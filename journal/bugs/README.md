@@ -109,10 +109,15 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A fork resumed although another run had replaced its parent](fork-of-a-replaced-parent-resumes.md) | fixed |
+| [A fork with --weights-only lost the weights that `optimizer` initialises](fork-loses-weights-that-optimizer-initialises.md) | fixed |
+| [A module's conversion on loading spoiled an export](export-is-converted-as-it-is-loaded.md) | fixed |
 | [An export mixed two tokenizers, or kept a part of the export before it](export-mixes-files.md) | fixed |
 | [An export named a base that had moved, or had the tokenizer of a start that never trained](export-has-the-first-start-s-record.md) | fixed |
 | [Loading ahead trained wrong bits, hung workers and leaked processes](loader-trains-wrong-bits.md) | fixed |
+| [The dashboard and `status` showed what did not happen](reports-show-what-did-not-happen.md) | fixed |
 | [The spot checks' budget let a miscalculating machine escape](budget-lets-a-bad-machine-escape.md) | fixed |
+| [Without texts/0.json an edited job resumed, and `verify` passed](lost-pin-lets-an-edit-resume.md) | fixed |
 | [`from_pretrained` made another model of some exports than the run had trained](export-is-not-the-trained-model.md) | fixed |
 | [A job started without the adapter in its model's folder](source-s-adapter-is-dropped.md) | fixed |
 | [Texts with a byte order mark, or in UTF-16, were garbled or refused blindly](texts-from-windows-are-misread.md) | fixed |
@@ -268,11 +273,14 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [`orthogonal_` and `trunc_normal_` in `optimizer` escaped the comparison with the whole model](orthogonal-init-unseen.md) | fixed |
 | [`reference` and `replay` exited 0 in mid-run if the job's code ended its process with status 0](reference-exits-0-unfinished.md) | fixed |
 | [`replay` blamed a sound worker if its own copy of the data differed](replay-blames-a-worker-for-edited-data.md) | fixed |
+| [`replay` blamed sound workers](replay-blames-sound-workers.md) | fixed |
 | [`replay` on a live run called a checkpoint damaged that the run had merely cleaned up](replay-calls-a-cleaned-up-checkpoint-damaged.md) | fixed |
 | [`run` and `export` accepted a manifest that listed no state](manifest-without-state-is-accepted.md) | fixed |
+| [`status` called a `reference` with long steps dead](status-calls-a-slow-reference-dead.md) | fixed |
 | [`torch.linalg.lstsq` gave other bits from call to call](lstsq-not-repeatable.md) | fixed |
 | [`verify DIR --against DIR` called a run exact](verify-against-itself.md) | fixed |
 | [`verify` and `export` passed a checkpoint whose weights had another shape or type](verify-passes-a-changed-shape-or-type.md) | fixed |
+| [`verify` failed sound runs, and passed a fork that could not resume](verify-misjudges-forks-and-retractions.md) | fixed |
 | [`verify` passed a directory whose fingerprints or hint kept every host from resuming](verify-skips-the-newer-records.md) | fixed |
 | [`verify` passed a run whose arithmetic.json was damaged or missing, which no host can resume](verify-passes-a-run-that-cannot-resume.md) | fixed |
 | [`verify` passed a run whose older checkpoint had been deleted with its folder](verify-misses-a-deleted-older-checkpoint.md) | fixed |
