@@ -75,7 +75,7 @@ class Job:
         such as a norm, then spans only that layer's.
     after_update: `(step, list of (name, parameter)) -> None`, default None
         For logs and snapshots. After each update it is called for each layer and each tied weight, on one replica,
-        with copies of the parameters. After a restore a step may come again.
+        with copies of the parameters. After a fault a step may come again.
         Example: `lambda step, named: print(step, {name: p.norm().item() for name, p in named})`
     clip_norm: float, default None
         Clips the gradient to this L2 norm over the entire model, as `torch.nn.utils.clip_grad_norm_` does.

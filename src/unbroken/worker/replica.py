@@ -1,6 +1,6 @@
 """A worker's copy of its stage's parameters and optimizer state, with the hashes that detect flipped bits in it."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Container, Sequence
 from typing import NamedTuple
 
 from unbroken.comm.messages import StateHashes
@@ -14,6 +14,7 @@ from unbroken.numerics.step import Step
 from unbroken.numerics.step_result import StepResult
 from unbroken.preflight.profile import JobProfile
 from unbroken.worker.attempt import Attempt
+from unbroken.worker.update_reports import UpdateReports
 from unbroken.worker.updates import UpdateLog
 
 
@@ -40,6 +41,7 @@ class Replica:
         self.last_step: Step | None = None
         """The step that was just applied. Learners can be sent its summed gradients until the next step begins."""
         self.update_log = UpdateLog()
+        self.reports = UpdateReports()
         self.evaluated: Sampler | None = None
         """The samples of the evaluation that has just run, until they go to the checker."""
 
@@ -64,6 +66,12 @@ class Replica:
             self.clear()  # Some optimizers may have stepped and others not.
             raise
         self.state_hashes = StateHashes(step.number, self.model.digests())
+
+    def report_update(self, alive: Container[str], asked: Container[str] = ()) -> None:
+        """Makes the calls of the job's `after_update` that fall to this worker. See `UpdateReports.take_due`."""
+        if self.reports.step == self.state_hashes.step:
+            due = self.reports.take_due(alive, asked)
+            self.model.report_update(self.reports.step, [name for name in due if name in self.state_hashes.digests])
 
     def accept(self, name: str, agreed: StateHashes) -> None:
         """Marks a layer state that was just loaded as valid, provided that it has the hash that the run agreed on."""

@@ -18,6 +18,7 @@ from unbroken.worker.protocol import Compute
 from unbroken.worker.replica import Replica
 from unbroken.worker.spot_checks import SpotChecks
 from unbroken.worker.trace import Trace
+from unbroken.worker.update_reports import UpdateReports
 
 
 def train_step(
@@ -82,5 +83,6 @@ def train_step(
     writer.record_evidence(Evidence(stage.worker, number, generation, *seen))
 
     # One replica of each layer state shows it to the job's `after_update`.
-    first_in = [group for group in stage.gradient_groups if group.workers[0] == stage.worker]
-    replica.model.report_update(number, [name for group in first_in for name in group.layer_states])
+    holders = {name: group.workers for group in stage.gradient_groups for name in group.layer_states}
+    replica.reports = UpdateReports(stage.worker, number, holders)
+    replica.report_update(alive=[stage.worker])

@@ -211,6 +211,8 @@ class Trainer:
         replica = self.replica
         if not task.writers.keys() <= replica.state_hashes.digests.keys():
             return  # The state was found to be corrupt meanwhile.
+        holders = {worker for writers in task.writers.values() for worker in writers}
+        replica.report_update(holders, holders)
         self._save(task, task.writers, room=0)
         self.spot_checks.settle_updates(kept=True)  # The coordinator has agreed on this state.
 
@@ -237,6 +239,9 @@ class Trainer:
             replica.attempt = None
         if any(transfer.sender == transport.me and not transfer.updates for transfer in command.transfers):
             replica.verify()  # A pause can be long, and a bit that flipped in it would be blamed on the receivers.
+        if held.step == command.step:
+            senders = (transfer.sender for transfer in command.transfers)
+            replica.report_update(command.addresses, {*command.layout.workers, *senders})
         loader = LayoutLoader(command, replica, transport, self.settings.memory)
         if held.step != command.step or held.digests.keys() != set(replica.profile.layer_states(loader.layers)):
             self.writer.stop_copying()
