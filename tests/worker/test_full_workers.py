@@ -101,8 +101,18 @@ def trains_on(run: Command, workers: int, since: int = 0) -> Event:
         ("table", 128, ("--workers", 1)),
         ("activations", 2, ("--workers", 2, "--stages", 2, "--schedule", "1f1b")),
         ("logits", 192, ("--workers", 1)),
+        ("batches", 96, ("--workers", 1)),
+        ("batches", 96, ("--workers", 2, "--stages", 2, "--schedule", "1f1b")),
     ],
-    ids=["holes in the heap", "one worker's heap", "an optimizer's temporaries", "tensors between stages", "logits"],
+    ids=[
+        "holes in the heap",
+        "one worker's heap",
+        "an optimizer's temporaries",
+        "tensors between stages",
+        "logits",
+        "large batches",
+        "large batches in the last stage",
+    ],
 )
 def test_training_keeps_to_the_plan(directory: Path, kind: str, size: int, layout: tuple[object, ...]) -> None:
     memory = just_enough(*(job := full(kind, size)), *layout)

@@ -97,6 +97,7 @@ def _collate(model: Model, examples: Any, indices: list[int], when: str, *key: i
         vars(copied).update(vars(tensor))  # The first layer or the loss may read an attribute.
         return copied
 
+    model.on_collated(examples, collated)
     originals: list[Tensor] = []
     if type(collated[0]) is type(collated[1]) is Tensor:  # A shortcut for the usual case.
         inputs, target = map(copy, collated)

@@ -59,6 +59,8 @@ class Model:
         self.allowed_uses: Mapping[int, InputUses] | None = None
         """By layer, from the preflight. Setting it turns on the checks of related_inputs.py in every forward pass."""
         self.hash_batch = batch_hash
+        self.on_collated: Callable[[object, object], None] = lambda examples, collated: None
+        """Lets the preflight measure a load."""
         self.loading: Callable[[], AbstractContextManager[None]] = nullcontext
         """Goes around the calls of the data sets and of `collate`, for `DataWatch` to see which files they read."""
         self.loads_into_zeros = False

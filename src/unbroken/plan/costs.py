@@ -77,6 +77,8 @@ class ChunkCost(NamedTuple, Generic[Amount]):
     """The most that any one layer needs for a moment."""
     largest: Amount
     """The largest single activation."""
+    load: Amount
+    """What loading a micro-batch holds at once, before that micro-batch has any activations."""
     input: Amount
     output: Amount
 
@@ -102,7 +104,8 @@ class Costs:
         self._tie_uses = numpy.array(uses, dtype=numpy.int64).reshape(-1, 5).T
         """For each use of a tied weight: the layer of its previous use, the layer of this use, and `held_bytes`."""
         largest = [max(*self.bytes_at_cut[index : index + 2], layer.largest) for index, layer in enumerate(layers)]
-        self._peaks, self._cuts = numpy.array([scratch, largest]), numpy.array(self.bytes_at_cut)
+        loads = [layer.load * _ACTIVATION_MARGIN for layer in layers]
+        self._peaks, self._cuts = numpy.array([scratch, largest, loads]), numpy.array(self.bytes_at_cut)
         self.chunk = lru_cache(maxsize=_CACHED_CHUNKS)(self._chunk)
         self._copies_in = lru_cache(maxsize=_CACHED_CHUNKS)(lambda cost, lockstep: float(_copies(cost, lockstep)))
 
@@ -141,13 +144,15 @@ class Costs:
             cost = self.chunk(start, stop)
             total, sums = total + (cost.state + cost.sums), sums + cost.sums
             usual, itemised = usual + limit * cost.activations, itemised + limit * _with_messages(cost) + cost.recorded
-            scratch, copies = max(scratch, cost.scratch), max(copies, self._copies_in(cost, lockstep))
+            scratch = max(scratch, cost.scratch, cost.load - cost.activations)
+            copies = max(copies, self._copies_in(cost, lockstep))
         usual += scratch + min(2 * sums, _BUFFER_BYTES)
         return self._footprint + total + max(usual, itemised + copies)
 
     def memory(self, chunks: ChunkCost[Floats], in_flight_limit: int, lockstep: bool) -> Floats:
         """`worker_memory` for each of these chunks by itself."""
-        usual = in_flight_limit * chunks.activations + (chunks.scratch + numpy.minimum(2 * chunks.sums, _BUFFER_BYTES))
+        scratch = numpy.maximum(chunks.scratch, chunks.load - chunks.activations)
+        usual = in_flight_limit * chunks.activations + (scratch + numpy.minimum(2 * chunks.sums, _BUFFER_BYTES))
         itemised = in_flight_limit * _with_messages(chunks) + chunks.recorded + _copies(chunks, lockstep)
         total: Floats = self._footprint + (chunks.state + chunks.sums) + numpy.maximum(usual, itemised)
         return total
@@ -247,8 +252,9 @@ def _with_messages(cost: ChunkCost[Amount]) -> Amount:
 
 
 def _copies(cost: ChunkCost[Amount], lockstep: bool) -> Floats:
-    """What the pass that is running adds in copies of a single activation, within the chunk or at either end."""
+    """What the pass that is running adds: its load, or copies of one activation within the chunk or at its ends."""
     most = numpy.maximum(2 * cost.largest, _COPIES_IN_THE_HEAP * numpy.minimum(cost.largest, _LARGEST_IN_THE_HEAP))
+    most = numpy.maximum(most, cost.load - cost.activations / _ACTIVATION_MARGIN)
     for size in (cost.input, cost.output):
         in_lockstep = numpy.where(size < _LARGEST_IN_THE_HEAP, _COPIES_IN_LOCKSTEP_IN_THE_HEAP, _COPIES_IN_LOCKSTEP)
         most = numpy.maximum(most, size * (in_lockstep if lockstep else _COPIES_AT_A_CUT))

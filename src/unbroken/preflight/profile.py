@@ -57,6 +57,8 @@ class LayerProfile(msgspec.Struct, frozen=True):
     """The largest tensor among the `activations` that has a gradient, such as the logits."""
     recomputed: int = 0
     """With `activation_checkpointing`, the activations that exist only during the layer's backward pass."""
+    load: int = 0
+    """For the first and the last layer, what loading a micro-batch holds at once."""
 
     @property
     def seconds(self) -> float:

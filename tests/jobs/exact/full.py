@@ -49,6 +49,19 @@ class Logits(nn.Module):
         return (self.factor * inputs[:, :1]).repeat(1, self.words).log_softmax(1)[:, :1].clone()
 
 
+class Frames:
+    """A data set whose micro-batches have `mib`."""
+
+    def __init__(self, mib: int) -> None:
+        self.rows = mib << 7
+
+    def __len__(self) -> int:
+        return 24
+
+    def __getitem__(self, index: int) -> tuple[Tensor, Tensor]:
+        return torch.full((self.rows, 1024), index / 24), torch.ones(1)
+
+
 def wait_for_a_quiesce(gate: Path) -> None:
     transport = next(one for one in gc.get_objects() if type(one) is Transport)
     generation = transport.generation
@@ -59,7 +72,7 @@ def wait_for_a_quiesce(gate: Path) -> None:
 
 
 def job(kind: str, size: int, steps: int = 10**6, fused: bool = False, gate: str = "/nonexistent") -> Job:
-    """`size` is the MiB of a table or of the logits, or else the number of layers."""
+    """`size` is the MiB of a table, the logits or a micro-batch, or else the number of layers."""
 
     def wide() -> nn.Module:
         if Path(gate).exists() and Path("/proc/self/comm").read_text() == "ub-worker\n":
@@ -72,8 +85,8 @@ def job(kind: str, size: int, steps: int = 10**6, fused: bool = False, gate: str
     same = [partial(Logits, size)] if kind == "logits" else [Spread if kind == "activations" else wide] * size
     data = torch.randn(24, WIDTH, generator=torch.Generator().manual_seed(0))
     return Job(
-        layers=table if "table" in kind else same,
-        dataset=TensorDataset(data, data[:, 0]),
+        layers=table if "table" in kind else [table[1], partial(nn.Linear, 1, 1)] if kind == "batches" else same,
+        dataset=Frames(size) if kind == "batches" else TensorDataset(data, data[:, 0]),
         loss=lambda output, target: ((output.mean(1) - target).square().sum(), len(target)),
         optimizer=lambda named: torch.optim.AdamW([parameter for _, parameter in named], fused=fused or None),
         global_batch=6 if "wide" in kind else 24 if "table" in kind else 8,

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 import msgspec
+import numpy
 from torch import Tensor
 
 from unbroken.errors import JobFailed
@@ -43,6 +44,7 @@ from unbroken.preflight.profiling.passes import (
 )
 from unbroken.preflight.profiling.signatures import is_repeat, keeps_second_input, layer_signature, type_of, types_of
 from unbroken.preflight.profiling.survey import LayerSurvey
+from unbroken.torch_private import tree_leaves
 
 _LONG_PASS_SECONDS = 0.05
 """A layer that takes longer than this is timed with two passes instead of three."""
@@ -110,6 +112,8 @@ def probe_layer(
     """
     model.is_planning = not plan_of(model.job).whole_model
     model.sparse_dims = earlier[-1].sparse_dims if earlier else {}
+    loads = [0]
+    model.on_collated = lambda examples, collated: loads.append(_load_bytes(examples, collated))
     while True:
         try:
             probe, outputs = _probe(model, index, *inputs, earlier, only_measures)
@@ -121,7 +125,19 @@ def probe_layer(
         model.keep(())
     if model.job.eval_dataset is not None and probe.is_full:
         check_evaluation(model, index, *inputs)
-    return probe, outputs
+    return msgspec.structs.replace(probe, profile=msgspec.structs.replace(probe.profile, load=max(loads))), outputs
+
+
+def _load_bytes(examples: object, collated: object) -> int:
+    """A load holds the examples, the collated batch and its copy. Examples that are no arrays count like the batch."""
+    of_examples, of_batch = (sum(map(_array_bytes, tree_leaves(part))) for part in (examples, collated))
+    return max(of_examples, of_batch) + 2 * of_batch
+
+
+def _array_bytes(value: object) -> int:
+    with suppress(RuntimeError):  # A sparse tensor has no such size.
+        return value.nbytes if isinstance(value, Tensor | numpy.ndarray) else 0
+    return 0
 
 
 def _probe(
