@@ -42,6 +42,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [checks-all.md](checks-all.md) | With `--checks all`, another machine repeats every pass before the vote. |
 | [cuda-probes.md](cuda-probes.md) | A throwaway port on a real GPU: which bits repeat, and what exactness costs. |
 | [evidence.md](evidence.md) | An update counts only with both replicas' hashes, and a run that finds a faulty machine goes back by itself. |
+| [bad-machines.md](bad-machines.md) | Telling a bad machine from a bad job, in recomputed steps and in ties. |
 | [repair.md](repair.md) | After a fault, only the lost micro-batches are recomputed, and new workers catch up in the background. |
 | [cost-of-a-fault.md](cost-of-a-fault.md) | A fault's aftermath cost more than its repair. Newcomers now join within a step, and nobody waits for another's load. |
 | [failure-detection.md](failure-detection.md) | Telling dead, stuck and cut-off workers from slow ones. |

@@ -44,7 +44,7 @@ The design's list of what may remain has none of these.
 | Code, an argument or a file of settings is edited in a way that only a later step shows. | Closed: [the run pins those texts](edited-resumes.md#pinning-what-the-user-wrote). | |
 | A host leaves within 32 steps of going wrong, dies with its last 16 checks, or skips its checks with a warning. | Wrong weights. | No. It is a case of sampling. |
 | A layer passes a value on outside its outputs, or acts on an alias, only after the preflight. | Wrong weights. | No. It is a case of a layer that is not a function. |
-| A worker that was cut off before a mismatch trains on while the store is away. A barred host is restarted. | Both gave wrong bits, and [are closed](bugs/caught-machine-trains-alone.md) (tried). A bar still ends after 100 steps, or with its host if the rest of its machine trained on. The machine is then trusted like one that was never caught. | No. |
+| A worker that was cut off before a mismatch trains on while the store is away. A barred host is restarted. | Both gave wrong bits, and [are closed](bugs/caught-machine-trains-alone.md) (tried). A bar still ends with its host if the rest of its machine trained on. The machine is then trusted like one that was never caught. | No. |
 | The ledger's last entries and its snapshot are lost together, and so are etcd's entry and the hosts' notes. | The run resumes from an older checkpoint. | No. It is a backup that nobody recognises, with every host down. |
 | A superseded coordinator freezes between its check of the ledger and one write of its log. | `verify` may fail, or a resume be refused. No checkpoint is touched. | In part: putting a backup back used to retract such writes. |
 | A copy is kept in sync all the time, while the original's launch is paused or has no coordinator for 10 s. | The copy's host joins the original. | No. |
@@ -55,4 +55,4 @@ The design's list of what may remain has none of these.
 | A launch is paused or has no coordinator for 10 s, and a larger host that it cannot reach starts. | The same. | No. |
 | A fork of a run that only 11de66a has trained cannot compare the layers' code or an own optimizer's first values. [Any other fork does](bugs/fork-ignores-changed-code.md). | It warns. | Yes, with forks. |
 | The check of shifted labels skips a wrapped first layer and a loss of the job's own. | Wrong labels. | No. Nothing was checked before. |
-| A replica dies just before its call of `after_update`. | That step's log or snapshot is missing. | Yes, with that callback. A hook ran on every replica. |
+| A replica dies just before its call of `after_update`, and [the run then stops without a coordinator](bugs/after-update-is-lost-with-its-replica.md). | That step's log or snapshot is missing. | Yes, with that callback. A hook ran on every replica. |

@@ -14,6 +14,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A --forget-run that was left on the line acted again](spent-forget-run-acts-again.md) | fixed |
 | [A `qint8` or `complex32` buffer crashed every worker at the first checkpoint](quantised-buffer-crashes-the-first-checkpoint.md) | fixed |
 | [A cached mount of a live run's directory was taken for a backup or a copy](cached-mount-looks-like-a-backup.md) | fixed |
+| [A call of `after_update` is lost if its replica dies](after-update-is-lost-with-its-replica.md) | fixed |
 | [A checkpoint with an MX data type was reported as saved, and could not be loaded](mx-dtype-cannot-be-loaded.md) | fixed |
 | [A cluster that was stopped while etcd was away saved nothing](stop-without-etcd-saves-nothing.md) | fixed |
 | [A coordinator of fae5830 that wakes alone prunes a later timeline's checkpoints](older-coordinator-prunes-a-timeline.md) | fixed |
@@ -111,6 +112,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 |---|---|
 | [A fork resumed although another run had replaced its parent](fork-of-a-replaced-parent-resumes.md) | fixed |
 | [A fork with --weights-only lost the weights that `optimizer` initialises](fork-loses-weights-that-optimizer-initialises.md) | fixed |
+| [A machine that was barred for wrong results is trusted again after 100 steps](bar-for-wrong-results-is-forgotten.md) | fixed |
 | [A module's conversion on loading spoiled an export](export-is-converted-as-it-is-loaded.md) | fixed |
 | [An export mixed two tokenizers, or kept a part of the export before it](export-mixes-files.md) | fixed |
 | [An export named a base that had moved, or had the tokenizer of a start that never trained](export-has-the-first-start-s-record.md) | fixed |
@@ -308,11 +310,11 @@ The README lists [all open bugs](../../README.md#known-issues).
 |---|---|
 | [A `Mixture` was refused for its weights at positions that the run never has](mixture-asks-beyond-the-run.md) | fixed |
 | [In a lasting cut, a larger side that cannot train keeps deposing the side that can](run-never-settles-after-two-wrong-sums.md) | **open** |
-| [A bad host still ends the run if nothing shows which host it is](bad-host-that-cannot-be-singled-out.md) | **open** |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
 | [A MemoryError, or an exception with a huge or non-UTF-8 message, was blamed on Unbroken or paused the run](odd-exceptions-are-misreported.md) | fixed |
 | [A NaN from one faulty host ends the run](nan-of-one-host-ends-the-run.md) | fixed |
 | [A backup on another mount could not be resumed with a new token](backup-and-new-token-cannot-start.md) | fixed |
+| [A bad host ends the run if nothing shows which host it is](bad-host-that-cannot-be-singled-out.md) | fixed |
 | [A bug that hits hundreds of workers is retried for ever](faults-of-a-large-run-crowd-each-other-out.md) | fixed |
 | [A call in which every worker was killed was retried for ever](killed-call-is-retried-for-ever.md) | fixed |
 | [A coordinator that kept crashing was replaced for ever](crashing-coordinator-is-replaced-for-ever.md) | fixed |
@@ -336,6 +338,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A job that mapped one of its functions over spawned processes hung every command](spawned-pool-hangs.md) | fixed |
 | [A job that terminated a process of its own hung the start, or dismissed its worker](job-cannot-terminate-its-processes.md) | fixed |
 | [A line break in an AWS variable hung the start](aws-variable-with-a-line-break.md) | fixed |
+| [A machine that miscalculates a recomputed step ends the run, and the job is blamed](bad-machine-in-recomputed-steps.md) | fixed |
 | [A malformed `--advertise` crashed the other hosts, and an interface in `--bind` hung in silence](bad-address-crashes-every-host.md) | fixed |
 | [A new coordinator paused for ever a run whose workers were just large enough](successor-finds-the-workers-too-small.md) | fixed |
 | [A new host replaced a live coordinator whose lease had lapsed](newcomer-unseats-a-living-coordinator.md) | fixed |
@@ -391,6 +394,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [The wait after five kills lasted six times an earlier pause](wait-after-kills-counts-a-pause.md) | fixed |
 | [Two passing ties pause a run in which every host is alive and sound](two-ties-pause-a-whole-cluster.md) | fixed |
 | [Two transient wrong sums in one step can fail a sound job](two-wrong-sums-fail-the-job.md) | fixed |
+| [Two wrong sums of one worker put all of its machine's lone steps in doubt](one-worker-condemns-its-machine-s-lone-steps.md) | fixed |
 | [With `--checks all`, a run stays paused after its second machine is back](checks-all-pauses-for-good.md) | fixed |
 | [With a garbling host, a short pause of a sound host ends the run](garbler-and-a-hiccup-end-the-run.md) | fixed |
 | [With logins to etcd, a failover could take minutes, or never end](logins-to-etcd-hold-up-a-failover.md) | fixed |
@@ -554,6 +558,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [When a cut healed, the last hosts to reach a new coordinator lost their workers](last-to-come-over-is-evicted.md) | fixed |
 | [While the only worker of another machine was left out, the same layout was made again at every step](idle-worker-halts-every-step.md) | fixed |
 | [With --exchange torch, a worker's port stayed open for a moment after its link was in use](port-sealed-after-its-link-was-in-use.md) | fixed |
+| [With large examples, a worker takes more than `--memory`](large-batches-exceed-the-plan.md) | fixed |
 | [With no fault, a worker used more memory than `plan` said, and than `--memory` allowed](worker-exceeds-the-plan.md) | fixed |
 | [Without etcd, the loss of a second host delayed the eviction of the first](later-loss-restarts-the-wait-for-a-rival.md) | fixed |
 | [`chaos` passed a late eviction, and looked for no false one](chaos-passes-a-late-eviction.md) | fixed |

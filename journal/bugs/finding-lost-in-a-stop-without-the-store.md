@@ -25,6 +25,8 @@ A mismatch between replicas needs no note: [the state is dropped unless its witn
 That cannot be fixed. At worst, no host that knew comes back with its disk, and etcd was away, emptied or `run`'s own. Then nothing that was written survives, and the next start sees the same as after a sound run
 that lost its power during the outage. To be safe, every such resume would have to go back 100 steps, to before checkpoints that were reported as saved.
 An independent reader has checked this argument.
+It was later proposed that a resume repeat the checks that were open at its checkpoint. That was not built. It helps only if the store goes away within the 16 or 32 steps for which a check stays open.
+Otherwise the failed sample is from after the checkpoint, whose own checks have all passed, and which is in doubt only for what was not sampled.
 
 **Test.** `tests/agent/test_findings.py::test_a_finding_outlives_a_stop_while_the_store_is_away`, `tests/agent/test_findings.py::test_it_reaches_another_host_through_etcd_even_one_that_can_keep_no_notes`,
 `tests/agent/test_findings.py::test_a_note_that_was_left_over_does_not_condemn_the_mended_run`, `tests/agent/test_findings.py::test_a_home_that_hangs_delays_a_host_only_once`,

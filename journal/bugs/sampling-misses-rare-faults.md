@@ -14,7 +14,13 @@ Severity: wrong answer. Status: open.
 - Advising step 0 is the only advice that is always right. After going back, the steps between the checkpoint and the doubt are computed again and compared with the history, which is a full check of those.
 - Waiting for a checker that lacks memory or never answers would let a check stop a sound job. Those checks are skipped with a warning.
 
-**Left to try.** Nothing for the default.
+The first was tried later, as one line in `SpotChecks.submit`. In three pairs of runs with no idle core, a step of local-12 took 1,318, 1,182 and 1,205 ms against 1,239, 1,110 and 1,114.
+One of `benchmarks/jobs/slow_data.py` on 4 workers took 215, 214 and 221 ms against 190, 187 and 166. It was only timed. Every step would also wait for a checker that is starting or frozen, which was not tested under faults.
+
+A host that is always wrong agrees with its own checker, so it would still escape by leaving within 32 steps, before another host gets a sample. The run that it leaves looks just like one that a sound host has left.
+To be safe, every loss of a host would have to undo those steps, against the promise that none is lost while a replica lives.
+
+**Left to try.** That wait before the vote, for a host that errs at random and then dies. Nothing else for the default.
 
 **Test.** `tests/preflight/test_recompute.py::test_one_wrong_micro_batch_is_found_whichever_it_is`, expected to fail.
 In each, a side of a dispute computes the disputed result rightly, and so is cleared. In that same step it gets another layer's result wrong, which it holds alone and nobody has disputed.

@@ -186,6 +186,7 @@ class Claim(msgspec.Struct, frozen=True):
 class Warned(_Event, frozen=True, tag="warning"):
     message: str
     claims: tuple[Claim, ...] = ()  # Only in a history of format 2, which kept the open ties here.
+    rejected: int | None = None  # As in `Failed`, but the step is computed again.
 
 
 class Failed(_Event, frozen=True, tag="failed"):

@@ -6,7 +6,7 @@ import pytest
 
 from unbroken.checkpoint.records.logs import Evidence
 from unbroken.comm.messages import first_generation
-from unbroken.events import LaidOut, Stepped
+from unbroken.events import LaidOut, Stepped, Warned
 from unbroken.numerics.digests import Digests, model_hash
 from unbroken.observe.evidence_checks import EvidenceCheck
 
@@ -29,3 +29,17 @@ def test_a_wrong_update_whose_coordinator_died(update_was: str) -> None:
         Evidence("b", 1, SECOND, RIGHT, RIGHT, {}, {}),
     ]
     assert any(EvidenceCheck(run, events, steps).check(evidence)) == (update_was != "dropped")
+
+
+@pytest.mark.parametrize("update_was", ["rejected", "kept", "rejected, and built on"])
+def test_a_wrong_update_of_a_step_that_was_computed_again(update_was: str) -> None:
+    run = Mock(layer_states=("0",), job=Mock(order=Mock(micro_batch=1, micro_batches_of=lambda _: 1)))
+    steps = {step: Stepped(0.0, step, 0.0, 0.0, 1, model_hash(RIGHT), 0.0) for step in (1, 2)}
+    warning = Warned(0.0, "", rejected=None if update_was == "kept" else 1)
+    events = [layout(FIRST), warning, layout(FIRST + 1), *steps.values()]
+    evidence = [
+        Evidence("a", 1, FIRST, RIGHT, WRONG, {}, {}),
+        Evidence("a", 2, FIRST + 1, WRONG if "built on" in update_was else RIGHT, RIGHT, {}, {}),
+        Evidence("b", 1, FIRST + 1, RIGHT, RIGHT, {}, {}),
+    ]
+    assert any(EvidenceCheck(run, events, steps).check(evidence)) == (update_was != "rejected")

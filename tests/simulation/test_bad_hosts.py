@@ -77,14 +77,20 @@ def test_the_sound_side_of_a_tie_is_cleared_and_trains_on(seed: int) -> None:
     script.finish()
 
 
+def until_two_machines_pause(script: Script) -> None:
+    """The run must name both, and then neither end nor try again."""
+    script.until(lambda: any("h1 and h2 keep differing" in warning.message for warning in script.events(events.Warned)))
+    layouts = len(script.commands(m.Assign))
+    script.wait(20 * DEADLINE)
+    assert script.leader.machine.commit.paused and len(script.commands(m.Assign)) == layouts
+
+
 @jitters
-def test_a_tie_that_nobody_can_break_ends_the_run_and_names_both_sides(seed: int) -> None:
+def test_a_tie_that_nobody_can_break_pauses_the_run_and_names_both_sides(seed: int) -> None:
     """To go on with either would be to trust a host that may be the faulty one."""
     script = training(seed, (0, 1, 1))
-    script.run.checks._event = lambda *_: None
     script.run.bad_host.spoil("h1", "miscomputes")
-    script.until(lambda: script.events(events.Failed))
-    assert "h1-0-0, h2-0-0" in script.events(events.Failed)[0].message
+    until_two_machines_pause(script)
     assert all(len(layout.workers) == 2 for layout in script.events(events.LaidOut))
 
 

@@ -14,7 +14,7 @@ from tests.simulation.instrumented import InstrumentedTrainer
 from tests.simulation.run import simulate
 from tests.simulation.scenario import WRONG_HOSTS
 from tests.simulation.script import JITTERS, Script, scenario
-from tests.simulation.test_bad_hosts import make_the_same_mistake, placed, training
+from tests.simulation.test_bad_hosts import make_the_same_mistake, placed, training, until_two_machines_pause
 from tests.simulation.test_stops import build_slowly
 from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE
@@ -163,9 +163,8 @@ def test_a_wrong_update_that_one_replica_has_disputed_is_not_kept(
             monkeypatch.undo()
         script.finish()
         return
-    allow_failure(script)
-    script.until(script.run.is_over)
-    assert "h1-0-0, h1-1-0, h2-0-0" in script.events(events.Failed)[0].message
+    until_two_machines_pause(script)
+    assert script.events(events.Stepped)[-1].step < tied
 
 
 def test_a_restarted_host_does_not_confirm_its_own_claim(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -268,9 +267,7 @@ def test_the_only_two_hosts_are_paired_again_after_two_ties(passes: bool, monkey
         monkeypatch.undo()
         script.finish()
         return
-    allow_failure(script)
-    script.until(script.run.is_over)
-    assert "h2-0-0" in script.events(events.Failed)[0].message
+    until_two_machines_pause(script)
 
 
 @pytest.mark.parametrize("faulty", ["h1-0-0", "h2-0-0"])

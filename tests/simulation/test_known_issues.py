@@ -9,10 +9,8 @@ import pytest
 
 from tests.simulation.arithmetic import Shape
 from tests.simulation.script import JITTERS, Script, is_grant, scenario
-from tests.simulation.test_disputes import allow_failure, spoil
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
-from unbroken.comm import messages as m
 from unbroken.comm.settings import KEPT, Cadence
 from unbroken.coordinator.effects import Send
 from unbroken.plan.layout import LayoutConfig
@@ -124,31 +122,6 @@ def test_a_dead_host_is_reported_without_etcd_although_it_had_become_a_rival(see
     script.wait(0.2 * DEADLINE)
     script.run.hosts[1].kill(quietly=True)
     expect(happens(script, lambda: "h1-0-0" in script.evicted(), within=DEADLINE), "it was not evicted in time")
-
-
-# Bad hosts.
-
-
-def test_the_sound_one_of_two_hosts_goes_on_although_the_other_makes_wrong_updates(
-    seed: int, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    script = training(seed, (0, 1, 1), steps=12)
-    spoil(script, lambda worker, _: m.host_of(worker) == "h1", monkeypatch)
-    allow_failure(script)
-    script.until(script.run.is_over)
-    expect(script.events(events.Finished), "the run ended with an error")
-
-
-def test_two_sound_hosts_go_on_although_the_replica_of_each_makes_wrong_updates(
-    seed: int, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    script = Script(scenario((0, 1, 1, 1, 1), _SHAPE, LayoutConfig(2, 2, "1f1b"), steps=10), seed)
-    script.until_event(events.Saved)
-    mistakes = {group[0].name: 1 + stage for stage, group in enumerate(script.dp_groups())}
-    spoil(script, lambda worker, _: mistakes.get(worker, 0), monkeypatch)
-    allow_failure(script)
-    script.until(script.run.is_over)
-    expect(script.events(events.Finished), "the run ended with an error")
 
 
 # Checkpoints.

@@ -40,7 +40,10 @@ _RULES: dict[FaultKind, _Rule] = {
     "refused": _Rule(math.inf),
 }
 _RECENT_STEPS, _RECENT_DEADLINES = 100, 60
-"""A closed fault, or a bar that has ended, is forgotten when both have passed. For an exception, only steps count."""
+"""A closed fault, or a bar that has ended, is forgotten when both have passed. For an exception, only steps count.
+
+A bar for wrong results is never forgotten: its workers return, but need a replica until the user takes the run back.
+"""
 _KEPT, _CARRIED, _SUMMARY_LENGTH = 256, 64, 300
 """Limits on the faults that are remembered, and on what the commands carry, since a bug can hit every worker."""
 _ATTEMPTS_KEPT = 16
@@ -245,7 +248,9 @@ class Blame:
             repeats = _count(recent.get(scope, ()), fault.kind, by_step=fault.kind == "raised") >= rule.bar_after
             relapsed = scope in self._bars and fault.kind in (self._bars[scope].kind, "wrong")
             if (repeats or relapsed) and not within(scope, placed):
-                bars.append((self._bar(scope, fault.kind, step), fault))
+                # One wrong result prolongs another kind of bar, but it takes two for a lasting doubt.
+                kind = fault.kind if repeats else self._bars[scope].kind
+                bars.append((self._bar(scope, kind, step), fault))
         return bars
 
     @property
@@ -278,18 +283,21 @@ class Blame:
         return closed
 
     def _forget(self, step: int) -> None:
-        long_ago, size = self._clock() - _RECENT_DEADLINES * self._deadline, len(self._faults) + len(self._bars)
-        self._faults = {
+        long_ago = self._clock() - _RECENT_DEADLINES * self._deadline
+        faults = {
             key: f
             for key, f in self._faults.items()
             if f.status == m.OPEN or step - f.step < _RECENT_STEPS or (f.kind != "raised" and f.time > long_ago)
         }
-        self._bars = {
+        bars = {
             scope: bar
             for scope, bar in self._bars.items()
-            if step - bar.step < _RECENT_STEPS or bar.since + bar.seconds > long_ago
+            if bar.kind == "wrong" or step - bar.step < _RECENT_STEPS or bar.since + bar.seconds > long_ago
         }
-        self._changed |= len(self._faults) + len(self._bars) < size
+        if len(faults) < len(self._faults):  # What they proved must outlast them.
+            bars |= {bar.scope: replace(bars.get(bar.scope, bar), kind="wrong") for bar in self.offenders()}
+        self._changed |= len(faults) < len(self._faults) or len(bars) < len(self._bars)
+        self._faults, self._bars = faults, bars
 
     # Surviving a failover. `wall` is the Unix time.
 
@@ -331,11 +339,10 @@ class Blame:
         """Negative once the bar has ended."""
         return bar.since + bar.seconds - self._clock()
 
-    def recall_bar(self, scope: Scope, step: int, seconds_left: float, saved: int) -> None:
-        """Takes a bar from the ledger, which keeps it for longer than this record would have."""
-        is_forgotten = saved - step >= _RECENT_STEPS and -seconds_left > _RECENT_DEADLINES * self._deadline
+    def recall_bar(self, scope: Scope, step: int, seconds_left: float) -> None:
+        """Takes a bar for wrong results from the ledger."""
         last, rule = self._bars.get(scope), _RULES["wrong"]
-        if not is_forgotten and (last is None or last.kind != "wrong" or last.step < step):
+        if last is None or last.kind != "wrong" or last.step < step:
             seconds = min(max(seconds_left, rule.first_backoff * self._deadline), rule.max_backoff * self._deadline)
             since = self._clock() + min(seconds_left - seconds, 0.0)
             self._bars[scope] = m.Bar(scope, "wrong", step, since, seconds)

@@ -4,11 +4,13 @@ Replicas are compared twice in a step: by the norms of their summed gradients be
 after the update. Whenever a method here rejects a result, it has recorded why, and the caller must quiesce.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cache, partial
 
 from unbroken import events
 from unbroken.checkpoint.confirmation import TWO_MACHINES, needs_of, unconfirmed_layer_states
+from unbroken.checkpoint.records.results import Diverged
 from unbroken.comm import messages as m
 from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.effects import EffectQueue
@@ -97,11 +99,25 @@ class Referee:
 
     def drop_unconfirmed(self, workers: tuple[str, ...], step: int) -> None:
         """Nothing suggests that these workers were wrong, so they get neither blame nor an `evicted` event."""
+        self._drop(workers)
+        self.out.emit(events.Warned(self.out.wall, events.describe_unconfirmed(step, workers)))
+
+    def _drop(self, workers: Iterable[str]) -> None:
         self.recovery.corrupt.update(workers)
         self.recovery.forbid_repair()
         self.checkpointing.abandon_if_unagreed()
         self.round.applied = {}
-        self.out.emit(events.Warned(self.out.wall, events.describe_unconfirmed(step, workers)))
+
+    def _drops_diverged(self, state: m.StateHashes) -> bool:
+        """Drops a state that contradicts the history, if another attempt may reproduce that."""
+        try:
+            self.log.earlier.check_hash(state.step, state.digests)
+            self.log.reported.check_hash(state.step, state.digests)
+        except Diverged as error:
+            if self.recovery.diverged(error, state.step + 1, self.round, rejected=state.step):
+                self._drop(self.round.members)
+                return True
+        return False
 
     def _is_settled(self, state: m.StateHashes, agreed: m.StateHashes) -> bool:
         """No replica differs about `state`. But a worker whose results are in dispute needs another to confirm it."""
@@ -112,7 +128,7 @@ class Referee:
             sides = dict.fromkeys(unchecked) | dict(sides)
         if sides:
             self._discard_state(tuple(sides), agreed, _UNSETTLED, sides)
-        return not sides
+        return not (sides or self._drops_diverged(state))
 
     # Recording what went wrong.
 

@@ -45,8 +45,13 @@ class Evaluations:
         """Raises `Diverged` if the run has reported another loss for `step` before."""
         shares, held_out = [vote.held_out for vote in votes], self.profile.held_out
         assert held_out and sorted(chain(*shares)) == list(range(held_out.micro_batches)), "each is evaluated once"
-        metrics = combine_metrics(sums for vote in votes for sums in vote.held_out_metrics)
-        evaluated = Evaluated(wall, step, *evaluation_loss(shares), metrics)
-        self.log.earlier.check_evaluation(evaluated)
-        self.log.reported.check_evaluation(evaluated)
-        return evaluated
+        return checked_evaluation(self.log, step, votes, wall)
+
+
+def checked_evaluation(log: StepLog, step: int, votes: Collection[Vote], wall: float) -> Evaluated:
+    """Raises `Diverged` if the run has reported another loss for `step` before."""
+    metrics = combine_metrics(sums for vote in votes for sums in vote.held_out_metrics)
+    evaluated = Evaluated(wall, step, *evaluation_loss([vote.held_out for vote in votes]), metrics)
+    log.earlier.check_evaluation(evaluated)
+    log.reported.check_evaluation(evaluated)
+    return evaluated

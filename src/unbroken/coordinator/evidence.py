@@ -118,7 +118,7 @@ class Evidence:
         self._bars |= {bar.scope: max(bar.step, self._bars.get(bar.scope, 0)) for bar in state.bars}
         self.recall(state.mismatches, state.newest_step)
         for bar in state.bars:
-            self._blame.recall_bar(bar.scope, bar.step, bar.until - self._out.wall, state.newest_step)
+            self._blame.recall_bar(bar.scope, bar.step, bar.until - self._out.wall)
         self._blame.mark_complete()
         self._must_read, self._failing_since = False, math.inf
         self.record()

@@ -4,7 +4,7 @@ A faulty job must fail the run, or it would take down one worker after another. 
 pipeline, no number of faults on one host blames the job. It takes faults in several attempts on other hosts.
 """
 
-from collections.abc import Callable, Iterable, Sequence, Set
+from collections.abc import Callable, Collection, Sequence, Set
 
 from unbroken.comm import messages as m
 from unbroken.coordinator.blame import Blame, attempts, sole_attempts
@@ -16,6 +16,8 @@ _ANY_CALL = 10
 """The job also fails after this many attempts at one step have raised, even if in a different call each time."""
 _ANY_HOST = 30
 """After this many attempts, the others evidently cannot take over from the one host that keeps failing."""
+_TIES_PER_MACHINE = 6
+"""Each machine beyond the second allows so many more attempts to find those that agree."""
 
 
 def describe_corruption(faults: Sequence[m.Fault], step: int) -> str:
@@ -89,14 +91,19 @@ class FailureCounter:
         alike = [f for f in self._blame.faults if f.kind in ("corrupt", "wrong") and f.step >= latest.step]
         return describe_corruption(alike, step + 1) if self.blames_job(alike, _LIMIT + 1) else None
 
-    def keep_differing(self, live: Iterable[str]) -> bool:
-        """Whether the two machines of these workers have tied often enough. A restarted host gets new attempts."""
+    def keep_differing(self, live: Collection[str]) -> bool:
+        """Whether these workers' machines have tied often enough. A new machine or a restarted host gets attempts."""
+        limit = _LIMIT + 1 + _TIES_PER_MACHINE * max(len(set(map(m.machine_of, live))) - 2, 0)
         hosts, machines = set(map(m.host_of, live)), dict[int, set[str]]()
         unsettled = {fault.generation for fault in self._blame.claims() if fault.status == m.OPEN}
         for fault in self._blame.claims():
             if fault.generation in unsettled and m.host_of(fault.worker) in hosts:
                 machines.setdefault(fault.generation, set()).add(m.machine_of(fault.worker))
-        return sum(len(sides) > 1 for sides in machines.values()) >= _LIMIT or len(machines) >= _ANY_HOST
+        return sum(len(sides) > 1 for sides in machines.values()) >= limit or len(machines) >= _ANY_HOST
+
+    def ties_are_endless(self) -> bool:
+        """So they are for a job that gives each machine its own result."""
+        return attempts(fault for fault in self._blame.claims() if fault.status == m.OPEN) >= _ANY_HOST
 
     def keeps_being_refused(self, latest: m.Fault) -> bool:
         """Whether workers have refused too many decisions on one step."""

@@ -29,14 +29,16 @@ def extend(record: Sequence[LoneSteps], step: int, workers: Iterable[str], blame
 
 
 def finding(record: Sequence[LoneSteps], offenders: Sequence[m.Bar], live: Collection[str]) -> m.Finding | None:
-    """The finding against a machine whose workers have all been proved wrong repeatedly since it was alone.
+    """The finding against a machine that has been proved wrong since it was alone.
 
-    It names no culprit, so the run stops. Going back by itself might give up weeks of sound steps.
+    That takes repeated mistakes of two of its workers, or of its only one. A bar of the whole machine proves nothing,
+    since one worker's mistakes are enough for that.
+    The finding names no culprit, so the run stops. Going back by itself might give up weeks of sound steps.
     """
     for lone in record:
         own = within((m.MACHINE, lone.machine), live)
-        wrong = {worker for bar in offenders if bar.step > lone.last for worker in within(bar.scope, own)}
-        if own and wrong == own:
+        slots = (bar.scope for bar in offenders if bar.scope[0] == m.SLOT and bar.step > lone.last)
+        if own and sum(bool(within(slot, own)) for slot in slots) >= min(len(own), 2):
             message = (
                 f"{lone.machine} computed steps {lone.first} to {lone.last} with no other machine to check it, and "
                 "other machines have since proved its results wrong more than once. Remove or mend that machine."

@@ -13,11 +13,13 @@ from typing import NamedTuple, TypeVar
 from msgspec.structs import replace
 
 from unbroken import events
+from unbroken.checkpoint.records.results import Diverged
 from unbroken.comm import messages as m
 from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.blame import Blame, attempts, by_scope, within
 from unbroken.coordinator.catch_up import up_to_date
 from unbroken.coordinator.config import CoordinatorConfig
+from unbroken.coordinator.divergence import DivergenceSearch
 from unbroken.coordinator.effects import EffectQueue
 from unbroken.coordinator.evidence import Evidence, beside
 from unbroken.coordinator.failure_counter import FailureCounter
@@ -49,6 +51,7 @@ _HASTY_ATTEMPTS = 3
 _SWAPS = 8
 """At most so many workers change places to get a witness. If there are more, the job is more likely at fault."""
 _TRUST_ONE_HOST = " To trust one host alone, resume with --from-save."
+_DIVERGED = "a recomputed step that matched the history only without it"
 _SYMPTOMS = {"hung": "a timeout in ", "crashed": "a crash in "}
 
 T = TypeVar("T")
@@ -167,6 +170,7 @@ class Recovery:
         self.failure: m.Problem | None = None
         """Ends the run, but only once a quiesce has shown that no corrupt state was its cause."""
         self._may_repair = True
+        self._search, self._diverged_in = DivergenceSearch(self._suffice), 0
         self._profile, self._membership, self._balancer = config.profile, membership, balancer
         self._log, self._out, self._deadline, self._coordinator = log, out, config.deadline, config.process.host
         self._dead_slots: set[str] = set()
@@ -289,11 +293,24 @@ class Recovery:
             self.ties.settle(*about, cache(partial(results, *about)), agreed=False)
         if any(culprits.values()):
             self.evidence.record()
-            ties = self.ties
-            if ties.lack_a_party() or ties.lack_a_third_machine():
+            if self._ties_excuse_the_job():
                 return None
         message = self.failures.corruption(fault, self._log.progress)
         return message and message + self._way_past_a_tie()
+
+    def diverged(self, error: Diverged, step: int, current: Round, rejected: int | None = None) -> bool:
+        """Takes a result that contradicts the history, and returns whether to try again.
+
+        The votes on `step` will show that a retry has worked. `rejected` is for `Warned`.
+        """
+        everyone = self._membership.live.keys() - self._membership.leaving
+        available = everyone - self.blame.avoided(everyone, self._suffice)
+        if not self._search.retries(step, current.members, available):
+            return False
+        self._diverged_in = current.generation
+        self.forbid_repair()
+        self._out.emit(events.Warned(self._out.wall, f"{error.difference} It is tried again.", rejected=rejected))
+        return True
 
     def garbled(self, ends: Set[str], generation: int, what: str) -> bool:
         """Tensors have changed between these workers. Returns whether leaving some of them out may yet help."""
@@ -359,6 +376,8 @@ class Recovery:
     def completed(self, step: int, placed: Set[str]) -> None:
         """Only now that a step has completed without them is it known that faults were the hosts', not the job's."""
         self.loops.stepped(step)
+        if culprit := self._search.completed(step, self._membership.live.keys() - placed):
+            self.blame.note(m.Fault(culprit, "corrupt", step, self._diverged_in, summary=_DIVERGED))
         told: set[str] = set()
         bars = self.blame.completed(step, placed)
         self.evidence.record()
@@ -381,7 +400,9 @@ class Recovery:
 
     def avoided(self, workers: Set[str]) -> set[str]:
         """The `workers` that get no place because of their faults. They still send their state."""
-        return self.blame.avoided(workers - self._membership.leaving, self._suffice)
+        staying = workers - self._membership.leaving
+        avoided = self.blame.avoided(staying, self._suffice)
+        return avoided | self._search.left_out(staying - avoided)
 
     def _suffice(self, workers: Set[str]) -> bool:
         usable = self._balancer.usable(workers)
@@ -414,12 +435,13 @@ class Recovery:
         avoided: Container[str] = (),
     ) -> tuple[Layout, m.Repair | None] | None:
         """The layout that follows a quiesce. None if a worker that needs a witness would have to train without one."""
-        if self.ties.lack_a_third_machine() and self.failures.keep_differing(self._membership.live):
-            names = " and ".join(sorted(set(map(m.machine_of, self._membership.live))))
-            how = f"Add a host on a third machine, or mend the faulty one and restart its host.{_TRUST_ONE_HOST}"
+        ties, live = self.ties, self._membership.live
+        if (ties.lack_a_third_machine() or ties.point_to_machines()) and self.failures.keep_differing(live):
+            names = " and ".join(sorted(set(map(m.machine_of, live))))
+            how = f"Add a host on another machine, or mend the faulty one and restart its host.{_TRUST_ONE_HOST}"
             self._out.warn("left out", f"The results of {names} keep differing, so the run pauses. {how}")
             return None
-        risk, lone, first = partial(self._risk, self.ties, state.step + 1), set[str](), None
+        risk, lone, first = partial(self._risk, ties, state.step + 1), set[str](), None
         while True:
             present = {w: report for w, report in reports.items() if w not in avoided and w not in lone}
             layout, repair = self._choose_layout(workers, present, state)
@@ -500,11 +522,17 @@ class Recovery:
         groups = self._witnessed(layout).replica_groups
         return ties.could_be_decided(step, groups) and not (has_tried and self._stalemate())
 
-    def _stalemate(self) -> str | None:
+    def _ties_excuse_the_job(self) -> bool:
+        """Whether other hosts could settle the ties. The run then tries again or pauses, and does not fail."""
         ties = self.ties
         if ties.lack_a_party() or ties.lack_a_third_machine():
+            return True
+        return ties.point_to_machines() and not self.failures.ties_are_endless()
+
+    def _stalemate(self) -> str | None:
+        if self._ties_excuse_the_job():
             return None
-        return self.failures.stalemate(ties.undecided(), self._log.progress)
+        return self.failures.stalemate(self.ties.undecided(), self._log.progress)
 
     def _wait_for_a_witness(self, worker: str) -> None:
         if message := self._stalemate():

@@ -121,6 +121,13 @@ class _Dispute:
         own = (f for f in self.claims if m.host_of(f.worker) in hosts and self.party(f.worker) in parties)
         return attempts(own) >= 2 + any(m.slot_of(worker) not in self.sides for worker in holders)
 
+    def was_repeated(self) -> bool:
+        """Whether some value has come in two attempts, or has been confirmed."""
+        had: dict[str, list[m.Fault]] = defaultdict(list)
+        for fault, claim in self.claims.items():
+            had[claim.value].append(fault)
+        return self.right is not None or any(attempts(faults) > 1 for faults in had.values())
+
     def _count(self, parties: Set[str]) -> int:
         """How many of these are known to be different. Hosts on one machine are if they have run at the same time."""
         if self.party is not m.host_of:
@@ -197,6 +204,11 @@ class Ties:
     def lack_a_party(self) -> bool:
         """Whether too few are left to compare their results. Then the loss of a host is to blame, and not the job."""
         return max((len(one.parties(self._live)) for one in self._disputes if one.right is None), default=2) < 2
+
+    def point_to_machines(self) -> bool:
+        """Whether machines differ about results that some machine repeats. A job that is not deterministic has none."""
+        tried = [one for one in self._disputes if one.was_repeated() or attempts(one.claims) > 1]
+        return bool(tried) and all(one.party is m.machine_of and one.was_repeated() for one in tried)
 
     def lack_a_third_machine(self) -> bool:
         """Whether the only two machines are in dispute, and a third is likely to settle that.

@@ -15,6 +15,7 @@ from unbroken.coordinator import inputs
 from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.disputes import Referee
 from unbroken.coordinator.effects import EffectQueue
+from unbroken.coordinator.evaluations import checked_evaluation
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.recovery import Recovery
 from unbroken.coordinator.round import Round
@@ -76,7 +77,7 @@ class VoteCounter:
             if not self.recovery.garbled(ends, self.round.generation, _CHANGED_ON_THE_WAY):
                 self.referee.note_corruption(f"{_CHANGED_ON_THE_WAY} (among {', '.join(sorted(ends)[:4])})")
             return Retry()
-        return None
+        return None if trains else self._check_history(step, votes, None)
 
     def count(self, step: int, votes: Votes) -> StepResult | Retry | Rescale:
         """Raises if the run has reported another result for this step, or other learning rates for earlier ones."""
@@ -93,13 +94,8 @@ class VoteCounter:
         if not (result.skipped or self.referee.accepts_sums(step)):
             return Retry()
         self._warn(result, votes)
-        try:
-            self.log.earlier.check_result(result)
-            self.log.reported.check_result(result)
-        except Diverged:
-            if self.referee.explains_divergence(step):
-                return Retry()
-            raise
+        if retry := self._check_history(step, votes, result):
+            return retry
         self._rates.applied(RateHashes(), step, result.carried_rates)
         return result
 
@@ -111,6 +107,20 @@ class VoteCounter:
     def held_out_hash(self, votes: Votes) -> int:
         """For `Decision.held_out`."""
         return self.log.held_out or self.profile.hashing_is_agreed * inputs.held_out_hash(votes)
+
+    def _check_history(self, step: int, votes: Votes, result: StepResult | None) -> Retry | None:
+        """Compares a recomputed step and the evaluation before it. Raises `Diverged` if no further attempt can help."""
+        try:
+            if result:
+                self.log.earlier.check_result(result)
+                self.log.reported.check_result(result)
+            if self.round.work.evaluate:
+                checked_evaluation(self.log, step - 1, votes.values(), self.out.wall)
+        except Diverged as error:
+            if (result and self.referee.explains_divergence(step)) or self.recovery.diverged(error, step, self.round):
+                return Retry()
+            raise
+        return None
 
     def _input_difference(self, step: int, votes: Votes) -> inputs.Difference | None:
         among_workers = inputs.file_difference(step, votes, self.log.pins)

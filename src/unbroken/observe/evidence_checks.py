@@ -7,7 +7,7 @@ from itertools import chain, pairwise
 from unbroken.checkpoint.records.logs import Evidence
 from unbroken.checkpoint.records.run import RunRecord
 from unbroken.comm.messages import coordinator_of
-from unbroken.events import Event, Evicted, Failed, LaidOut, Restored, Stepped
+from unbroken.events import Event, Evicted, Failed, LaidOut, Restored, Stepped, Warned
 from unbroken.numerics.digests import Digests, model_hash
 from unbroken.numerics.metrics import totals
 from unbroken.observe.promises import Finding, Promise
@@ -21,6 +21,16 @@ def _rejected_updates(events: Sequence[Event]) -> Iterator[tuple[int, int]]:
             generation = event.generation
         elif isinstance(event, Failed) and event.rejected is not None:
             yield coordinator_of(generation), event.rejected
+
+
+def _repeated_updates(events: Sequence[Event]) -> Iterator[tuple[int, int]]:
+    """The (generation, step) of each update that was rejected, and then computed again from a checkpoint."""
+    generation = 0
+    for event in events:
+        if isinstance(event, LaidOut):
+            generation = event.generation
+        elif isinstance(event, Warned) and event.rejected is not None:
+            yield generation, event.rejected
 
 
 def _reported_updates(events: Sequence[Event]) -> Iterator[tuple[int, int]]:
@@ -68,6 +78,7 @@ class EvidenceCheck:
         self._layouts = {e.generation: {worker.id: worker.layers for worker in e.workers} for e in layouts}
         self._corrupt = {e.worker for e in events if isinstance(e, Evicted) and e.for_corruption}
         self._rejected = set(_rejected_updates(events))
+        self._repeated = set(_repeated_updates(events))
         self._reported = set(_reported_updates(events))
         self._outvoted = set(_outvoted_for_good(events))
 
@@ -77,6 +88,8 @@ class EvidenceCheck:
             if record is None or record.step not in self._steps:
                 continue  # The update was applied, but no coordinator has reported it yet.
             if (coordinator_of(record.generation), record.step) in self._rejected:
+                continue
+            if (record.generation, record.step) in self._repeated:
                 continue
             continues = following and (following.worker, following.generation) == (record.worker, record.generation)
             # A corrupt worker's last update may be the one for which it was evicted.

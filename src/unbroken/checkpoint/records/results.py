@@ -26,9 +26,12 @@ class Diverged(Refused):
     """A recomputed step has a different result from the one in the history."""
 
     def __init__(self, step: int, what: str, now: object, recorded: object) -> None:
+        self.difference = (
+            f"Step {step} was computed again, and its {what} is {now}, but the run's history has {recorded}."
+        )
         super().__init__(
-            f"Step {step} was computed again, and its {what} is {now}, but the run's history has {recorded}. The new "
-            "result was not recorded. If the job's code or data was edited, undo that and start the run again, or use "
+            f"{self.difference} The new result was not recorded. "
+            "If the job's code or data was edited, undo that and start the run again, or use "
             f"a new --dir. Otherwise a machine may have miscalculated: `unbroken replay DIR --step {step}` checks that."
             " If it too differs from the history, resume with --retract and --from-save an earlier checkpoint."
         )

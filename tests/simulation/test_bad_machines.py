@@ -1,0 +1,96 @@
+"""What the run concludes from a machine's wrong results: whom it doubts, for how long, and when it gives up."""
+
+import pytest
+
+from tests.simulation.arithmetic import Shape
+from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.test_disputes import spoil
+from tests.simulation.test_witnesses import before_step_9
+from tests.simulation.world import DEADLINE
+from unbroken import events
+from unbroken.checkpoint import ledger
+from unbroken.comm import messages as m
+from unbroken.comm.settings import Cadence
+from unbroken.plan.layout import LayoutConfig
+
+_SHAPE = Shape(4, False, 6)
+jitters = pytest.mark.parametrize("seed", JITTERS)
+
+
+@jitters
+@pytest.mark.parametrize("wrong_workers", [1, 2, 3])
+def test_one_worker_s_mistakes_do_not_put_its_machine_s_lone_steps_in_doubt(
+    seed: int, wrong_workers: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = before_step_9((0, 3), 1, seed, Shape(4, False, 10), steps=40)
+    for _ in range(2):
+        script.run.add_host(1)
+    script.until(lambda: len(script.dp_groups()[0]) == 5)
+    wrong = [f"h1-{slot}" for slot in range(wrong_workers)]
+    spoil(script, lambda worker, _: m.slot_of(worker) in wrong, monkeypatch)
+    if wrong_workers == 1:
+        script.finish()
+        assert script.leader.machine.recovery.blame.was_proved_wrong("h1")
+    else:
+        script.until(lambda: ledger.read(script.run.storage.files).doubt)
+        assert ledger.read(script.run.storage.files).doubt.first == 1
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_barred_machine_does_not_train_alone_however_long_it_has_been_right(
+    restarted: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = Script(scenario((0, 1, 1, 1), _SHAPE, LayoutConfig(1, 1), 3.0, cadence=Cadence(5), steps=150), 0)
+    blame = script.leader.machine.recovery.blame
+    script.until_event(events.Saved)
+    with monkeypatch.context() as while_faulty:
+        spoil(script, lambda worker, _: m.host_of(worker) == "h1", while_faulty)
+        script.until(lambda: blame.was_proved_wrong("h1"))
+    script.until(lambda: script.run.checks.saved >= 140, within=200 * DEADLINE)
+    assert len(script.dp_groups()[0]) == 3
+    for host in script.run.hosts[0 if restarted else 2 :]:
+        host.kill()
+    if restarted:
+        script.run.add_host(1, machine="h1")
+    script.until_event(events.Paused)
+    script.run.add_host(1)
+    script.finish()
+
+
+def with_wrong_machines(
+    machines: int, stages: int, bad: tuple[int, ...], is_steady: bool, monkeypatch: pytest.MonkeyPatch, seed: int = 0
+) -> Script:
+    """Each `bad` machine gets every update wrong: if it `is_steady` always in its own way, and otherwise at random."""
+
+    def mistake(worker: str, _: int) -> int:
+        number = int(m.host_of(worker).removeprefix("h"))
+        return (number in bad) * (number if is_steady else 1 + script.world.random.getrandbits(30))
+
+    script = Script(scenario((0, *[1] * machines), _SHAPE, LayoutConfig(stages, stages, "1f1b"), steps=10), seed)
+    script.until_event(events.Saved)
+    spoil(script, mistake, monkeypatch)
+    return script
+
+
+@pytest.mark.parametrize("is_steady", [False, True])
+@pytest.mark.parametrize(("machines", "stages"), [(4, 2), (5, 3)])
+@pytest.mark.parametrize("bad", [(1, 2), (1, 3), (1, 4), (2, 4)])
+@jitters
+def test_the_sound_machines_go_on_although_two_make_wrong_updates(
+    machines: int, stages: int, bad: tuple[int, ...], is_steady: bool, seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with_wrong_machines(machines, stages, bad, is_steady, monkeypatch, seed).finish()
+
+
+@pytest.mark.parametrize("is_steady", [False, True])
+@pytest.mark.parametrize(("machines", "stages"), [(2, 1), (2, 2), (3, 3)])
+@pytest.mark.parametrize("bad", [1, 2])
+def test_a_run_that_cannot_do_without_a_bad_machine_waits_for_another(
+    machines: int, stages: int, bad: int, is_steady: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = with_wrong_machines(machines, stages, (bad,), is_steady, monkeypatch)
+    script.until_event(events.Paused)
+    script.wait(20 * DEADLINE)
+    assert not script.run.is_over()
+    script.run.add_host(1)
+    script.finish()
