@@ -15,6 +15,7 @@ from functools import cache
 from operator import attrgetter
 from typing import Any
 
+import numpy
 import torch
 from torch import Tensor, nn
 from torch.nn.modules import batchnorm
@@ -243,6 +244,27 @@ def raise_recompile_limit() -> None:
     """Past this many variants of a function, `torch.compile` runs it eagerly, with other bits. The default is 8."""
     config = importlib.import_module("torch._dynamo").config
     config.recompile_limit = config.accumulated_recompile_limit
+
+
+@cache
+def correct_compiler() -> None:
+    """Removes two ways in which `torch.compile` computes something else than the code that it is given.
+
+    It would use the graph of a module without hooks for one that has some. And it would compile for a float32 where
+    the code draws a float from Python's `random`, and then pass that kernel the bytes of a float64.
+    """
+    importlib.import_module("torch._dynamo").config.skip_nnmodule_hook_guards = False
+    builder = importlib.import_module("torch._dynamo.variables.builder").VariableBuilder
+    wrap = builder.wrap_unspecialized_primitive
+
+    def wrap_in_full_precision(self: Any, value: object) -> Any:
+        if type(value) is not float:
+            return wrap(self, value)
+        variable = wrap(self, numpy.float64(value))
+        variable.raw_value = value
+        return variable
+
+    builder.wrap_unspecialized_primitive = wrap_in_full_precision
 
 
 class TooManyVariants(SystemExit):

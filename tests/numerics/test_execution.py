@@ -1,5 +1,6 @@
 """`precision`, `activation_checkpointing`, `compile`, `current_step()` and metrics mean what a plain loop means."""
 
+import random
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -24,6 +25,7 @@ from unbroken.numerics.samples import Sampler
 from unbroken.numerics.step import Step
 from unbroken.preflight.fingerprint import EXECUTION_DEFAULTS, job_differences
 from unbroken.preflight.profiling.passes import LayerRunner
+from unbroken.torch_private import correct_compiler
 
 JOB = JOBS / "recipe.py"
 
@@ -115,6 +117,29 @@ def test_the_compiler_does_not_take_the_step_for_a_constant() -> None:
     for step in (1, 2):
         with at_step(step):
             assert call(Scaled(), torch.ones(())) == step and call.eager_reason
+
+
+def test_a_compiled_layer_keeps_a_hook_that_an_earlier_one_lacks() -> None:
+    correct_compiler()
+    torch.compiler.reset()
+    plain, hooked, x = nn.Sequential(nn.Tanh()), nn.Sequential(nn.Tanh()), torch.ones(3)
+    hooked[0].register_forward_hook(lambda module, inputs, output: -output)
+    assert CompiledCall()(plain, x).equal(-CompiledCall()(hooked, x))
+
+
+class Jittered(nn.Module):
+    def forward(self, x: Tensor) -> Tensor:
+        return x * random.uniform(0.5, 1) + random.randint(1, 9)
+
+
+def test_a_compiled_layer_draws_what_an_eager_one_does() -> None:
+    correct_compiler()
+    call, x = CompiledCall(), torch.ones(3)
+    for seed in range(3):
+        random.seed(seed)
+        expected = Jittered()(x)
+        random.seed(seed)
+        torch.testing.assert_close(call(Jittered(), x), expected)
 
 
 def test_metrics_are_summed_exactly_in_any_order() -> None:

@@ -17,7 +17,7 @@ from unbroken.device.arithmetic import Arithmetic
 from unbroken.device.cpu import fused, kernels, least_squares, seeds
 from unbroken.device.host import tensor_digest
 from unbroken.device.interface import Device
-from unbroken.torch_private import forbid_eager_fallback, raise_recompile_limit
+from unbroken.torch_private import correct_compiler, forbid_eager_fallback, raise_recompile_limit
 
 try:
     from unbroken.device.cpu import _pages
@@ -42,6 +42,7 @@ class CpuDevice(Device):
     def configure(self, arithmetic: Arithmetic) -> None:
         kernels.configure(arithmetic)
         forbid_eager_fallback(stop=False)  # A checker or the preflight needs more variants than any worker.
+        correct_compiler()
         least_squares.install(self.older_bits)
         raise_recompile_limit()  # How many variants a process needs depends on the layers that it has.
 
