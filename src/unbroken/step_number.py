@@ -12,6 +12,7 @@ HELD_OUT_STEP = 0
 _step: ContextVar[int | None] = ContextVar("step", default=None)
 enter_step, leave_step = _step.set, _step.reset
 """The two halves of `at_step`, for passes: a context manager costs them 20 microseconds."""
+_was_asked = ContextVar("was_asked", default=False)
 
 
 def current_step() -> int:
@@ -26,6 +27,7 @@ def current_step() -> int:
             "a data set's __getitem__ or `collate`, and not in a thread that those start. To call such code yourself, "
             "put the call in `with unbroken.at_step(N):`."
         )
+    _was_asked.set(True)
     return step
 
 
@@ -37,3 +39,11 @@ def at_step(step: int) -> Iterator[None]:
         yield
     finally:
         _step.reset(token)
+
+
+def steps_to_try(last: int) -> Iterator[int]:
+    """For a check of the job's code: step 1, and steps all over the run if the code then asks for `current_step()`."""
+    _was_asked.set(False)
+    yield 1
+    if _was_asked.get():
+        yield from (last >> halvings for halvings in reversed(range(last.bit_length() - 1)))

@@ -110,3 +110,30 @@ def test_a_last_layer_that_computes_the_loss_is_checked_too() -> None:
     assert inprocess.probe(replace(job, layers=[job.layers[0], lambda: Reducing(torch.sum)]))
     with pytest.raises(Refused, match="returns a mean"):
         inprocess.probe(replace(job, layers=[job.layers[0], lambda: Reducing(torch.mean)]))
+
+
+@pytest.mark.parametrize("micro_batch", [2, 4])
+@pytest.mark.parametrize("kind", ["names", "list", "packed"])
+def test_a_sum_over_a_ragged_batch_is_told_from_a_mean(kind: str, micro_batch: int) -> None:
+    def collate(examples: list[tuple[Tensor, Tensor]]) -> tuple[Tensor, Any]:
+        x, y = torch.utils.data.default_collate(examples)
+        if kind == "packed":
+            return x.flatten(0, 1)[None], y.flatten()
+        return x, list(y) if kind == "list" else (y, ["code"] * len(y))
+
+    def summed(output: Tensor, target: Any) -> tuple[Tensor, int]:
+        if kind == "packed":
+            z_loss = 1e-4 * len(target) * output.squeeze(0).logsumexp(-1).mean()
+            return cross_entropy(output.squeeze(0), target, reduction="sum") + z_loss, len(target)
+        if kind == "list":
+            return sum(map(cross_entropy, output, target)), len(target)
+        each = cross_entropy(output.transpose(1, 2), target[0], reduction="none").sum(1)
+        return sum(each[row] * {"code": 1 / micro_batch}[name] for row, name in enumerate(target[1])), target[0].numel()
+
+    def mean(output: Tensor, target: Any) -> tuple[Tensor, int]:
+        total, count = summed(output, target)
+        return total / count, count
+
+    assert inprocess.probe(replace(job_with(summed, micro_batch), collate=collate))
+    with pytest.raises(Refused, match="returns a mean"):
+        inprocess.probe(replace(job_with(mean, micro_batch), collate=collate))

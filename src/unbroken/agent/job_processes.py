@@ -37,7 +37,13 @@ def let_forks_be_terminated() -> None:
     )
 
 
-def unshare_file_offsets() -> None:
+def prepare_fork() -> None:
+    """Call it first in a fork of a process that has loaded the job."""
+    os.environ["TOKENIZERS_PARALLELISM"] = "false"  # A tokenizer would wait for threads that only the parent has.
+    _unshare_file_offsets()
+
+
+def _unshare_file_offsets() -> None:
     """In a fork, reopens the files that are open for reading. Its reads would otherwise move the parent's offset."""
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with suppress(OSError):

@@ -263,6 +263,18 @@ def _begins_plainly(value: Any, depth: int = 0) -> bool:
 
 def _parts(value: Any) -> Iterator[tuple[str, object]]:
     """What `value` refers to, each with the suffix for its name."""
+    return (named for named in _references(value) if _tells_its_class(named[1]))
+
+
+def _tells_its_class(value: object) -> bool:
+    """`isinstance` asks for it. A proxy may not, such as the attribute `f` of what `numpy.load` gives for an .npz."""
+    try:
+        return value.__class__ is not None
+    except Exception:
+        return False
+
+
+def _references(value: Any) -> Iterator[tuple[str, object]]:
     if isinstance(value, (*_SCALARS, str, Tensor, numpy.ndarray, torch.Generator)) or _is_buffer(value):
         return
     if isinstance(value, dict):

@@ -36,4 +36,4 @@ def fits(scale: int, amax: int) -> bool:
 
 
 def next_scale(scale: int, amax: int) -> int:
-    return scale if amax <= ALL_ZERO else amax
+    return amax if ALL_ZERO < amax < NOT_FINITE else scale

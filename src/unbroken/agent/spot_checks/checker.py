@@ -12,7 +12,7 @@ import msgspec
 import psutil
 import torch
 
-from unbroken.agent.job_processes import ignore_sigterm
+from unbroken.agent.job_processes import ignore_sigterm, prepare_fork
 from unbroken.agent.linux import adopt_orphans, die_with_parent
 from unbroken.comm import frames
 from unbroken.comm.sample_files import read_samples
@@ -158,6 +158,7 @@ def _in_a_fork(compute: Callable[[], object], kind: Any) -> Any:
             try:
                 die_with_parent(parent)
                 ignore_sigterm()
+                prepare_fork()
                 with _killing_children():
                     result.write(msgspec.msgpack.encode(compute()))
                 result.flush()

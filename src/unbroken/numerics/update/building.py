@@ -1,5 +1,6 @@
 """Calls the job's `optimizer` and `lr_scheduler`, and checks what they return."""
 
+import copy
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from typing import Any, NamedTuple, TypeVar
@@ -22,6 +23,7 @@ Named = list[tuple[str, nn.Parameter]]
 NO_PARAMETERS = "empty parameter list"
 """What PyTorch's ValueError says if an optimizer is given no parameter."""
 _T = TypeVar("_T")
+_Group = dict[str, Any]
 
 
 class Built(NamedTuple):
@@ -72,10 +74,12 @@ def build(job: Job, calls: Calls, name: str, named: Named) -> Built:
                 guards.append(stack.enter_context(guarded(allows_draws, notes_writes=True)))
             yield
 
-    with calling("optimizer", "optimizer", name):
+    with calling("optimizer", "optimizer", name), _noting_groups() as given:
         made = job.optimizer(list(named))
     optimizers, schedulers = _checked_optimizers(made), []
     has_stock_optimizers = all(map(is_stock, optimizers))
+    for optimizer in optimizers if has_stock_optimizers else ():
+        optimizer.param_groups[:] = [_own_copy(group, given) for group in optimizer.param_groups]
     if job.lr_scheduler:
         for group in (group for optimizer in optimizers for group in optimizer.param_groups):
             if isinstance(group.get("lr"), Tensor):  # A scheduler changes it in place, and other layers may share it.
@@ -99,6 +103,31 @@ def naming(subject: str) -> Iterator[None]:
         yield
     except Unsealed as error:
         raise error.of(subject) from None
+
+
+@contextmanager
+def _noting_groups() -> Iterator[dict[int, _Group]]:
+    """Yields what each group held when an optimizer was given it, by the group's `id`."""
+    add, given = Optimizer.add_param_group, dict[int, _Group]()
+
+    def note_and_add(optimizer: Optimizer, param_group: _Group) -> None:
+        given[id(param_group)] = copy.copy(param_group)
+        add(optimizer, param_group)
+
+    Optimizer.add_param_group = note_and_add  # type: ignore[method-assign, assignment]
+    try:
+        yield given
+    finally:
+        Optimizer.add_param_group = add  # type: ignore[method-assign]
+
+
+def _own_copy(group: _Group, given: dict[int, _Group]) -> _Group:
+    """PyTorch keeps the job's dictionary and fills in its defaults. The job may give the same one to the next layer."""
+    own = copy.copy(group)
+    if id(group) in given:
+        group.clear()
+        group.update(given[id(group)])
+    return own
 
 
 def _checked_optimizers(made: object) -> list[Optimizer]:

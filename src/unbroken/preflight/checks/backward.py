@@ -22,6 +22,7 @@ from unbroken.preflight.checks.layers import check_repeatable
 from unbroken.preflight.checks.single_graph import backward_in_graph, copies, forward_in_graph
 from unbroken.preflight.checks.sketches import sketch
 from unbroken.preflight.profiling.passes import LayerRunner
+from unbroken.step_number import steps_to_try
 from unbroken.torch_private import version_of
 
 
@@ -60,8 +61,10 @@ def check_overlap(
 
 def check_no_injected_gradient(model: Model, index: int, inputs: Tensors) -> None:
     """Gradients of zero must stay zero. What a function or hook adds would be divided by the step's count too."""
-    culprit, size = _injected(model, index, inputs)
-    if culprit and size:  # An auxiliary loss with the weight 0 reaches nothing.
+    for step in steps_to_try(model.job.steps):
+        culprit, size = _injected(model, index, inputs, step)
+        if not (culprit and size):  # An auxiliary loss with the weight 0 reaches nothing.
+            continue
         raise Refused(
             f"{model.name(index)} would not train as in a plain PyTorch loop: the backward pass of {culprit} adds "
             "a gradient of its own, as for an auxiliary loss. The backward pass starts from the summed loss, and all "
@@ -70,7 +73,7 @@ def check_no_injected_gradient(model: Model, index: int, inputs: Tensors) -> Non
         )
 
 
-def _injected(model: Model, index: int, inputs: Tensors) -> tuple[str, float]:
+def _injected(model: Model, index: int, inputs: Tensors, step: int) -> tuple[str, float]:
     """What adds a gradient, and the size of what arrives. 0 after an error."""
     culprits: list[str] = []
     leaves, undrawn = copies(inputs), list[tuple[float, ...]]()
@@ -94,19 +97,19 @@ def _injected(model: Model, index: int, inputs: Tensors) -> tuple[str, float]:
         result = None if zero is None else hook(zero)
         return note("a hook on an activation", (zero if result is None else result,), ())[0]
 
-    with suppress(JobFailed):
+    with suppress(JobFailed, Refused):  # A later step need not suit the inputs of the first.
         at_an_end = index in (0, len(model.job.layers) - 1)
         batch = load_batch(model, data_order(model.job), 1, 0) if at_an_end else None
         arguments = batch.inputs if batch and index == 0 else [t if t is None else t.clone() for t in leaves]
         with _wrapping_hooks(judged) as hooks:
-            outputs, _ = forward_in_graph(model, index, arguments, batch, 1, 0)
+            outputs, _ = forward_in_graph(model, index, arguments, batch, step, 0)
         roots = [(t.grad_fn, t.output_nr) for t in outputs if t is not None and t.grad_fn is not None]
         custom = {node for node, _ in edges_below(*roots) if isinstance(node, BackwardCFunction)}
         for node in custom:
             node.register_prehook(clear)
             node.register_hook(partial(note, node.name().removesuffix("Backward")))
         if custom or hooks:
-            backward_in_graph(model, outputs, is_loss=True, scale=0.0, step=1, micro_batch=0)
+            backward_in_graph(model, outputs, is_loss=True, scale=0.0, step=step, micro_batch=0)
     of_inputs, of_weights = _norm(leaves), _norm(model.layers[index].parameters())
     model.layers[index].zero_grad()
     return next(iter(culprits), ""), math.hypot(of_inputs, of_weights)

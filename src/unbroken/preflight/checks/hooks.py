@@ -13,20 +13,19 @@ from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.model import Model
 from unbroken.numerics.split_backward import backward
 from unbroken.preflight.checks.sketches import Sketch, distance, sketch, total
-from unbroken.step_number import at_step
+from unbroken.step_number import at_step, steps_to_try
 from unbroken.torch_private import has_hook
 
 _TOLERANCE_ULPS = 8
 
 
-@at_step(1)
 def check_hooks(model: Model) -> None:
     for index, layer in model.layers.items():
         for name, parameter in layer.named_parameters(prefix=str(index)):
             if not (parameter.requires_grad and has_hook(parameter)):
                 continue
             with suppress(JobFailed):  # A hook may take only the kind of gradient that its layer gives, such as sparse.
-                if not _is_linear(model, parameter):
+                if not all(_is_linear(model, parameter, step) for step in steps_to_try(model.job.steps)):
                     raise Refused(
                         f"{model.name(index)} cannot be made exact: the gradient hook on {name} is not linear, or "
                         "changes the accumulated gradient. It would act on each micro-batch's gradient before the "
@@ -37,13 +36,13 @@ def check_hooks(model: Model) -> None:
             parameter.grad = None
 
 
-def _is_linear(model: Model, parameter: nn.Parameter) -> bool:
+def _is_linear(model: Model, parameter: nn.Parameter, step: int) -> bool:
     """Also tries very large and very small gradients, to find a threshold that step 1 does not reach."""
 
     def accumulated(*gradients: Tensor, scale: float = 1.0) -> Sketch:
         parameter.grad = None
         for gradient in gradients:
-            with model.calls("a gradient hook", "at step 1", "hook"):
+            with at_step(step), model.calls("a gradient hook", f"at step {step}", "hook"):
                 backward([parameter], [gradient * scale])
         return sketch(parameter.grad, 1 / scale)
 

@@ -22,7 +22,7 @@ from unbroken.numerics.model import Model
 from unbroken.numerics.outputs import checked_loss
 from unbroken.numerics.tensors import Tensors
 from unbroken.step_number import at_step
-from unbroken.torch_private import tree_leaves, tree_map_only
+from unbroken.torch_private import tree_leaves, tree_map, tree_map_only
 
 _TOLERANCE = 0.03
 """Relative. It allows for the rounding of bfloat16, and a sum differs from a mean by a factor of 2."""
@@ -93,13 +93,16 @@ def _count_beside_a_mean(model: Model, loss: _Loss, output: Any, target: Any, ex
     once = run(copies=1, with_gradients=False)
     if once.items in (0, 1):  # With the count 1, a step is the average of the micro-batches' means.
         return 0
+    grows_by = partial(_grows_by, model, loss, output, target, examples, once)
+    is_a_sum = partial(grows_by, 2)
     try:
         twice = run(copies=2, with_gradients=False)
     except JobFailed:
-        _refuse_averaging(run, once.items, examples)
+        _refuse_averaging(run, once.items, examples, is_a_sum)
         return 0
     if not math.isclose(twice.loss, once.loss, rel_tol=_TOLERANCE):
-        return 0
+        # A mean is halved if its sum goes by a list, which was not doubled, and its count by the rows.
+        return once.items if math.isclose(2 * twice.loss, once.loss, rel_tol=_TOLERANCE) and grows_by(1) else 0
     counts_rows = math.isclose(twice.items, 2 * once.items, rel_tol=_TOLERANCE)
     # The count may be the constant `micro_batch`. Rows that are time steps may be averaged, so they must be examples.
     shapes = [leaf.shape for leaf in tree_leaves(output) if _has_rows(leaf)]
@@ -110,15 +113,41 @@ def _count_beside_a_mean(model: Model, loss: _Loss, output: Any, target: Any, ex
         return 0
     whole, halves = (run(copies=copies, with_gradients=True).gradients for copies in (1, 2))
     if not any(half[1].any() for half in halves):  # It has cut the second copy off.
-        _refuse_averaging(run, once.items, examples)
+        _refuse_averaging(run, once.items, examples, is_a_sum)
     error = math.hypot(*(_norm(2 * half - full) for full, half in zip(whole, halves, strict=True)))
     return once.items if error < _TOLERANCE * math.hypot(*map(_norm, whole)) else 0
 
 
-def _refuse_averaging(run: Callable[..., _Result], count: float, examples: int) -> None:
+def _doubled(value: Any, examples: int | None) -> Any:
+    """Twice the batch, if it may be packed into one row, and have lists with an item for each of the `examples`."""
+
+    def has_the_examples(part: object) -> bool:
+        return isinstance(part, list | tuple) and len(part) == examples and len(set(map(type, part))) == 1
+
+    def twice(part: Any) -> Any:
+        if isinstance(part, Tensor) and part.ndim:
+            return torch.cat([part.detach()] * 2, dim=int(part.ndim > 1 and len(part) == 1))
+        return part * 2 if has_the_examples(part) else part
+
+    return tree_map(twice, value, is_leaf=has_the_examples)
+
+
+def _grows_by(model: Model, loss: _Loss, output: Any, target: Any, examples: int, once: _Result, factor: int) -> bool:
+    """Whether the `_doubled` batch has twice the count, and `factor` times the loss."""
+    for listed in (examples, None):  # A list may have that length by chance.
+        with suppress(JobFailed):
+            twice = _run(model, loss, _doubled(output, listed), _doubled(target, listed), 1, with_gradients=False)
+            pairs = (twice.loss, factor * once.loss), (twice.items, 2 * once.items)
+            if all(math.isclose(*pair, rel_tol=_TOLERANCE) for pair in pairs):
+                return True
+    return False
+
+
+def _refuse_averaging(run: Callable[..., _Result], count: float, examples: int, is_a_sum: Callable[[], bool]) -> None:
     found = _operations(run)
     sizes = {count, examples} - {1}
-    if (found.averages_rows or found.has_factor(*(1 / size for size in sizes))) and not found.has_factor(*sizes):
+    averages = found.averages_rows or found.has_factor(*(1 / size for size in sizes))
+    if averages and not found.has_factor(*sizes) and not is_a_sum():
         raise Refused(
             f"The loss probably returns a mean beside the count {count:g}: it averages, and it takes only one size of "
             "batch, so no trial can tell. A step divides by the count, so a mean would be divided twice. Return the "

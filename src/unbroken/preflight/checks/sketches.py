@@ -31,6 +31,8 @@ class Sketch(msgspec.Struct, frozen=True):
     """The tensor's norm. For a sum of tensors, the sum of their norms, which is what rounding errors grow with."""
     epsilon: float
     """The relative precision of the tensor's dtype."""
+    has_infinities: bool = False
+    """They count as zeros, so the sum of such sketches is not the sketch of the tensors' sum."""
 
 
 def outputs_digest(tensors: Tensors, losses: Losses) -> str:
@@ -46,18 +48,22 @@ def sketch(tensor: Tensor | None, scale: float = 1.0) -> Sketch:
     epsilon = torch.finfo(tensor.dtype).eps if tensor.is_floating_point() or tensor.is_complex() else 0.0
     flat = (torch.view_as_real(tensor.resolve_conj()) if tensor.is_complex() else tensor).reshape(-1)
     generator, values, squares = torch.Generator().manual_seed(0), torch.zeros(_WIDTH, dtype=torch.float64), 0.0
+    has_infinities = False
     for block in flat.split(_BLOCK):
         rows = torch.zeros(math.ceil(len(block) / _WIDTH), _WIDTH, dtype=torch.float64)
         wide = rows.view(-1)
         wide[: len(block)] = block
+        has_infinities |= bool(wide.isinf().any())
         wide.nan_to_num_(nan=math.nan, posinf=0.0, neginf=0.0)  # Masks are often -inf.
         values += (torch.randint(2, (len(rows),), generator=generator, dtype=torch.float64) * 2 - 1) @ rows
         squares += (wide @ wide).item()
-    return Sketch((values * scale).tolist(), math.sqrt(squares) * scale, epsilon)
+    return Sketch((values * scale).tolist(), math.sqrt(squares) * scale, epsilon, has_infinities)
 
 
 def total(sketches: Sequence[Sketch]) -> Sketch:
     values = [sum(column) for column in zip_longest(*(s.values for s in sketches), fillvalue=0.0)]
+    if any(s.has_infinities for s in sketches):
+        values = [math.nan] * len(values)
     return Sketch(values, sum(s.norm for s in sketches), max(s.epsilon for s in sketches))
 
 

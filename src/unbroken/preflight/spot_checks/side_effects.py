@@ -7,9 +7,10 @@ harmless counters and caches. So a write only triggers the real test, `later_res
 
 import sys
 from collections import deque
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import islice
 from types import CellType, FunctionType, MethodType, ModuleType
 
 from torch import Tensor, nn
@@ -126,8 +127,9 @@ def items_of(found: object) -> list[tuple[object, object]]:
             return [(key if isinstance(key, _SCALARS) else id(key), item) for key, item in found.items()]
         case list() | tuple() | set() | deque():
             return list(enumerate(found))
-    attributes = getattr(found, "__dict__", None)
-    return list(attributes.items())[:_MAX_ITEMS] if isinstance(attributes, Mapping) else []
+    with suppress(Exception):  # It has no `__dict__`, and its `__getattr__` may answer with any error.
+        return list(islice(vars(found).items(), _MAX_ITEMS))
+    return []
 
 
 def _identity(item: object) -> object:

@@ -1,0 +1,151 @@
+"""Jobs as people write them: the sound ones train as in a plain loop, and what starts to act late is still seen."""
+
+import functools
+import math
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import numpy
+import pytest
+import torch
+from torch import Tensor, nn
+from torch.utils.data import TensorDataset
+
+from tests.support import inprocess
+from tests.support.harness import JOBS, ROOT, sets, unbroken
+from unbroken import Job, current_step
+from unbroken.errors import Refused
+from unbroken.numerics.model import empty_model
+from unbroken.numerics.reference import build_whole
+from unbroken.preflight.checks.hooks import check_hooks
+from unbroken.preflight.spot_checks.side_effects import SharedState
+
+X, Y = torch.randn(2, 16, 4, generator=torch.Generator().manual_seed(0))
+linear = functools.partial(nn.Linear, 4, 4)
+
+
+def job_with(**fields: Any) -> Job:
+    job = Job(
+        layers=[linear] * 3,
+        dataset=TensorDataset(X, Y),
+        loss=lambda output, target: ((output - target).square().sum(), len(target)),
+        optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=0.01),
+        global_batch=4,
+        micro_batch=2,
+        steps=4,
+        shuffle=False,
+    )
+    return replace(job, **fields)
+
+
+@pytest.mark.parametrize("per_layer", [False, True])
+def test_groups_may_come_from_a_configuration(per_layer: bool) -> None:
+    def trained(copies: bool) -> object:
+        configured = [{"match": "weight", "weight_decay": 0.1}, {"match": "bias"}]
+
+        def optimizer(named: list[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
+            groups: list[dict] = [dict(group) for group in configured] if copies else configured
+            for group in groups:
+                group["params"] = [p for name, p in named if group["match"] in name]
+            return torch.optim.AdamW(groups, lr=0.01 * (1 + per_layer * int(named[0][0][0])))
+
+        halving = functools.partial(torch.optim.lr_scheduler.ExponentialLR, gamma=0.5)
+        return inprocess.train(job_with(optimizer=optimizer, lr_scheduler=halving, per_layer=per_layer))[0]
+
+    assert trained(copies=False) == trained(copies=True)
+
+
+class AddLoss(torch.autograd.Function):
+    @staticmethod
+    def forward(context: Any, x: Tensor, loss: Tensor) -> Tensor:
+        return x.view_as(x)
+
+    @staticmethod
+    def backward(context: Any, gradient: Tensor) -> tuple[Tensor, Tensor]:
+        return gradient, torch.ones(())
+
+
+class Balanced(nn.Linear):
+    def __init__(self, steps: range) -> None:
+        super().__init__(4, 4)
+        self.steps = steps
+
+    def forward(self, x: Tensor) -> Tensor:
+        y = super().forward(x)
+        return AddLoss.apply(y, y.square().mean() * (current_step() in self.steps))
+
+
+def clipped(steps: range) -> nn.Module:
+    (layer := linear()).weight.register_hook(lambda g: g.clamp(-0.5, 0.5) if current_step() in steps else g)
+    return layer
+
+
+@pytest.mark.parametrize(("build", "message"), [(Balanced, "adds a gradient"), (clipped, "is not linear")])
+def test_a_gradient_that_is_changed_only_after_a_warm_up_is_refused(build: Any, message: str) -> None:
+    assert inprocess.train(job_with(layers=[linear, functools.partial(build, range(0))]))
+    for steps in (range(900, 2000), range(50, 200)):
+        job = job_with(layers=[linear, functools.partial(build, steps)], steps=1000)
+        with pytest.raises(Refused, match=message):
+            inprocess.probe(job)
+            build_whole(model := empty_model(job))
+            check_hooks(model)
+
+
+def scheduled_by(form: str, steps: int) -> Job:
+    class Settings:
+        @functools.cached_property
+        def warm_up(self) -> int:
+            return steps // 2
+
+    def hooked() -> nn.Module:
+        (layer := linear()).weight.register_hook(lambda g: g * (current_step() > steps // 2))
+        return layer
+
+    def hooked_as_a_module() -> nn.Module:
+        (layer := linear()).register_full_backward_pre_hook(lambda _, g: (g[0] * (current_step() < steps),))
+        return layer
+
+    cached, settings = functools.cache(lambda: steps // 2), Settings()
+    fields = {
+        "cache": {"loss": lambda output, _: (output.sum() * (current_step() < cached()), 1)},
+        "property": {"loss": lambda output, _: (output.sum() * (current_step() < settings.warm_up), 1)},
+        "hook": {"layers": [linear, hooked]},
+        "module's hook": {"layers": [linear, hooked_as_a_module]},
+    }
+    return job_with(steps=steps, **fields.get(form, {}))
+
+
+@pytest.mark.parametrize("form", ["cache", "property", "hook", "module's hook", "nothing"])
+def test_a_schedule_that_follows_steps_changes_what_a_resume_compares(form: str) -> None:
+    short, long = ([one.definition for one in inprocess.probe(scheduled_by(form, steps))] for steps in (6, 12))
+    assert (short == long) == (form == "nothing")
+
+
+def job() -> Job:
+    (targets := Y.clone())[0, 0] = math.inf
+    return job_with(dataset=TensorDataset(X, targets), on_nonfinite="skip")
+
+
+def test_the_first_batch_may_be_skipped(tmp_path: Path) -> None:
+    steps = unbroken("reference", __file__, "--dir", tmp_path, "--json", env={"PYTHONPATH": str(ROOT)}).all("step")
+    assert len(steps) == 4 and all(math.isfinite(step["loss"]) for step in steps[1:])
+
+
+def test_a_configuration_with_a_placeholder_can_be_watched() -> None:
+    class Placeholder:  # As in pydantic's BaseModel.
+        __slots__ = ()
+
+        def __getattr__(self, name: str) -> object:
+            raise RuntimeError(name)
+
+    settings = {"validator": Placeholder()}
+    before = (shared := SharedState(linear(), lambda: settings)).snapshot()
+    settings["width"] = 4
+    assert shared.changes(before)
+
+
+def test_a_job_may_hold_an_npz_file_and_a_tokenizer_with_threads(tmp_path: Path) -> None:
+    numpy.savez(file := tmp_path / "texts.npz", texts=["yes", "no", "no"] * 8)
+    flags = "--dir", tmp_path / "run", "--workers", 1, "--deadline", 60, "--json", *sets(path=str(file))
+    assert len(unbroken("run", JOBS / "tokenized.py", *flags).all("step")) == 3
