@@ -110,12 +110,18 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A compiled layer lost its hooks](compile-drops-hooks.md) | fixed |
+| [A compiled layer read a number from `random` as garbage](compile-misreads-a-random-float.md) | fixed |
 | [A fork resumed although another run had replaced its parent](fork-of-a-replaced-parent-resumes.md) | fixed |
 | [A fork with --weights-only lost the weights that `optimizer` initialises](fork-loses-weights-that-optimizer-initialises.md) | fixed |
 | [A machine that was barred for wrong results is trusted again after 100 steps](bar-for-wrong-results-is-forgotten.md) | fixed |
 | [A module's conversion on loading spoiled an export](export-is-converted-as-it-is-loaded.md) | fixed |
+| [A resume with more steps changed a schedule behind a cache or in a hook](more-steps-change-a-cached-schedule.md) | fixed |
+| [An auxiliary loss or a clipping hook that began after step 1 was accepted](gradient-that-is-added-after-a-warm-up.md) | fixed |
+| [An export missed patches of transformers, and blocks in another order](export-misses-patches.md) | fixed |
 | [An export mixed two tokenizers, or kept a part of the export before it](export-mixes-files.md) | fixed |
 | [An export named a base that had moved, or had the tokenizer of a start that never trained](export-has-the-first-start-s-record.md) | fixed |
+| [Groups from a configuration made all optimizers train one layer](groups-shared-between-layers.md) | fixed |
 | [Loading ahead trained wrong bits, hung workers and leaked processes](loader-trains-wrong-bits.md) | fixed |
 | [The dashboard and `status` showed what did not happen](reports-show-what-did-not-happen.md) | fixed |
 | [The spot checks' budget let a miscalculating machine escape](budget-lets-a-bad-machine-escape.md) | fixed |
@@ -319,9 +325,11 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A call in which every worker was killed was retried for ever](killed-call-is-retried-for-ever.md) | fixed |
 | [A coordinator that kept crashing was replaced for ever](crashing-coordinator-is-replaced-for-ever.md) | fixed |
 | [A cut is never ended while one of its ends keeps stalling](cut-with-a-stuttering-end.md) | fixed |
+| [A data set that held an .npz file crashed the start](npz-file-crashes-the-start.md) | fixed |
 | [A deposed coordinator overwrote the status, even after the run had finished](deposed-coordinator-overwrites-the-status.md) | fixed |
 | [A fault while a skipped step is confirmed can end the run](fault-while-a-skip-is-confirmed.md) | fixed |
 | [A firewall that rejects connections caused two elections a second](rejecting-firewall-makes-elections-endless.md) | fixed |
+| [A first batch that was not finite crashed the preflight](first-batch-that-is-not-finite.md) | fixed |
 | [A frozen coordinator was never replaced if it had the last port of `--ports`](frozen-coordinator-keeps-the-last-port.md) | fixed |
 | [A healthy worker crashed as it looked at its training thread's frames](stall-timer-reads-a-freed-frame.md) | fixed |
 | [A hook that collects a pool's tasks with `as_completed` stalled the start](as-completed-stalls-the-start.md) | fixed |
@@ -358,6 +366,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A tie ends the run although a host that was mended could help to break it](mended-host-does-not-break-a-tie.md) | fixed |
 | [A tie ends the run if the other hosts cannot hold the pipeline alone](pair-with-one-other-host-stays-tied.md) | fixed |
 | [A tie with a witness ends a run that used to pause](witness-s-tie-ends-the-run.md) | fixed |
+| [A tokenizer with threads hung the preflight](parallel-tokenizer-hangs-the-preflight.md) | fixed |
 | [A training thread that stalled outside a timed call was never evicted](stall-between-calls.md) | fixed |
 | [A worker crashed if an update began just as an upload ended](upload-ends-at-an-update.md) | fixed |
 | [A worker that hung while it loaded the job was never replaced](worker-hangs-as-it-starts.md) | fixed |
@@ -407,6 +416,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A configuration of pydantic turned off the spot checks](pydantic-turns-off-the-spot-checks.md) | fixed |
 | [A fork would not replace the export of its first checkpoint](fork-refuses-its-own-export.md) | fixed |
 | [If several faults overlap, an eviction can be late, missing or false](seeds-with-late-evictions.md) | **open** |
 | [Evictions are late if most hosts die just after the coordinator has made way for them](doubt-outlives-its-hosts.md) | **open** |
@@ -420,6 +430,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A new layout's handshakes hold up a worker's heartbeats](handshakes-hold-up-heartbeats.md) | fixed |
 | [A process that was forked while its host was briefly stopped never ran, which cost the host its worker](starved-agent-costs-its-worker.md) | fixed |
 | [A successor evicted the hosts whose relays had frozen with all watchers](successor-trusts-an-old-table.md) | fixed |
+| [A sum over a ragged or packed batch was refused as a mean](ragged-sum-is-refused-as-a-mean.md) | fixed |
 | [A winner that nobody had found reported all workers as evicted](unfound-winner-evicts-everybody.md) | fixed |
 | [A worker that had just returned from a cut was evicted again](worker-is-back-before-its-agent.md) | fixed |
 | [A worker that has recovered from a stall is evicted when it next misses its pings for a second](stall-counts-again-after-a-missed-ping.md) | fixed |
@@ -536,6 +547,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [In a partition, `restored` named a step older than one that the other side had reported as saved](restore-older-than-a-reported-save.md) | fixed |
 | [In a two-way pipeline, a micro-batch could pass through fewer workers than `--stages`](two-way-skips-stages.md) | fixed |
 | [Kills from outside failed a sound job if they kept striking one call and no step got through](storm-in-one-call-fails-the-job.md) | fixed |
+| [LoRA with `ensure_weight_tying` was refused as a lazy module](tied-adapters-are-refused-as-lazy.md) | fixed |
 | [Most of a gradient was lost in the integer sum, and the run gave no warning](dropped-gradients-without-warning.md) | fixed |
 | [On a slow network, the all-reduce got healthy workers evicted](busy-link-evicts-healthy-workers.md) | fixed |
 | [One worker's hiccups make the run wait for any frozen worker until its eviction](hiccups-switch-off-suspicion.md) | fixed |
