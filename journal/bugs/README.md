@@ -316,6 +316,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 |---|---|
 | [A `Mixture` was refused for its weights at positions that the run never has](mixture-asks-beyond-the-run.md) | fixed |
 | [In a lasting cut, a larger side that cannot train keeps deposing the side that can](run-never-settles-after-two-wrong-sums.md) | **open** |
+| [A paused side challenges a smaller side that trains, again and again](paused-side-deposes-the-training-side.md) | **open** |
+| [A side that lacks a stage and the store keeps the leadership from a side that could train](side-without-the-store-keeps-the-leadership.md) | **open** |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
 | [A MemoryError, or an exception with a huge or non-UTF-8 message, was blamed on Unbroken or paused the run](odd-exceptions-are-misreported.md) | fixed |
 | [A NaN from one faulty host ends the run](nan-of-one-host-ends-the-run.md) | fixed |
