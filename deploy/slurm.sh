@@ -21,6 +21,7 @@ for word in "$@"; do
     [[ $word == --stop-timeout=* ]] && stop_timeout=${word#--stop-timeout=}
     previous=$word
 done
+stop_timeout=$(awk -v t="$stop_timeout" 'BEGIN { printf "%.0f", t * (t ~ /m$/ ? 60 : t ~ /h$/ ? 3600 : 1) + 0.5 }')
 [[ $directory ]] || { echo "slurm.sh: give --dir DIR, where the run is kept." >&2; exit 2; }
 
 # A job that is requeued or submitted again must have the same token, so it is kept in a file that only you can read.

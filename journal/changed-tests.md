@@ -1491,3 +1491,27 @@ By a reader who wrote none of it. New tests were not judged.
 | The check of a deaf worker's eviction looks at its last report before the eviction, if the event is withheld (seed 8377) | As strict. No command is owed to an evicted worker. A planted bug is found with the event withheld and without. |
 | `unreported` credits the `evicted` of a coordinator that a going back left behind (seed 40000001026) | As strict. That event settles only that coordinator's debt, for that stop of that worker. |
 | Seed 47000000755 is no longer expected to fail | Stricter. Two wrong hosts at once have an expected failure again. |
+
+## The fixes up to b2e892d6
+
+By a reader who wrote none of them. Judged by reading, unless a row says that it was run.
+
+| change | judgement |
+|---|---|
+| `test_group_reuse.py`: a fixed order of advances, and `last_is_late` | Stricter. It now asserts that only the first member is inside the collective. Run: it passes, fails if `busy` is never set, and hangs if members ignore each other's `formed_in` (both in a copy). |
+| `test_balance.py` waits for the trap, and for a step that began after it | As strict. The delay, the workload and both limits are unchanged. Run: it passes. As before, a share that load had lowered already satisfies the first wait. |
+| `test_prefetch.py`, and the tests of the batch codec and of `watch_for_load_effects` | Rightly deleted with their code. |
+| A load that leaves a value for the loss, now `test_slow_loads.py` | Stricter: seven habits for one, each against the reference's bits. |
+| Slow loads that move to a loader, now an edited shard under a replaced worker | As strict for the replacement, the message, exit 2 and the bits. Run: it passes. Only the loader's kill is gone. The edit no longer truncates the file, so only the pin can find it. A short read, which it met only by a race, has no test in `test_mixtures.py` or `test_token_files.py`: add one. |
+| The testers' reproducers for the loader | Still valid, going by their shared code and the script for forks: none needs a loader to give a verdict. Their controls now equal their triggers. Not run. |
+| "ub-loader" in `test_planted.py`, `every_field.py`, `mixed.py` and the audit's check of reads | As strict. Only workers' reads count. |
+| `test_sampling.py`: two tests of the budget become one | Stricter: every layer in each of 100 steps. |
+| `checks/evictions.py`: `_eviction_is_on_record` also excuses a frozen worker | Looser in form, and right: the eviction must be recorded, and later than the freeze that still lasts. |
+| `checks/evictions.py`: `_owed_a_command`. `checks/unreported.py`: `_paid` | As strict for the promises. An evicted worker is owed no command, and the credit is for one coordinator and one stop. |
+| The simulation's etcd encodes claims and notices | Stricter. |
+| `test_regressions.py` | Stricter: one expected failure must now pass. The five newly marked seeds were not in this file before. |
+| `test_loops.py` plants its crash in `advance_clock` | As strict. The real server no longer calls `Coordinator.tick`. |
+| `test_docs.py`: the README's 1,000 words leave out the known issues | **Looser**, but no fault test. The list's own check is as strict. |
+| `test_security.py`, the audit's `attacks.py` and `chaos/fleet.py` use the token or the secret path | As strict. The attacks still reach the guards behind the secret, and `reached >= 6` stays with one port fewer. |
+| `test_dashboard.py` skips a process that has just died | As strict. |
+| `checkpoint/test_emergency.py`, `test_findings.py`, `spoil`, `borrowed_weights.py`, the simulation's other stand-ins and its GC, `chaos/faults.py` | As strict. No assertion or default changes. |

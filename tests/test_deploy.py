@@ -38,7 +38,7 @@ def test_systemd_finds_no_fault_in_the_unit(tmp_path: Path) -> None:
     assert done.returncode == 0 and "unbroken.service" not in done.stdout + done.stderr, done.stderr
 
 
-def batch_job(folder: Path, task: str, stop_timeout: float) -> tuple[int, list[str]]:
+def batch_job(folder: Path, task: str, stop_timeout: str) -> tuple[int, list[str]]:
     """Runs slurm.sh on the nodes a and b, with `task` in place of `srun`. Returns its status, and what it started."""
     stand_ins = {
         "srun": f"node=$6; echo $node >>log; {task}",
@@ -57,9 +57,10 @@ def batch_job(folder: Path, task: str, stop_timeout: float) -> tuple[int, list[s
 @pytest.mark.parametrize("status", [2, 137, 143])
 def test_slurm_restarts_a_task_that_ends_alone(status: int, tmp_path: Path) -> None:
     first_of_a = f"if [ $node = a ]; then mkdir once && exit {status}; touch twice; fi"
-    assert batch_job(tmp_path, f"{first_of_a}; until [ -e twice ]; do sleep 0.1; done", 1) == (0, ["a", "a", "b"])
+    assert batch_job(tmp_path, f"{first_of_a}; until [ -e twice ]; do sleep 0.1; done", "0.5s") == (0, ["a", "a", "b"])
 
 
 @pytest.mark.parametrize(("status", "log"), [(2, ["a", "b"]), (143, ["a", "b", "requeue"])])
-def test_slurm_restarts_nothing_if_all_tasks_end(status: int, log: list[str], tmp_path: Path) -> None:
-    assert batch_job(tmp_path, f"[ $node = a ] || sleep 2; exit {status}", PATIENCE) == (1, log)
+@pytest.mark.parametrize("limit", ["120", "120s", "2m", "0.1h"])
+def test_slurm_restarts_nothing_if_all_tasks_end(status: int, log: list[str], limit: str, tmp_path: Path) -> None:
+    assert batch_job(tmp_path, f"[ $node = a ] || sleep 2; exit {status}", limit) == (1, log)

@@ -114,6 +114,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A compiled layer read a number from `random` as garbage](compile-misreads-a-random-float.md) | fixed |
 | [A fork resumed although another run had replaced its parent](fork-of-a-replaced-parent-resumes.md) | fixed |
 | [A fork with --weights-only lost the weights that `optimizer` initialises](fork-loses-weights-that-optimizer-initialises.md) | fixed |
+| [A list made from a `Mixture` lacked some examples](listed-mixture-leaves-out-examples.md) | fixed |
 | [A machine that was barred for wrong results is trusted again after 100 steps](bar-for-wrong-results-is-forgotten.md) | fixed |
 | [A module's conversion on loading spoiled an export](export-is-converted-as-it-is-loaded.md) | fixed |
 | [A resume with more steps changed a schedule behind a cache or in a hook](more-steps-change-a-cached-schedule.md) | fixed |
@@ -125,6 +126,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Loading ahead trained wrong bits, hung workers and leaked processes](loader-trains-wrong-bits.md) | fixed |
 | [The dashboard and `status` showed what did not happen](reports-show-what-did-not-happen.md) | fixed |
 | [The spot checks' budget let a miscalculating machine escape](budget-lets-a-bad-machine-escape.md) | fixed |
+| [The type that a refusal advised for a file of int64 read halves of its tokens](advised-token-type-is-wrong.md) | fixed |
 | [Without texts/0.json an edited job resumed, and `verify` passed](lost-pin-lets-an-edit-resume.md) | fixed |
 | [`from_pretrained` made another model of some exports than the run had trained](export-is-not-the-trained-model.md) | fixed |
 | [A job started without the adapter in its model's folder](source-s-adapter-is-dropped.md) | fixed |
@@ -418,6 +420,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [Sound uint16 shards are refused if every other id is below 8](pairs-look-like-wider-tokens.md) | **open** |
 | [A configuration of pydantic turned off the spot checks](pydantic-turns-off-the-spot-checks.md) | fixed |
 | [A fork would not replace the export of its first checkpoint](fork-refuses-its-own-export.md) | fixed |
 | [If several faults overlap, an eviction can be late, missing or false](seeds-with-late-evictions.md) | **open** |

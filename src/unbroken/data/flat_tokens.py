@@ -58,8 +58,9 @@ def _reasons(path: str, size: int, dtype: numpy.dtype[Any], head: bytes) -> Iter
         yield f"its size is no multiple of {dtype.itemsize} bytes. {remedy}"
     if dtype.itemsize > 1 and _is_text(head):
         yield f"it is text. {remedy}"
-    if dtype.itemsize == 2 and _has_wider_tokens(head):
-        yield "its tokens have 4 bytes each. Give TokenShards the dtype 'uint32'"
+    for wider in map(numpy.dtype, ("int64", "uint32")):
+        if 1 < dtype.itemsize < wider.itemsize and _has_tokens_of(wider.itemsize, head):
+            yield f"its tokens have {wider.itemsize} bytes each. Give TokenShards the dtype '{wider}'"
 
 
 def _is_text(head: bytes) -> bool:
@@ -71,8 +72,8 @@ def _is_text(head: bytes) -> bool:
     return len(head) >= 2 * _FEWEST_TOKENS and is_varied and "".join(text.split()).isprintable()
 
 
-def _has_wider_tokens(head: bytes) -> bool:
-    wide = numpy.frombuffer(head, "<u4", len(head) // 4)
+def _has_tokens_of(size: int, head: bytes) -> bool:
+    wide = numpy.frombuffer(head, f"<u{size}", len(head) // size)
     lower = wide & 0xFFFF
     has_large_ids = len(set(lower[lower >= _LARGEST_VOCABULARY >> 16])) >= _VARIED  # Unlike padding, or DNA.
     return len(wide) >= _FEWEST_TOKENS and has_large_ids and int(wide.max()) < _LARGEST_VOCABULARY

@@ -69,7 +69,8 @@ class Mixture(torch.utils.data.Dataset[Any]):
         return sum(self._sizes)
 
     def __iter__(self) -> Iterator[Any]:
-        return (self[position] for position in range(len(self)))
+        """Gives each example once, so that a list made from a mixture lacks none."""
+        return map(self._each_once, range(len(self)))
 
     def __getitem__(self, position: int) -> Any:
         position = int(position) if position >= 0 else range(len(self))[position]
