@@ -40,3 +40,9 @@ def test_a_checkpoint_that_may_lack_state_is_refused_and_can_be_forked(tmp_path:
     assert "--init-from" in refused.errors and not refused.all("step")
     unbroken("export", directory, tmp_path / "weights")
     assert len(train("reference", INCOMPLETE, tmp_path / "fork", "--init-from", directory).all("step")) == LATER_STEPS
+
+
+def test_its_steps_are_replayed_as_recorded(tmp_path: Path) -> None:
+    file, arguments, saved = CASES["masters"]
+    job = "--job", JOBS / "exact" / f"{file}.py", *sets(**arguments, steps=saved)
+    unbroken("replay", extracted(ARCHIVE, "masters", tmp_path), "--step", 2, "--from-save", 0, *job)

@@ -1,19 +1,23 @@
 """`status`, the dashboard and its metrics show only what happened, and no number where there is none."""
 
+import dataclasses
 import signal
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from tests.jobs import recorded
 from tests.observe.test_dashboard import dashboard
 from tests.support.browser import browser
 from tests.support.harness import JOBS, Command, sets, unbroken
+from tests.support.inprocess import train
 from tests.support.servers import eventually
 from unbroken import events
 from unbroken.checkpoint.records.logs import history_log
 from unbroken.checkpoint.records.run import Status, write_status
 from unbroken.checkpoint.store import open_store
+from unbroken.errors import JobFailed
 from unbroken.observe.dashboard.metrics import metrics
 from unbroken.observe.dashboard.summary import Summary
 from unbroken.observe.dashboard.view import View, view
@@ -101,3 +105,9 @@ def test_the_page_of_a_stopped_run_on_a_phone(tmp_path: Path) -> None:
         assert page.value(f"{cut}.map(node => node.tagName)") == []
         eventually(lambda: "has not answered" in page.texts("#notice")[0], "the page to notice")
         assert page.texts("#health") == ["Stopped"]
+
+
+def test_a_loss_that_overflows_in_the_division_is_not_finite() -> None:
+    job = dataclasses.replace(recorded.job(steps=1), loss=lambda output, _: (output.square().sum(), 1e-320))
+    with pytest.raises(JobFailed, match="divided by the count"):
+        train(job)

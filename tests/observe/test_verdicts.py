@@ -4,6 +4,7 @@ import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
+import msgspec
 import pytest
 import torch
 from safetensors.torch import load_file
@@ -13,6 +14,7 @@ from tests.jobs import recorded
 from tests.support.harness import JOBS, Command, sets, unbroken
 from tests.support.warm import Ended, WarmCommands
 from unbroken.device.arithmetic import Arithmetic
+from unbroken.events import Stepped
 from unbroken.exports import load_export
 from unbroken.observe.status import status
 from unbroken.observe.verify import verify
@@ -135,3 +137,20 @@ def test_a_reference_is_live_however_long_its_step_takes(tmp_path: Path) -> None
         reference.wait_for("step", lambda event: event["step"] == 6)
         assert status(str(directory)).live
     assert status(str(directory)).state == "dead"
+
+
+def test_an_export_says_that_the_parent_has_retracted_the_fork_s_start(command: Commands, tmp_path: Path) -> None:
+    command.reference(parent := tmp_path / "parent", steps=2)
+    command.reference(tmp_path / "fork", "--init-from", parent)
+    run(parent, "--from-save", 0, "--retract", steps=2)
+    assert "since retracted" in command("export", tmp_path / "fork", tmp_path / "out").errors
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-write-of-a-superseded-coordinator.md")
+def test_a_late_write_of_a_superseded_coordinator_does_not_count(command: Commands, tmp_path: Path) -> None:
+    command.reference(tmp_path, steps=2)
+    (log,) = tmp_path.glob("history/*")
+    run(tmp_path, steps=3)
+    late = Stepped(log.stat().st_mtime, 3, 1.0, 1.0, 4, "of another rate", 0.1)
+    log.write_bytes(log.read_bytes() + msgspec.json.encode(late) + b"\n")
+    assert verify(str(tmp_path)).ok

@@ -110,8 +110,14 @@ def combine_step_stats(
         raise JobFailed(f"The job failed at step {step}: the sum of the micro-batches' {what} is not finite.")
     norms = {name: norm for stats in all_stats for name, norm in stats.norms.items()}
     without_gradient = tuple(sorted({name for stats in all_stats for name in stats.without_gradient}))
-    result = replace(result, without_gradient=without_gradient)
-    return with_figures(result, loss, count, [norms[name] for name in sorted(norms)], clip_norm)
+    updating = with_figures(result, loss, count, [norms[name] for name in sorted(norms)], clip_norm)
+    if math.isfinite(updating.loss) and math.isfinite(updating.grad_norm):
+        return replace(updating, without_gradient=without_gradient)
+    if may_skip:
+        return replace(result, skipped=True)
+    raise JobFailed(
+        f"The job failed at step {step}: the loss or the gradient's norm, divided by the count {count}, is not finite."
+    )
 
 
 def with_figures(

@@ -14,6 +14,7 @@ import safetensors
 import safetensors.torch
 import torch
 
+from unbroken.agent.init_from.parent import objections
 from unbroken.checkpoint.catalog import is_kept, newest_checkpoint, read_manifest, saved_steps
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import unmarked
@@ -44,6 +45,7 @@ _THREADS, _BYTES_IN_FLIGHT = 4, 256 << 20
 """For reading shards, and again for writing files. A larger tensor goes by itself."""
 _SMALL_SHARD = 4 << 20
 _TRIES = 5
+_ANCESTOR_SECONDS = 5.0  # The deadline for the store of a fork's ancestor.
 
 
 class Form:
@@ -84,6 +86,8 @@ def export(
     refuse_if_in_doubt(store, from_save=None)
     unmarked.refuse_if_noted(unmarked.on_this_host(run.id, directory), store)
     unmarked.refuse_if_noted(unmarked.NotesOfOtherPaths(run.id, directory, store), store)
+    for objection in objections(run.origin, _ANCESTOR_SECONDS) if run.origin else ():
+        warn(f"These weights may be wrong: this run is a fork, and {objection}.")
     overtaken = 0
     while manifest := newest_checkpoint(store) if step is None else _at(store, step):
         try:

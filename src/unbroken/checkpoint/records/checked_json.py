@@ -6,6 +6,7 @@ from typing import TypeVar
 import msgspec
 import xxhash
 
+from unbroken import strict_json
 from unbroken.checkpoint.catalog import LARGEST_RECORD
 from unbroken.checkpoint.records.logs import decoding
 from unbroken.checkpoint.store import Store
@@ -19,7 +20,7 @@ _END_PATTERN, _END_BYTES = re.compile(_END % b"(.{16})", re.DOTALL), len(_END % 
 
 def encode(record: object, indent: int = -1) -> bytes:
     """`record` must be encoded as an object that is not empty."""
-    body = msgspec.json.format(msgspec.json.encode(record), indent=indent)[:-1].rstrip()
+    body = msgspec.json.format(strict_json.encode(record), indent=indent)[:-1].rstrip()
     return body + _END % _checksum(body)
 
 

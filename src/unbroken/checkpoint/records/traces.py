@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from unbroken import strict_json
 from unbroken.checkpoint.records.logs import decoding
 from unbroken.checkpoint.store import Store
 
@@ -31,7 +32,7 @@ class StepTrace(msgspec.Struct, frozen=True, rename={"intervals": "stretches"}):
 
 
 def write_trace(store: Store, trace: StepTrace) -> None:
-    store.put(f"{_folder(trace.step)}/{trace.worker}.json", msgspec.json.encode(trace))
+    store.put(f"{_folder(trace.step)}/{trace.worker}.json", strict_json.encode(trace))
 
 
 def read_traces(store: Store, step: int) -> list[StepTrace]:
