@@ -202,10 +202,12 @@ Event = (
 
 
 def differing_metrics(first: Metrics, second: Metrics) -> list[tuple[str, float | None, float | None]]:
-    """Each with its two values. One that only one side has does not count, since a resume may add or drop a metric."""
-    return [
-        (f"metric {name}", value, second[name]) for name, value in first.items() if second.get(name, value) != value
-    ]
+    """Each with its two values. One that has a value on only one side does not count.
+
+    A resume may add or drop a metric, and stored runs of 0.3.0 have a number for one that counted no items.
+    """
+    pairs = ((f"metric {name}", value, second.get(name)) for name, value in first.items())
+    return [(name, one, other) for name, one, other in pairs if one != other and None not in (one, other)]
 
 
 def is_overtaken(event: Event, shown: Saved | None) -> bool:

@@ -144,7 +144,7 @@ def test_a_compiled_layer_draws_what_an_eager_one_does() -> None:
 
 def test_metrics_are_summed_exactly_in_any_order() -> None:
     sums = [{"a": (1e16, 1.0)}, {"a": (3.0, 1.0), "none": (2.0, 0.0)}, {"a": (-1e16, 1.0), "nan": (torch.inf, 1.0)}]
-    assert combine_metrics(sums) == combine_metrics(reversed(sums)) == {"a": 1.0, "nan": None, "none": 2.0}
+    assert combine_metrics(sums) == combine_metrics(reversed(sums)) == {"a": 1.0, "nan": None, "none": None}
 
 
 def test_a_spot_check_covers_the_metrics() -> None:

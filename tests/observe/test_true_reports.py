@@ -18,6 +18,7 @@ from unbroken.checkpoint.records.logs import history_log
 from unbroken.checkpoint.records.run import Status, write_status
 from unbroken.checkpoint.store import open_store
 from unbroken.errors import JobFailed
+from unbroken.numerics.metrics import combine_metrics
 from unbroken.observe.dashboard.metrics import metrics
 from unbroken.observe.dashboard.summary import Summary
 from unbroken.observe.dashboard.view import View, view
@@ -111,3 +112,9 @@ def test_a_loss_that_overflows_in_the_division_is_not_finite() -> None:
     job = dataclasses.replace(recorded.job(steps=1), loss=lambda output, _: (output.square().sum(), 1e-320))
     with pytest.raises(JobFailed, match="divided by the count"):
         train(job)
+
+
+def test_a_metric_without_items_has_no_value_and_contradicts_no_stored_zero() -> None:
+    found = combine_metrics([{"rare": (0.0, 0.0)}, {"usual": (0.0, 2.0)}])
+    assert found == {"rare": None, "usual": 0.0}
+    assert events.differing_metrics(found, {"rare": 0.0, "usual": 1.0}) == [("metric usual", 0.0, 1.0)]

@@ -79,7 +79,8 @@ def test_verify_reads_the_first_weights_of_a_fork(command: Commands, tmp_path: P
 
 def test_an_export_is_not_converted_as_it_is_loaded(command: Commands, tmp_path: Path) -> None:
     command.reference(tmp_path / "run", steps=2, transposes=True)
-    command("export", tmp_path / "run", tmp_path / "out")
+    assert "load_export" in command("export", tmp_path / "run", tmp_path / "out").errors
+    assert load_file(tmp_path / "out" / "model.safetensors").keys() == {"0.bias", "1.weight", "1.bias"}
     model = nn.Sequential(*(build() for build in recorded.job(transposes=True).layers))
     load_export(model, tmp_path / "out")
     (shard,) = (tmp_path / "run").glob("saves/*/*.safetensors")

@@ -13,7 +13,7 @@ MetricSums = dict[str, tuple[float, float]]
 
 
 def combine_metrics(micro_batches: Iterable[MetricSums]) -> Metrics:
-    """Each metric's sum over its count, or over 1 if that is 0. A micro-batch need not have every metric."""
+    """Each metric's sum over its count. A micro-batch need not have every metric."""
     pairs = defaultdict(list)
     for sums in micro_batches:
         for name, pair in sums.items():
@@ -22,8 +22,8 @@ def combine_metrics(micro_batches: Iterable[MetricSums]) -> Metrics:
 
 
 def mean(total: float, count: float) -> float | None:
-    """None if it is not finite, which JSON cannot represent."""
-    value = total / (count or 1.0)
+    """None if it is not finite, which JSON cannot represent, or if there are no items."""
+    value = total / count if count else math.nan
     return value if math.isfinite(value) else None
 
 

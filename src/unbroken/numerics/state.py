@@ -19,6 +19,8 @@ from unbroken.torch_private import sparse_pieces
 State = dict[str, Tensor]
 """Tensors that `nn.Sequential(*layers)` loads have its names for them. Every other name starts with `EXTRA`."""
 EXTRA = "@"
+CONVERTED = "converted "
+"""Before a name among a manifest's aliases, it says that the `state_dict` has other values under that name."""
 SCALARS = frozenset([type(None), bool, int, float, str])
 DTYPES = {
     "BOOL": torch.bool,

@@ -77,6 +77,10 @@ class StepResult(msgspec.Struct, frozen=True, omit_defaults=True):
     """Whether the step has no update, since its loss or gradient was not finite. Its figures are then 0."""
 
     @property
+    def is_finite(self) -> bool:
+        return math.isfinite(self.loss) and math.isfinite(self.grad_norm)
+
+    @property
     def rates_from(self) -> Literal["table", "votes"]:
         return "votes" if self.carried_rates else "table"
 
@@ -111,7 +115,7 @@ def combine_step_stats(
     norms = {name: norm for stats in all_stats for name, norm in stats.norms.items()}
     without_gradient = tuple(sorted({name for stats in all_stats for name in stats.without_gradient}))
     updating = with_figures(result, loss, count, [norms[name] for name in sorted(norms)], clip_norm)
-    if math.isfinite(updating.loss) and math.isfinite(updating.grad_norm):
+    if updating.is_finite:
         return replace(updating, without_gradient=without_gradient)
     if may_skip:
         return replace(result, skipped=True)
@@ -161,7 +165,7 @@ def _step_metrics(all_stats: Sequence[StepStats]) -> Metrics:
 def evaluation_loss(shares: Iterable[Losses]) -> tuple[float | None, int | float]:
     """The loss and count of an evaluation. A loss that is not finite is None, and does not stop the training."""
     loss, count = totals([pair for share in shares for pair in share.values()])
-    return mean(loss, count), 0 if math.isnan(count) else _as_int(count)
+    return mean(loss, count or 1.0), 0 if math.isnan(count) else _as_int(count)
 
 
 def _as_int(count: float) -> int | float:

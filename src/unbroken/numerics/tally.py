@@ -64,9 +64,9 @@ def proves(tally: Tally, result: StepResult) -> bool:
     if tally.checksum != _checksum_of(tally):
         return False
     loss, count = exact_sum(tally.losses), exact_sum(tally.counts)
-    if result.skipped:
-        return math.isnan(loss)
     expected = with_figures(result, loss, count, [norm for norm, _ in tally.norms], tally.clip_norm)
+    if result.skipped or not expected.is_finite:
+        return result.skipped and not expected.is_finite
     return result == expected and result.without_gradient == tuple(sorted(tally.without_gradient))
 
 

@@ -24,7 +24,7 @@ from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import Shard
 from unbroken.errors import Damaged, Refused, UnbrokenError
 from unbroken.numerics import extra_state
-from unbroken.numerics.state import EXTRA, State
+from unbroken.numerics.state import CONVERTED, EXTRA, State
 from unbroken.observe.checked_tensors import read_checked
 from unbroken.observe.export_folder import (
     ADAPTERS,
@@ -57,6 +57,10 @@ class Form:
     def keeps_type(self, name: str) -> bool:
         """Whether --dtype must leave this weight as it is."""
         return name.endswith(extra_state.KEY)
+
+    def set_apart(self, manifest: Manifest) -> list[str]:
+        """The weights that the model's files must lack, since `load_state_dict` would silently get them wrong."""
+        return _converted(manifest)
 
     def weights(self, tensors: State) -> State:
         """What the model's files get, given one more shard's weights and buffers."""
@@ -97,6 +101,11 @@ def export(
                     f"The extra state {', '.join(names)} is not one tensor, so it is in {EXTRA_STATE}. Load the "
                     "export with `unbroken.exports.load_export(model, folder)`."
                 )
+            if not form and (names := _converted(manifest)):
+                warn(
+                    f"Modules convert {', '.join(names[:3])} in their `state_dict`, so such weights are in "
+                    f"{EXTRA_STATE}. Load the export with `unbroken.exports.load_export(model, folder)`."
+                )
             return manifest.step
         except Damaged:
             if is_kept(store, manifest.step):
@@ -125,6 +134,10 @@ def _flattened(manifest: Manifest) -> list[str]:
     return sorted(n.removeprefix(EXTRA) for n in names if n.startswith(EXTRA) and n.endswith(extra_state.KEY))
 
 
+def _converted(manifest: Manifest) -> list[str]:
+    return sorted(name.removeprefix(CONVERTED) for name in manifest.aliases if name.startswith(CONVERTED))
+
+
 def _write(store: Store, run: RunRecord, manifest: Manifest, out: Path, form: Form, dtype: torch.dtype | None) -> None:
     created = [folder for folder in (out, *out.parents) if not folder.exists()]
     out.mkdir(parents=True, exist_ok=True)
@@ -135,9 +148,11 @@ def _write(store: Store, run: RunRecord, manifest: Manifest, out: Path, form: Fo
     with staging_folder(out) as (staging, mode), ThreadPoolExecutor(_THREADS) as writers:
         drafts = _Drafts(staging, metadata_of(run, manifest, other_files), mode, writers)
         small_files: dict[str, State] = {ADAPTERS: {}, EXTRA_STATE: {}}
+        apart = set(form.set_apart(manifest))
         flattened = tuple(EXTRA + name for name in _flattened(manifest))
         for tensors in _read_ahead(store, run, [shard for shard in manifest.shards if _is_needed(shard, flattened)]):
             weights = _weights(tensors, manifest, dtype, form)
+            small_files[EXTRA_STATE] |= {name: weights.pop(name) for name in apart & weights.keys()}
             drafts.add_weights(form.weights(weights))
             small_files[ADAPTERS] |= form.adapters(weights)
             small_files[EXTRA_STATE] |= {name: t for name, t in tensors.items() if name.startswith(flattened)}

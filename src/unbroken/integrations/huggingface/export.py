@@ -93,6 +93,9 @@ class _Form(safetensors_export.Form):
             )
         self._files = with_one_tokenizer(self._files, folders.companion_files())
 
+    def set_apart(self, manifest: Manifest) -> list[str]:
+        return []
+
     def begin(self, manifest: Manifest) -> None:
         self._record = record = self._stored
         if record.whole and not names_its_base(record, self._run, manifest, self._as_trained):

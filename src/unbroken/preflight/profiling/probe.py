@@ -7,6 +7,7 @@ import msgspec
 import numpy
 from torch import Tensor
 
+from unbroken.device.host import tensor_digest
 from unbroken.errors import JobFailed
 from unbroken.numerics.accumulator import UnexpectedlySparse
 from unbroken.numerics.digests import combine
@@ -16,6 +17,7 @@ from unbroken.numerics.model import Model
 from unbroken.numerics.optimizer_plan import ParameterSpec
 from unbroken.numerics.planned_optimizer import plan_of
 from unbroken.numerics.process_settings import process_settings
+from unbroken.numerics.state import CONVERTED
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight import definitions, model_library
 from unbroken.preflight.checks import counters
@@ -285,4 +287,15 @@ def _aliases(model: Model, index: int) -> dict[str, str]:
         aliases |= {key: saved_as[t] for key, t in renamed.items()}
         moved = set(renamed.values())
         aliases |= {name: "" for name, t in named.items() if name not in keys and t in moved}
+        aliases |= {CONVERTED + name: "" for name, t in named.items() if _is_converted(t, keys.get(name, t))}
     return aliases
+
+
+def _is_converted(weight: Tensor, entry: object) -> bool:
+    """Whether the weight's `entry` in the `state_dict` is more than a copy or a rounding of it."""
+    if entry is weight or not isinstance(entry, Tensor) or entry.layout != weight.layout or entry.is_meta:
+        return entry is not weight
+    is_comparable = entry.dtype == weight.dtype or (entry.is_floating_point() and weight.is_floating_point())
+    if not is_comparable or entry.shape != weight.shape:
+        return True
+    return tensor_digest(entry) != tensor_digest(weight.detach().to(entry.dtype))
