@@ -18,7 +18,8 @@ from tests.support.servers import EtcdCluster, eventually
 from unbroken import events
 from unbroken.agent import going_back
 from unbroken.agent.resuming import _highest_term
-from unbroken.checkpoint import catalog, ledger
+from unbroken.checkpoint import catalog, ledger, resumes
+from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger.entries import entry_path
 from unbroken.checkpoint.records import in_doubt, logs
 from unbroken.checkpoint.records.results import RecordedResults
@@ -198,6 +199,7 @@ def test_retract_is_obeyed_once_even_after_a_plain_going_back_and_vouches_for_no
     save(files := Files(), 0, 10, 20, 30)
     assert obeys(files, 20) and obeys(files, 20, retract=True) and not obeys(files, 20, retract=True)
     assert ledger.read(files).timelines[-1].start.retracts_from == 21
+    Ledger(files).update(resumes.after_loading)
     reinstate(files)
     assert catalog.saved_steps(files) == [10, 20] and ledger.read(files).trusted == 0
 

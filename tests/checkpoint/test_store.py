@@ -32,6 +32,7 @@ from unbroken.checkpoint.store import NoRoom, Store, StoreError, open_store, tem
 from unbroken.checkpoint.store.base import Owner
 from unbroken.checkpoint.store.directory import DirectoryStore
 from unbroken.checkpoint.store.probe import require_exclusive_create
+from unbroken.checkpoint.store.refusals import Refusals
 from unbroken.checkpoint.store.s3 import S3Store
 from unbroken.errors import Damaged, Refused
 from unbroken.events import Restored
@@ -276,11 +277,11 @@ def test_a_delete_clears_up_after_dead_writers_only(tmp_path: Path) -> None:
 
 def test_another_hosts_temporary_file_is_kept_until_it_is_old(tmp_path: Path) -> None:
     (tmp_path / temp_files.FOLDER).mkdir()
-    for name in ["new@elsewhere", "old@elsewhere"]:
+    for name in [24 * "1" + "@elsewhere", 24 * "0" + "@elsewhere"]:
         (tmp_path / temp_files.FOLDER / name).write_text("x")
-    os.utime(tmp_path / temp_files.FOLDER / "old@elsewhere", (0, 0))
+    os.utime(tmp_path / temp_files.FOLDER / (24 * "0" + "@elsewhere"), (0, 0))
     open_store(str(tmp_path)).delete("other")
-    assert os.listdir(tmp_path / temp_files.FOLDER) == ["new@elsewhere"]
+    assert os.listdir(tmp_path / temp_files.FOLDER) == [24 * "1" + "@elsewhere"]
 
 
 def test_writers_outlast_the_removal_of_their_folders(tmp_path: Path) -> None:
@@ -354,8 +355,12 @@ def test_a_server_that_answers_only_reads_is_called_full_and_not_silent(
     with socket.create_server(("127.0.0.1", 0)) as listener:
         threading.Thread(target=serve, daemon=True).start()
         monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{listener.getsockname()[1]}")
-        with pytest.raises(NoRoom, match=r"answers reads, but did not take this write.*whether it is full"):
-            S3Store(s3, silence_seconds=3).put("shard", b"x")
+        store, kinds = S3Store(s3, silence_seconds=3), list[type]()
+        while NoRoom not in kinds and len(kinds) < 8:
+            with pytest.raises(StoreError, match=r"answers reads, but did not take this write.*it is full") as error:
+                store.put("shard", b"x")
+            kinds.append(error.type)
+        assert (kinds[0], kinds[-1]) == (StoreError, NoRoom), "it is full only if writes keep failing"
         listener.shutdown(socket.SHUT_RDWR)
     with pytest.raises(StoreError, match="does not answer"):
         S3Store(s3).put("shard", b"x")
@@ -441,12 +446,86 @@ def test_a_write_that_its_own_repeat_overtook_leaves_logs_protected(s3: str, mon
             store.put(path, data)
         return client.put(path, data, **options)
 
-    monkeypatch.setattr(store, "_client", lambda *_, **__: SimpleNamespace(put=put))
+    monkeypatch.setattr(store, "_client", lambda *_, **__: SimpleNamespace(put=put, head=client.head))
     log = history_log(store, 1)
     for number in range(4):
         log.append(Restored(0, number))
         log.flush()
     assert isinstance(modes[-1], dict)
+
+
+@pytest.mark.parametrize(("fault", "times", "compares"), [("doubled", 5, True), ("412", 1, True), ("412", 5, False)])
+def test_only_a_server_that_keeps_failing_true_comparisons_is_spared_them(
+    s3: str, monkeypatch: pytest.MonkeyPatch, fault: str, times: int, compares: bool
+) -> None:
+    """A gateway that sends a write twice passes on the second answer, a 412."""
+    store, modes = S3Store(s3), list[object]()
+    client = store._client()
+
+    def put(path: str, data: bytes, **options: Any) -> object:
+        modes.append(mode := options.get("mode"))
+        if isinstance(mode, dict) and sum(isinstance(one, dict) for one in modes) <= times:
+            if fault == "412":
+                raise GenericError("<Code>PreconditionFailed</Code>")
+            client.put(path, data, **options)
+        return client.put(path, data, **options)
+
+    monkeypatch.setattr(store, "_client", lambda *_, **__: SimpleNamespace(put=put, head=client.head))
+    log, events = history_log(store, 1), [Restored(0, number) for number in range(14)]
+    for event in events:
+        log.append(event)
+        log.flush()
+    assert isinstance(modes[-1], dict) == compares and read_terms(open_store(s3)) == [events]
+
+
+def test_a_few_vague_errors_neither_make_a_store_full_nor_excuse_it_from_the_check(
+    s3: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def put(*_: object, **__: object) -> None:
+        raise GenericError("<Code>InternalError</Code>")
+
+    client = (store := S3Store(s3))._client()
+    monkeypatch.setattr(store, "_client", lambda *_, **__: SimpleNamespace(put=put, delete=client.delete))
+    for _ in range(2):
+        with pytest.raises(StoreError) as error:
+            require_exclusive_create(store, s3)
+        assert error.type is StoreError
+
+
+@pytest.mark.parametrize(
+    ("seconds", "accepted", "is_full"),
+    [((0, 12), 0, False), ((0, 4, 8), 0, False), ((0, 6, 12), 100, False), ((0, 6, 12), 1, True)],
+)
+def test_a_store_is_full_only_while_it_refuses_without_a_break(
+    seconds: tuple[int, ...], accepted: int, is_full: bool
+) -> None:
+    refusals = Refusals(iter(seconds).__next__)
+    for _ in seconds[:-1]:
+        assert not refusals.refused(size=100)
+        refusals.accepted(accepted)
+    assert refusals.refused(size=100) == is_full
+
+
+@pytest.mark.parametrize("has_trained", [False, True])
+def test_a_store_without_room_for_a_new_file_is_checked_too(has_trained: bool) -> None:
+    class Unfit(Files):
+        def create(self, path: str, data: bytes) -> bool:
+            if path not in self.data:
+                raise NoRoom("full")
+            return True
+
+    (store := Unfit()).data = {"arithmetic.json": b"{}"} if has_trained else {}
+    with pytest.raises(Refused if has_trained else NoRoom):
+        require_exclusive_create(store, "s3://bucket/run")
+
+
+def test_a_sweep_spares_files_that_no_store_wrote(tmp_path: Path) -> None:
+    (store := open_store(str(tmp_path))).put("a", b"")
+    for name in (names := ["logo@2x.png", "paper.txt"]):
+        (path := tmp_path / temp_files.FOLDER / name).write_text("mine")
+        os.utime(path, (0, 0))
+    store.delete("a")
+    assert sorted(os.listdir(tmp_path / temp_files.FOLDER)) == names
 
 
 def test_s3_notices_every_change_of_the_record_that_it_remembers(s3: str) -> None:

@@ -14,6 +14,7 @@ from tests.simulation.store import WorkerClient
 from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.checkpoint import catalog, shards
+from unbroken.checkpoint.attempts import remember_keep
 from unbroken.checkpoint.held_shards import HeldShards
 from unbroken.comm.settings import KEPT, Cadence
 from unbroken.coordinator.checkpointing import Checkpointing
@@ -184,5 +185,19 @@ def test_every_nth_step_is_saved_although_a_writer_or_the_coordinator_dies_each_
     for step in range(5, 30, 5):
         script.until_event(events.Stepped, step=step)
         (script.leader if step % 10 else script.world.random.choice(script.dp_groups())[0]).kill()
+    script.finish()
+    assert {saved.step for saved in script.events(events.Saved)} >= set(range(5, 31, 5))
+
+
+def test_so_it_is_if_only_the_ledger_has_the_flag(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    """A new coordinator trains on before it has read the ledger."""
+    monkeypatch.setattr("tests.simulation.checks.capacity.KEPT", KEPT + 6)  # The permanent ones need room too.
+    script = Script(scenario((0, 1, 1, 1), Shape(4, False, 6), LayoutConfig(2, 2), cadence=Cadence(1000)), seed)
+    script.declare("kill_coordinator", "slow_store")
+    remember_keep(script.run.storage.files, None, every=5)
+    script.run.storage.latency = 0.3
+    for step in (7, 18):
+        script.until_event(events.Stepped, step=step)
+        script.leader.kill()
     script.finish()
     assert {saved.step for saved in script.events(events.Saved)} >= set(range(5, 31, 5))

@@ -4,18 +4,21 @@ A scheduler runs the same line again whenever a host comes back, so the flag is 
 """
 
 import socket
+from functools import reduce
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from unbroken.agent.worker_processes import machine_name
-from unbroken.checkpoint import catalog, ledger
+from unbroken.checkpoint import catalog, forgotten, ledger
 from unbroken.checkpoint.ledger import Ledger, LedgerState, older_hosts
 from unbroken.checkpoint.ledger import changes as c
+from unbroken.checkpoint.ledger.state import apply
 from unbroken.checkpoint.records import in_doubt
+from unbroken.checkpoint.records.logs import coordinators
 from unbroken.checkpoint.records.run import read_run
 from unbroken.checkpoint.store import Store
-from unbroken.comm.messages import LAST_TIMELINE
+from unbroken.comm.messages import LAST_TIMELINE, timeline_of
 from unbroken.comm.settings import DOUBT_STEPS
 from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.events import Started
@@ -57,7 +60,7 @@ def go_back(store: Store, start: Started, flags: FromSave) -> Started | None:
     """Begins a timeline with the event `start`, and returns it as recorded. None if the flag is spent by now."""
 
     def decide(state: LedgerState) -> list[c.Change]:
-        return _going_back(store, state, start, flags) if _is_due(state, flags) else []
+        return _recovering(store, state, start, flags) if _is_due(state, flags) else []
 
     while True:
         before = ledger.read(store).head
@@ -70,7 +73,20 @@ def go_back(store: Store, start: Started, flags: FromSave) -> Started | None:
             if ledger.read(store).head == before:  # Otherwise a live run may have pruned the checkpoint just now.
                 raise
         else:
-            return next((timeline.start for timeline in state.timelines if timeline.start.time == start.time), None)
+            return next((one.start for one in reversed(state.timelines) if one.start.time == start.time), None)
+
+
+def _recovering(store: Store, state: LedgerState, start: Started, flags: FromSave) -> list[c.Change]:
+    """Goes back. If the ledger has lost entries, it takes their checkpoints back in, and skips their timelines."""
+    if not (saves := forgotten.find(store, state)):
+        return _going_back(store, state, start, flags)
+    changes: list[c.Change] = [c.Recover(saves)]
+    used = max(state.timeline, *(save.timeline for save in saves), *map(timeline_of, coordinators(store)))
+    while (after := reduce(apply, changes, state)).timeline <= used:
+        changes += _going_back(store, after, start, flags)
+    files = set(store.list("saves"))
+    ordinary = (save for save in (*after.checkpoints, *after.set_aside) if not (save.is_permanent or save.is_first))
+    return [*changes, c.Prune(tuple(save.step for save in ordinary if save.manifest not in files))]
 
 
 def _going_back(store: Store, state: LedgerState, start: Started, flags: FromSave) -> list[c.Change]:
@@ -84,7 +100,9 @@ def _going_back(store: Store, state: LedgerState, start: Started, flags: FromSav
         raise Refused(f"--from-save {step}: this run is a fork that began at step {state.first_step}.")
     catalog.check_checkpoint_exists([save.step for save in (*state.checkpoints, *state.set_aside)], step)
     if save := state.checkpoint(step):
-        catalog.read_checkpoint(store, save)
+        shards = catalog.read_checkpoint(store, save).shards
+        for shard in shards if state.doubt or state.accepted else ():  # Checkpoints in doubt are given up at once.
+            catalog.check_shard(store, shard)
     retract = flags.retract or flags.accept_doubt
     start = replace(
         start,
@@ -129,8 +147,11 @@ def _is_due(state: LedgerState, flags: FromSave) -> bool:
         is_spent = step in obeyed or step in state.old_goings_back
     if not is_spent:
         return True
-    # A going back that failed has not spent the flag. A retraction is never undone: its checkpoints cannot return.
-    was_undone = not retract and bool(starts) and starts[-1].from_step == step and state.timelines[-1].undone
+    # A going back that failed has not spent the flag.
+    was_undone = any(
+        last.undone and not last.barred and (last.start.from_step, last.start.retract) == (step, retract)
+        for last in state.timelines[-1:]
+    )
     if was_undone and [start.from_step for start in starts[-_TRIES:]] == [step] * _TRIES:
         again = f"--from-save {step} --timeline {following}"
         raise Refused(f"--from-save {step} has failed {_TRIES} times. Resume without it, or try again with {again}.")

@@ -22,7 +22,7 @@ from unbroken.checkpoint.notes import HostNotes
 from unbroken.checkpoint.records.run import read_status, stored_run
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm.etcd import Etcd
-from unbroken.comm.sockets import Keys
+from unbroken.comm.sockets import SIGNATURE_BYTES, Keys
 from unbroken.coordinator.election import has_claim
 from unbroken.errors import Refused
 from unbroken.numerics.digests import digest
@@ -55,7 +55,7 @@ class _Note(msgspec.Struct, frozen=True):
     entry: LastEntry
     mount: str
     cluster: str
-    """Stands for the token and --etcd."""
+    """Stands for --etcd."""
     has_left: bool
     """Whether the host ended in an orderly way."""
 
@@ -73,6 +73,14 @@ class _Slot:
         body = self._keys.unseal(_KIND, stored.value)
         return None if body is None else msgspec.json.decode(body, type=LastEntry), stored.revision
 
+    def read_unverified(self) -> LastEntry | None:
+        """The entry, whichever token has signed it. It may be forged, so it can only keep a host from launching."""
+        with suppress(msgspec.DecodeError, ValueError, RecursionError):
+            if stored := self._etcd.get(self.key):
+                entry = msgspec.json.decode(stored.value[SIGNATURE_BYTES:], type=LastEntry)
+                return replace(entry, provisional=False, displaced="")
+        return None
+
     def swap(self, revision: int, entry: LastEntry) -> bool:
         return self._etcd.swap(self.key, revision, self._keys.seal(_KIND, msgspec.json.encode(entry)))
 
@@ -86,7 +94,7 @@ class Memory:
         keys = Keys(token, digest(os.fsencode(location)))
         self._at_path = _Slot(etcd, _ROOT + keys.sign(b"path").hex()[:32], keys)
         self._by_run: dict[str, _Slot] = {}
-        self._cluster = keys.sign(b"cluster " + etcd.endpoints.encode()).hex()[:32]
+        self._cluster = digest(etcd.endpoints.encode())
         self._note_name = digest(os.fsencode(f"{socket.gethostname()} {location}"))  # Hosts may share a home.
 
     def of_run(self, run: str) -> LastEntry | None:
@@ -177,11 +185,15 @@ class Memory:
         noted = self._noted(run)
         if (expected := at_path or noted) and expected.run != run:
             return self.of_run(expected.run) or expected, run
-        entry, noted = self.of_run(run) if run else None, noted if noted and noted.run == run else None
+        entry, noted = self._of_any_token(run) if run else None, noted if noted and noted.run == run else None
         # etcd may have been away for the last checkpoints. A note of another launch may have been forgotten since.
         if noted and (entry is None or (noted.launch == entry.launch and noted.head > entry.head)):
             return noted, run
         return entry, run
+
+    def _of_any_token(self, run: str) -> LastEntry | None:
+        entry = self.of_run(run) or self._slot_of(run).read_unverified()
+        return entry if entry and entry.run == run else None
 
     def _noted(self, run: str | None) -> LastEntry | None:
         """On the very same mount nothing is late, so a note counts there only against an accident in its cluster."""

@@ -28,8 +28,8 @@ from unbroken.agent.host import Host
 from unbroken.agent.last_entry import LastEntry, Memory
 from unbroken.agent.launch_search import Glimpse, LaunchSearch, Outcome
 from unbroken.agent.resuming import Announcer
-from unbroken.checkpoint import ledger
-from unbroken.checkpoint.attempts import remember_keep
+from unbroken.checkpoint import forgotten, ledger
+from unbroken.checkpoint.attempts import keep_changes, remember_keep
 from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
 from unbroken.checkpoint.ledger.changes import Launch
 from unbroken.checkpoint.records.run import read_status, update_run_record
@@ -159,11 +159,14 @@ class Entrance:
             assert self._started
             self._went_back = resuming.go_back_if_due(host, self._started)  # This may still refuse.
             return None
+        if outcome is Outcome.LAUNCH:
+            forgotten.refuse_if_any(host.store, state)
         update_run_record(host.store, self._preflight)
-        remember_keep(host.store, host.settings.keep_saves, host.settings.keep_every)
+        keep = host.settings.keep_saves, host.settings.keep_every
         if outcome is Outcome.JOIN:
+            remember_keep(host.store, *keep)
             return self._as_guest(state)
-        Ledger(host.store).begin(replace(self._own, time=time.time()), replacing=state.launch)
+        Ledger(host.store).begin(replace(self._own, time=time.time()), state.launch, partial(keep_changes, *keep))
         return None
 
     def _as_founder(self, state: LedgerState) -> Membership:

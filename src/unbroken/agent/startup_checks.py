@@ -7,7 +7,8 @@ import socket
 import time
 from contextlib import ExitStack
 
-from unbroken.checkpoint.records.run import read_run, read_status
+from unbroken.checkpoint.catalog import saved_steps
+from unbroken.checkpoint.records.run import has_run, read_run, read_status
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.comm.knocking import Knock, knock
@@ -16,6 +17,8 @@ from unbroken.errors import Refused
 from unbroken.numerics.digests import digest
 
 _STATUS_SECONDS = 3.0  # A live coordinator rewrites its status within this time.
+_REWRITTEN = "status.json", "layers.json", "reserve.json", "open-checks.json", "evidence-from.json", "no-coordinator"
+"""The files at the top of --dir that a run replaces without reading them."""
 
 
 def claim_directory(store: Store, directory: str, stack: ExitStack, alone: bool) -> None:
@@ -24,11 +27,22 @@ def claim_directory(store: Store, directory: str, stack: ExitStack, alone: bool)
         for_host(store).ask("make", directory, lambda: open_store(directory, make=True))
         if directory.startswith("s3://") and "\\" in directory and read_run(store) is None:
             raise Refused("Choose an S3 prefix without a backslash, since some servers cannot list one.")
+        _refuse_to_overwrite(store, directory)
         if alone:
             _lock(directory, stack)
             _refuse_if_live(store, directory)
     except StoreError as error:
         raise Refused(str(error)) from None
+
+
+def _refuse_to_overwrite(store: Store, directory: str) -> None:
+    """A run writes its record before these files, so without one they are somebody else's."""
+    found = [] if has_run(store) else [name for name in _REWRITTEN if store.get(name) is not None]
+    if found and not has_run(store) and not saved_steps(store):
+        raise Refused(
+            f"{directory} holds no run, but has files that a run would overwrite: {', '.join(found)}. "
+            "Move them, or use another --dir."
+        )
 
 
 def _lock(directory: str, stack: ExitStack) -> None:

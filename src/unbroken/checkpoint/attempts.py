@@ -16,6 +16,7 @@ attempt was overtaken or aborted. That never changes again, so a delete may arri
 
 from collections.abc import Collection
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -24,7 +25,15 @@ from unbroken.checkpoint import catalog
 from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
 from unbroken.checkpoint.ledger import changes as c
 from unbroken.checkpoint.ledger.state import apply
-from unbroken.checkpoint.manifest import LARGEST_MANIFEST, Manifest, attempt_of, folder, manifest_path, step_of
+from unbroken.checkpoint.manifest import (
+    LARGEST_MANIFEST,
+    Manifest,
+    attempt_of,
+    folder,
+    is_own_file,
+    manifest_path,
+    step_of,
+)
 from unbroken.checkpoint.retention import to_keep
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.comm.messages import SequenceNumber, timeline_of
@@ -78,6 +87,7 @@ def commit(
     state = ledger.update(lambda _: ())  # The ledger must exist before a manifest that names it.
     if is_open(state):
         manifest, save = _write_manifest(ledger, state, manifest, seq)
+        save = replace(save, twins=_twins(ledger.store, state, manifest))
 
         def decide(state: LedgerState) -> list[c.Change]:
             if state.doubt or not is_open(state):
@@ -103,12 +113,15 @@ def commit_first(store: Store, manifest: Manifest) -> None:
         ledger.update(lambda state: [] if state.highest_save else [save])
 
 
+def keep_changes(saves: int | None, every: int | None, state: LedgerState) -> list[c.Change]:
+    """For `--keep-saves` and `--keep-every`, if given. Once appended, they hold for all hosts, and every resume."""
+    keep = [c.Keep(saves)] if saves is not None and state.keep != c.Keep(saves) else []
+    return [*keep, *([c.KeepEvery(every)] if every is not None and state.keep_every != every else [])]
+
+
 def remember_keep(store: Store, saves: int | None, every: int | None = None) -> None:
-    """Records `--keep-saves` and `--keep-every`, if given. From then on they hold for all hosts, and every resume."""
-    if saves is not None:
-        Ledger(store).update(lambda state: [] if state.keep == c.Keep(saves) else [c.Keep(saves)])
-    if every is not None:
-        Ledger(store).update(lambda state: [] if state.keep_every == every else [c.KeepEvery(every)])
+    if (saves, every) != (None, None):
+        Ledger(store).update(partial(keep_changes, saves, every))
 
 
 def clean_up(ledger: Ledger, current: SequenceNumber, retention: Retention = Retention()) -> None:  # noqa: B008
@@ -155,6 +168,14 @@ def _write_manifest(
         if store.create(path, data) or _holds(store, path, data):
             return placed, c.Save(step, timeline_of(seq.generation), path, digest(data))
     raise StoreError(f"{unique} exists, but cannot be read yet.")
+
+
+def _twins(store: Store, state: LedgerState, manifest: Manifest) -> tuple[int, ...]:
+    """For `Save.twins`."""
+    with suppress(Damaged):
+        if (old := state.checkpoint(manifest.step)) and old.is_permanent:
+            return old.timelines if catalog.manifest_of(store, old).layer_states == manifest.layer_states else ()
+    return ()
 
 
 def _holds(store: Store, path: str, data: bytes) -> bool:
@@ -211,10 +232,11 @@ def _delete_unneeded(ledger: Ledger, state: LedgerState, files: list[str]) -> No
 
 
 def _can_never_count(state: LedgerState, path: str) -> bool:
-    """For a file that no checkpoint has. False for an archive or an export that a user has put beside the shards."""
-    if not (step := step_of(path)) or path.rpartition("/")[0] != folder(step):
+    """For a file that no checkpoint has."""
+    if not is_own_file(path):
         return False
     if attempt := attempt_of(path):
         # A mount that caches may list the shards of a timeline before it shows that timeline's entry.
         return timeline_of(attempt[1].generation) <= state.timeline and not may_be_committed(state, *attempt)
+    step = step_of(path)
     return step <= (state.highest_save if path == manifest_path(step) else state.newest_step)

@@ -10,6 +10,11 @@ from unbroken.errors import Damaged
 from unbroken.numerics.digests import Digests, digest, model_hash, state_hash
 
 LARGEST_MANIFEST = 256 << 20
+_OWN_NAME = re.compile(
+    r"((\d+-\d+-)?[0-9a-f]{16}-)?manifest\.json"
+    r"|\d+-\d+-[\w-]+-contribution\.json"
+    r"|\d+-(\d+-[\w-]+-\d+|\d+-[\w-]*[0-9a-f]{32}|reference-\d+)\.safetensors"
+)
 
 
 class Manifest(msgspec.Struct, frozen=True, rename={"layer_states": "parts"}):
@@ -71,6 +76,12 @@ def step_of(path: str) -> int:
     """The step that a file is named for, or 0."""
     match = re.match(r"[\w-]+/step-(\d{9}|[1-9]\d{9,17})([/.]|$)", path)
     return int(match[1]) if match else 0
+
+
+def is_own_file(path: str) -> bool:
+    """Whether a run writes files of this name. False for an archive or an export that a user has put in `saves/`."""
+    parent, _, name = path.rpartition("/")
+    return bool((step := step_of(path)) and parent == folder(step) and _OWN_NAME.fullmatch(name))
 
 
 def manifest_path(step: int) -> str:

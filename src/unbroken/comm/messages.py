@@ -126,6 +126,13 @@ class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
         return Stepped(time, result.step, *figures, None, self.evaluated, *inputs, *rest)
 
 
+class KeepEvery(NamedTuple):
+    """The run's `--keep-every`, as some coordinator has read it in the ledger. The higher version counts."""
+
+    version: int = 0
+    steps: int = 0
+
+
 class RecentHistory(msgspec.Struct, frozen=True):
     """The latest part of the run's history. Workers remember it, so that a failover loses none of it."""
 
@@ -135,6 +142,8 @@ class RecentHistory(msgspec.Struct, frozen=True):
     """Every step up to this one is in the store's history."""
     saved: int = 0
     """The step of the newest committed checkpoint."""
+    keep_every: KeepEvery = KeepEvery()
+    """A new coordinator trains on before it has read the ledger."""
 
 
 class StateHashes(msgspec.Struct, frozen=True):

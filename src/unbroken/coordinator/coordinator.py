@@ -461,6 +461,7 @@ class Coordinator:
         """A new coordinator has no log of its own to read. It learns the run's past from the answers to `Quiesce`."""
         membership, generation = self.membership, self.config.generation
         self.log.learn(inventory)
+        self.learn_keep_every(inventory.history.keep_every)
         membership.have_left(inventory.departed)
         self.recovery.corrupt.discard(report.peer.id)
         self.open_checks.add(inventory.open_checks)
@@ -494,9 +495,14 @@ class Coordinator:
     def read_ledger(self, state: LedgerState) -> None:
         """Comes before any other answer of the store."""
         self.recovery.evidence.read(state)
+        self.learn_keep_every(m.KeepEvery(state.keep_every_version, state.keep_every))
         for timeline in state.timelines[-1:]:
             if timeline.barred and timeline.start.from_step == state.newest_step:
                 self.out.emit(events.Warned(self.out.wall, timeline.describe()))
+
+    def learn_keep_every(self, keep_every: m.KeepEvery) -> None:
+        if keep_every > self.log.keep_every:
+            self.log.keep_every, self.checkpointing.keep_every = keep_every, keep_every.steps
 
     def evidence_recorded(self, request: RecordEvidence) -> None:
         self.recovery.evidence.recorded(request)

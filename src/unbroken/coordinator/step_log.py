@@ -11,7 +11,7 @@ from itertools import takewhile
 from msgspec.structs import replace
 
 from unbroken.checkpoint.records.results import RecordedResults
-from unbroken.comm.messages import Decision, Inventory, RecentHistory, SequenceNumber, StateHashes
+from unbroken.comm.messages import Decision, Inventory, KeepEvery, RecentHistory, SequenceNumber, StateHashes
 from unbroken.data.pins import add_pins
 from unbroken.errors import Refused
 from unbroken.events import LoneSteps, Pins, Stepped
@@ -54,6 +54,7 @@ class StepLog:
         self.last: Stepped | None = None
         self.saved = 0
         """The step of the newest checkpoint."""
+        self.keep_every = KeepEvery()
         self.pins: Pins = {}
         """Of the run's data files. It lacks those that only the store has until `found_pins`."""
         self._added_pins: Pins = {}
@@ -163,9 +164,9 @@ class StepLog:
 
     def unrecorded(self) -> RecentHistory:
         """Every reported step that is not in the store yet."""
-        return RecentHistory(tuple(self._unrecorded.values()), self._recorded, self.saved)
+        return RecentHistory(tuple(self._unrecorded.values()), self._recorded, self.saved, self.keep_every)
 
     def history(self, full: bool = False) -> RecentHistory:
         """For the members' next command: the steps reported since their last one, or if `full`, all `unrecorded`."""
         unsent, self._unsent = tuple(self._unsent), []
-        return self.unrecorded() if full else RecentHistory(unsent, self._recorded, self.saved)
+        return self.unrecorded() if full else RecentHistory(unsent, self._recorded, self.saved, self.keep_every)

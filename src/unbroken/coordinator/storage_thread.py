@@ -4,12 +4,12 @@ import math
 import threading
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
+from typing import Literal
 
-from unbroken.checkpoint import attempts, catalog
+from unbroken.checkpoint import attempts, catalog, resumes
 from unbroken.checkpoint.ledger import FencedStore, Ledger
-from unbroken.checkpoint.ledger.changes import Reinstate
+from unbroken.checkpoint.ledger.writer import Decide
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import history_log, read_recorded_results, retractions
@@ -19,8 +19,9 @@ from unbroken.checkpoint.records.results import unbound
 from unbroken.checkpoint.records.run import Status, read_status
 from unbroken.checkpoint.records.status_writer import StatusWriter
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
+from unbroken.checkpoint.store.refusals import FULL_SECONDS
 from unbroken.checkpoint.store.timeouts import ReadThreads, RepeatingStore, StoreWatchdog, request_seconds
-from unbroken.comm.messages import OpenChecks, SequenceNumber, timeline_of
+from unbroken.comm.messages import KeepEvery, OpenChecks, SequenceNumber, timeline_of
 from unbroken.comm.settings import FEWEST_KEPT, KEPT
 from unbroken.comm.system import REAL_SYSTEM
 from unbroken.coordinator.coordinator import Coordinator
@@ -35,13 +36,13 @@ from unbroken.coordinator.effects import (
 from unbroken.coordinator.evidence import missing_from
 from unbroken.coordinator.pruning_thread import PruningThread
 from unbroken.errors import Damaged, Refused, UnbrokenError, WentBack
-from unbroken.events import Event, Evicted, Failed, LaidOut, Pins, Stepped
+from unbroken.events import Event, Evicted, Failed, Finished, LaidOut, Pins, Stepped
 
 _FLUSH_SECONDS = 1.0
 _RETRY_SECONDS = 0.5
 _FIRST_LATENCY = 2.5
 """Seconds that a request is assumed to take until one has ended, or a slow store would depose each new coordinator."""
-_FULL_SECONDS, _FEWER_SECONDS = 10.0, 3600.0
+_FULL_SECONDS, _FEWER_SECONDS = FULL_SECONDS, 3600.0
 """For how long only old evidence is deleted to make room, and for how long fewer checkpoints are kept after that."""
 _NO_ROOM = (
     "Checkpoints are delayed, since the store has no room for another. Unless it was given --keep-saves, the run now "
@@ -50,6 +51,7 @@ _NO_ROOM = (
 _MAX_INCOMPLETE = 3
 """The run fails once this many checkpoint attempts in a row have had shards that the coordinator cannot see."""
 
+_Writer = Literal["workers", "coordinator"]
 _Request = FindCheckpoint | CommitCheckpoint | MarkInDoubt | RecordEvidence
 
 
@@ -85,14 +87,18 @@ class StorageThread:
         self._recorded: range | None = None
         """Once the history has been read: from the checkpoint's step to the last that must be reproduced."""
         self._retractions: list[int] = []
-        self._laid_out = self._refused = False
-        """Whether the resume has failed, and the checkpoints that --from-save set aside are yet to be reinstated."""
+        self._has_resumed = False
+        self._verdicts: list[Decide] = []
+        """What the ledger is yet to learn of how the resume has gone."""
         self._clean_up_due = threading.Event()
         self._cleaning = threading.Lock()
         self._latest_clean_up = CleanUp(SequenceNumber(0, 0), 0)
         self._stored_checks: tuple[OpenChecks, ...] = ()
-        self._full_since, self._keeps_fewer_until = math.inf, -math.inf
-        """Since when the store has refused writes with no commit between, and until when that limits what is kept."""
+        self._full_since: dict[_Writer, float] = {}
+        """Since when the store has refused their writes without a break."""
+        self._uploaded: tuple[SequenceNumber | None, int] = None, 0
+        """The attempt at the workers' last refusal, and how many of its shards were written then."""
+        self._keeps_fewer_until = -math.inf
         self._old_evidence = PruningThread(FencedStore(self._clean_up_ledger), lambda: coordinator.log.progress)
         self._troubled_since = math.inf
         """Since when the store has failed, or been silent."""
@@ -104,9 +110,13 @@ class StorageThread:
     def record(self, event: Event) -> None:
         with self._changed:
             self._events.append(event)
-            self._laid_out |= isinstance(event, LaidOut)
-            if isinstance(event, Failed) and not event.in_doubt:
-                self._refused |= event.status == Refused.status or not self._laid_out
+            if isinstance(event, LaidOut | Finished) and not self._has_resumed:
+                self._has_resumed = True
+                self._verdicts += [resumes.after_loading] if self._timeline else []
+            elif isinstance(event, Failed) and not event.in_doubt:
+                was_refused = event.status == Refused.status
+                if was_refused or not self._has_resumed:
+                    self._verdicts.append(partial(resumes.after_failure, was_refused=was_refused))
             if not isinstance(event, Stepped):
                 self._urgent = True
                 self._changed.notify()
@@ -127,13 +137,17 @@ class StorageThread:
         self._old_evidence.prune()
         self._clean_up_due.set()
 
-    def make_room(self) -> None:
+    def make_room(self, writer: _Writer = "workers") -> None:
         """The store has refused a write. Old evidence goes first, and then the fourth checkpoint of the default."""
         self._old_evidence.make_room()
         now = time.monotonic()
-        self._full_since = min(self._full_since, now)
+        if writer == "workers" and (attempt := self._coordinator.checkpointing.checkpoint):
+            (seq, written), self._uploaded = self._uploaded, (attempt.seq, len(attempt.uploads.written))
+            if seq == attempt.seq and written < len(attempt.uploads.written):
+                self._full_since.pop(writer, None)
+        full_since = self._full_since.setdefault(writer, now)
         knows_open_checks = self._latest_clean_up.horizon > 0
-        if now - self._full_since > _FULL_SECONDS and knows_open_checks:
+        if now - full_since > _FULL_SECONDS and knows_open_checks:
             self._keeps_fewer_until = now + _FEWER_SECONDS
             self._clean_up_due.set()
             self._post(partial(self._coordinator.out.warn, "room", _NO_ROOM))
@@ -172,6 +186,7 @@ class StorageThread:
                 with self._watchdog.watching():
                     self._work(requests)
                 self._troubled_since = math.inf
+                self._full_since.pop("coordinator", None)
                 if closing or flushes:
                     self._clean_up_if_due()
                 for _ in range(flushes):
@@ -180,7 +195,7 @@ class StorageThread:
                     return None
             except StoreError as error:
                 if isinstance(error, NoRoom):
-                    self.make_room()
+                    self.make_room("coordinator")
                 if isinstance(error, NoRoom) and any(isinstance(request, CommitCheckpoint) for request in requests):
                     self._clean_up_due.set()  # The coordinator asks for none while it waits for a commit.
                 self._troubled_since = min(self._troubled_since, time.monotonic())
@@ -219,12 +234,9 @@ class StorageThread:
                 committed = attempts.commit(self._ledger, commit.manifest, commit.seq, retention)
             if committed.newest == attempts.ABORTED and self._ends_in_doubt([commit]):
                 continue
-            self._full_since = math.inf
+            self._full_since.clear()
             self._clean_up_due.set()
             self._finish(commit, partial(self._coordinator.checkpoint_committed, *committed))
-        if self._refused:
-            self._ledger.update(lambda state: [Reinstate()] if state.set_aside else [])
-            self._refused = False
         if (status := self.status) and not self._commit_is_waiting:
             self.status = None
             try:
@@ -270,7 +282,8 @@ class StorageThread:
     def _retention(self, store: Store, request: CleanUp) -> attempts.Retention:
         open_checks = request.horizon, *(check.step for check in request.open_checks)
         keep = FEWEST_KEPT if time.monotonic() < self._keeps_fewer_until else KEPT
-        return attempts.Retention(keep, open_checks, read_reserve(store))
+        saved = (self._ledger.last_read or self._ledger.read()).saved_steps
+        return attempts.Retention(keep, open_checks, read_reserve(store, saved, request.given_up))
 
     def _finish(self, request: _Request, answer: Callable[[], None]) -> None:
         with self._changed:
@@ -329,10 +342,14 @@ class StorageThread:
             self._log.append(self._pins.take_pins(event))
             self._logged = max(self._logged, event.step if isinstance(event, Stepped) else 0)
             self._evictions += isinstance(event, Evicted)
+        while self._verdicts:  # Before the history, which must not get a step while a retraction can be taken back.
+            self._ledger.update(self._verdicts[0])
+            del self._verdicts[0]
         self._pins.flush()
         self._log.flush()
         if state := self._ledger.last_read:  # A host that joins may bring another --keep-every.
-            self._coordinator.checkpointing.keep_every = state.keep_every
+            keep_every = KeepEvery(state.keep_every_version, state.keep_every)
+            self._post(partial(self._coordinator.learn_keep_every, keep_every))
         self._post(partial(self._coordinator.recorded, self._logged, self._evictions))
 
     def _run_clean_ups(self) -> None:
@@ -351,12 +368,12 @@ class StorageThread:
             try:
                 if self._in_doubt:
                     return
-                with suppress(StoreError):  # Read again, since an earlier write may have arrived late.
-                    self._stored_checks = read_open_checks(store) if request.open_checks else self._stored_checks
+                if request.given_up:  # First, since the other file is about to forget those checks.
+                    choose_reserve(store, catalog.saved_steps(store), request.given_up)
+                if request.open_checks:  # Read again, since an earlier write may have arrived late.
+                    self._stored_checks = read_open_checks(store)
                 if request.open_checks != self._stored_checks and write_open_checks(store, request.open_checks):
                     self._stored_checks = request.open_checks
-                if request.given_up:
-                    choose_reserve(store, catalog.saved_steps(store), request.given_up)
                 if failure := in_doubt.standing(ledger.read()):
                     self._post(partial(self._coordinator.found_doubt, failure))
                 else:

@@ -141,6 +141,7 @@ class WorkerProtocol:
         self._as_of = m.SequenceNumber(0, 0)
         self._steps: dict[int, Stepped] = {}
         self._recorded = self._saved = 0
+        self._keep_every = m.KeepEvery()
         self._open_checks: tuple[m.OpenChecks, ...] = ()
         self._blame: tuple[m.BlameRecord, ...] = ()
         """That of the last layout, and that of a later quiesce, whose coordinator may not have learned the first."""
@@ -270,7 +271,7 @@ class WorkerProtocol:
         return tasks
 
     def _history(self) -> m.RecentHistory:
-        return m.RecentHistory(tuple(self._steps.values()), self._recorded, self._saved)
+        return m.RecentHistory(tuple(self._steps.values()), self._recorded, self._saved, self._keep_every)
 
     def _inventory(self, outcome: Outcome) -> m.Inventory:
         known = m.coordinator_of(self.seq.generation) == self._layout_known_to
@@ -386,5 +387,6 @@ class WorkerProtocol:
 
     def remember(self, history: m.RecentHistory) -> None:
         self._recorded, self._saved = max(self._recorded, history.recorded), max(self._saved, history.saved)
+        self._keep_every = max(self._keep_every, history.keep_every)
         steps = self._steps | {event.step: event for event in history.steps}
         self._steps = {step: event for step, event in steps.items() if step > self._recorded}

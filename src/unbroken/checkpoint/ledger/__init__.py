@@ -9,6 +9,7 @@ entries   the files: their hash chain, the snapshot that makes reading fast, and
 writer    appends entries, and fences a writer that a later launch or timeline has replaced
 
 older_formats reads a run from before the ledger, for the commands that only read and for the entry that converts it.
+older_entries applies the changes of the first version that had a ledger, as that version meant them.
 older_hosts keeps a host from before the ledger, which may wake after the conversion, from deleting checkpoints.
 """
 

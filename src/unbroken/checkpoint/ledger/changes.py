@@ -43,6 +43,13 @@ class Save(_Change, frozen=True, tag="save"):
     """Whether a fork begins with this checkpoint. It is then kept for good, and the run never goes back beyond it."""
     is_permanent: bool = False
     """Whether `--keep-every` keeps this checkpoint for good. The ledger's state sets that, and no entry does."""
+    twins: tuple[int, ...] = ()
+    """The earlier timelines whose permanent checkpoint of this step had the same state, and is replaced by this one."""
+
+    @property
+    def timelines(self) -> tuple[int, ...]:
+        """Those that have saved this very state."""
+        return *self.twins, self.timeline
 
 
 class Prune(_Change, frozen=True, tag="prune"):
@@ -70,8 +77,18 @@ class KeepEvery(_Change, frozen=True, tag="keep every"):
     steps: int
 
 
+class WithdrawKeep(_Change, frozen=True, tag="withdraw keep"):
+    """The launch was refused before it saved anything, so its `Keep` and `KeepEvery` changes do not count."""
+
+
+class Recover(_Change, frozen=True, tag="recover"):
+    """Takes in checkpoints whose entries were lost. Those may have made them permanent, so they are kept for good."""
+
+    saves: tuple[Save, ...]
+
+
 class GoBack(_Change, frozen=True, tag="go back"):
-    """Begins the next timeline at a checkpoint. Later checkpoints are set aside, or dropped if they are retracted."""
+    """Begins the next timeline at a checkpoint. Later checkpoints are set aside, or dropped if they are in doubt."""
 
     start: Started
     """The event that the history shows for it."""
@@ -82,6 +99,10 @@ class GoBack(_Change, frozen=True, tag="go back"):
 
 class Reinstate(_Change, frozen=True, tag="reinstate"):
     """The run could not resume after going back, so the checkpoints that were set aside count again."""
+
+
+class ConfirmRetraction(_Change, frozen=True, tag="confirm retraction"):
+    """The run has loaded the checkpoint that `--retract` went back to, so the later ones are given up."""
 
 
 class Doubt(_Change, frozen=True, tag="doubt"):
@@ -130,5 +151,20 @@ class End(_Change, frozen=True, tag="end"):
 
 
 Change = (
-    Launch | Save | Prune | Abort | Keep | KeepEvery | GoBack | Reinstate | Doubt | AcceptDoubt | Mismatch | Bar | End
+    Launch
+    | Save
+    | Prune
+    | Abort
+    | Keep
+    | KeepEvery
+    | WithdrawKeep
+    | Recover
+    | GoBack
+    | Reinstate
+    | ConfirmRetraction
+    | Doubt
+    | AcceptDoubt
+    | Mismatch
+    | Bar
+    | End
 )

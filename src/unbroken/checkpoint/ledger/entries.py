@@ -17,7 +17,7 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from unbroken.checkpoint.ledger import older_formats
+from unbroken.checkpoint.ledger import older_entries, older_formats
 from unbroken.checkpoint.ledger.changes import Change
 from unbroken.checkpoint.ledger.state import Forbidden, Head, LedgerState, apply
 from unbroken.checkpoint.store import Store
@@ -29,11 +29,14 @@ T = TypeVar("T")
 FOLDER, SNAPSHOT = "ledger", "ledger/snapshot.json"
 LARGEST = 64 << 20
 BASE_EVERY = 100
+VERSION = 1
 _SEALED = re.compile(rb'\{"hash":"([0-9a-f]{32})","body":(.*)\}\n', re.DOTALL)
 _IF_LOST = (
     f"Put the file back. If it is lost, or this is a copy that was made while the run was writing, delete {SNAPSHOT} "
-    "and the entries from that one on: the run then forgets what they said."
+    "and the entries from that one on. The run then forgets what they said, so give --keep-saves and --keep-every "
+    "again. It deletes none of the checkpoints that they named: the next start says how to take those back in."
 )
+_IF_COVERED = "The run does not need that entry, and can go on. Delete nothing, and put the file back if you can."
 
 
 class Entry(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -43,6 +46,8 @@ class Entry(msgspec.Struct, frozen=True, omit_defaults=True):
     changes: tuple[Change, ...]
     base: LedgerState | None = None
     """The state that the changes start from. Entry 1 has it if the run began in an older format."""
+    version: int = 0
+    """Of the rules by which the changes are applied."""
 
 
 def entry_path(number: int) -> str:
@@ -64,7 +69,7 @@ def hash_of(data: bytes | None) -> str | None:
 def after(state: LedgerState, entry: Entry, entry_hash: str) -> LedgerState:
     state = entry.base or state
     for change in entry.changes:
-        state = apply(state, change)
+        state = apply(state, change) if entry.version else older_entries.apply(state, change)
     return replace(state, head=Head(entry.number, entry_hash))
 
 
@@ -147,9 +152,14 @@ def problems(store: Store) -> Iterator[str]:
     if snapshot is None and store.get(SNAPSHOT, LARGEST) is not None and read_snapshot(store) is None:
         yield f"{SNAPSHOT} does not match its checksum. The entries stand in for it"
     try:
-        replay(store)
+        _read_entries(store)
     except Damaged as error:
         yield str(error)
+        return
+    try:
+        replay(store)
+    except Damaged as error:
+        yield str(error).replace(_IF_LOST, _IF_COVERED)
 
 
 def _decode(data: bytes | None, kind: type[T], number: int) -> tuple[str, T]:

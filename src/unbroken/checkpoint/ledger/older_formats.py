@@ -23,7 +23,8 @@ from msgspec.structs import replace
 
 from unbroken.checkpoint.ledger import changes as c
 from unbroken.checkpoint.ledger import older_hosts
-from unbroken.checkpoint.ledger.state import LedgerState, Retraction, Timeline, apply
+from unbroken.checkpoint.ledger.older_entries import apply
+from unbroken.checkpoint.ledger.state import LedgerState, Retraction, Timeline
 from unbroken.checkpoint.manifest import LARGEST_MANIFEST, Manifest, decode_manifest, manifest_path, step_of
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import first_generation, first_term, timeline_of

@@ -3,8 +3,11 @@
 A run begins on timeline 0, and each going back begins the next, as a recovery does in PostgreSQL. The timeline is the
 highest digit of a generation (comm/messages.py). So every command, shard and log names its timeline, and a later
 timeline's coordinator outranks all earlier ones.
+
+A checkpoint's files may be deleted once the state no longer has it, and only `give_up` takes one out.
 """
 
+from collections.abc import Collection, Iterable
 from typing import NamedTuple, assert_never
 
 import msgspec
@@ -29,11 +32,26 @@ class Timeline(msgspec.Struct, frozen=True, omit_defaults=True):
     inherited: dict[int, int] = {}
     """For each earlier timeline whose checkpoints have counted on this one, their highest step."""
     undone: bool = False
-    """Whether the checkpoints that it set aside were reinstated, and it has saved nothing of its own since."""
+    """Whether the checkpoints that it set aside were reinstated, and it has saved nothing of its own."""
     barred: str = ""
     why: str = ""
     mismatches: tuple[Claim, ...] = ()
     """Those that were open when it began. They count again if its checkpoints are reinstated."""
+    retracted: dict[int, int] | None = None
+    """For earlier timelines, the first step that was given up as wrong. None means `start.retracts_from` for all."""
+    is_pending: bool = False
+    """Whether its `--retract` can still be taken back. It hides the history, but only sets checkpoints aside."""
+
+    def first_retracted(self, timeline: int) -> int:
+        """0 if it retracts nothing of that earlier timeline for good."""
+        return self.start.retracts_from if self.retracted is None else self.retracted.get(timeline, 0)
+
+    def retracting(self, first: int, since: int) -> "Timeline":
+        """This timeline, if it also retracts the steps from `first` on, of the timelines from `since` on."""
+        retracted = {earlier: self.first_retracted(earlier) for earlier in range(self.start.timeline)}
+        retracted |= {earlier: min(step or first, first) for earlier, step in retracted.items() if earlier >= since}
+        start = replace(self.start, retracts_from=min(self.start.retracts_from or first, first))
+        return replace(self, start=start, retracted={earlier: step for earlier, step in retracted.items() if step})
 
     def describe(self) -> str:
         """For a timeline that the run began by itself."""
@@ -48,10 +66,20 @@ class Timeline(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class Retraction(NamedTuple):
-    """What the generations below `before` recorded for the steps from `first_step` on is no part of the run."""
+    """What the generations from `since` to below `before` recorded from `first_step` on is no part of the run."""
 
     before: int
     first_step: int
+    since: int = 0
+
+
+class EarlierKeep(msgspec.Struct, frozen=True):
+    """What a `WithdrawKeep` goes back to."""
+
+    keep: c.Keep | None
+    keep_every: int
+    ordinary: tuple[int, ...]
+    """The steps of the checkpoints that were not permanent."""
 
 
 class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -72,6 +100,10 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
     """Only those beyond the newest checkpoint, since no other attempt can be committed anyway."""
     keep: c.Keep | None = None
     keep_every: int = 0
+    keep_every_version: int = 0
+    """It rises with every change of `keep_every`."""
+    earlier_keep: EarlierKeep | None = None
+    """Set from a change of `keep` or `keep_every` until the next checkpoint or launch."""
     doubt: c.Doubt | None = None
     """The finding that the run's present state may depend on. While there is one, nothing is saved or pruned."""
     accepted: tuple[c.Doubt, ...] = ()
@@ -107,6 +139,11 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
         return [save.step for save in self.checkpoints]
 
     @property
+    def has_saved(self) -> bool:
+        """Whether the current timeline has a checkpoint of its own."""
+        return any(save.timeline == self.timeline for save in self.checkpoints)
+
+    @property
     def barred_machines(self) -> frozenset[str]:
         """Those for which the run has gone back by itself, since the user last took it back."""
         machines: set[str] = set()
@@ -117,9 +154,13 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
     @property
     def retractions(self) -> list[Retraction]:
         found = list(self.old_retractions)
-        for start in (timeline.start for timeline in self.timelines):
-            began = first_generation(first_term(start.timeline), 0)
-            found += [Retraction(began, step) for step in (start.retracts_from, start.discards_from) if step]
+        for number, later in enumerate(self.timelines, 1):
+            for earlier, step in (later.retracted or {}).items():
+                found.append(Retraction(_first_generation(earlier + 1), step, _first_generation(earlier)))
+            of_all = later.start.retracts_from if later.retracted is None or later.is_pending else 0
+            found += [
+                Retraction(_first_generation(number), step) for step in (of_all, later.start.discards_from) if step
+            ]
         return found
 
     def checkpoint(self, step: int) -> c.Save | None:
@@ -128,7 +169,7 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def is_retracted(self, timeline: int, step: int) -> bool:
         """Whether the `step` of `timeline` was given up as wrong. It must never be used again."""
-        return any(0 < later.start.retracts_from <= step for later in self.timelines[timeline:])
+        return any(0 < later.first_retracted(timeline) <= step for later in self.timelines[timeline:])
 
     def is_abandoned(self, timeline: int, step: int) -> bool:
         """Whether the run has gone back to before `step` since it was on `timeline`."""
@@ -143,7 +184,7 @@ def apply(state: LedgerState, change: c.Change) -> LedgerState:
     """The state after `change`. Its `head` is left to the caller."""
     match change:
         case c.Launch():
-            return replace(state, launch=change, failure=None)
+            return replace(state, launch=change, failure=None, earlier_keep=None)
         case c.Save():
             return _mark_permanent(_save(state, change))
         case c.Prune():
@@ -151,13 +192,19 @@ def apply(state: LedgerState, change: c.Change) -> LedgerState:
         case c.Abort():
             return replace(state, aborted=(*state.aborted, change))
         case c.Keep():
-            return replace(state, keep=change)
+            return replace(_with_earlier_keep(state), keep=change)
         case c.KeepEvery():
-            return _mark_permanent(replace(state, keep_every=change.steps))
+            return _mark_permanent(_with_keep_every(_with_earlier_keep(state), change.steps))
+        case c.WithdrawKeep():
+            return _withdraw_keep(state)
+        case c.Recover():
+            return _recover(state, change)
         case c.GoBack():
             return _go_back(state, change)
         case c.Reinstate():
             return _reinstate(state)
+        case c.ConfirmRetraction():
+            return _confirm_retractions(state)
         case c.Doubt():
             return _doubt(state, change)
         case c.AcceptDoubt():
@@ -172,6 +219,31 @@ def apply(state: LedgerState, change: c.Change) -> LedgerState:
             assert_never(change)
 
 
+def give_up(state: LedgerState, unwanted: Collection[int] = ()) -> LedgerState:
+    """Takes out the retracted checkpoints, and those of the `unwanted` steps unless they are kept for good."""
+
+    def stays(save: c.Save) -> bool:
+        is_wanted = save.is_permanent or save.is_first or save.step not in unwanted
+        return is_wanted and not all(state.is_retracted(timeline, save.step) for timeline in save.timelines)
+
+    checkpoints = (*filter(stays, state.checkpoints[:-1]), *state.checkpoints[-1:])
+    return replace(state, checkpoints=checkpoints, set_aside=tuple(filter(stays, state.set_aside)))
+
+
+def _first_generation(timeline: int) -> int:
+    return first_generation(first_term(timeline), 0)
+
+
+def _split_at(state: LedgerState, step: int, saves: Iterable[c.Save] = ()) -> LedgerState:
+    """The checkpoints up to `step` count, and the others are set aside. `saves` replace those of the same steps."""
+    by_step = sorted({save.step: save for save in (*state.checkpoints, *state.set_aside, *saves)}.items())
+    return replace(
+        state,
+        checkpoints=tuple(save for saved, save in by_step if saved <= step),
+        set_aside=tuple(save for saved, save in by_step if saved > step),
+    )
+
+
 def _require(condition: object, rule: str) -> None:
     if not condition:
         raise Forbidden(rule)
@@ -181,11 +253,14 @@ def _save(state: LedgerState, save: c.Save) -> LedgerState:
     _require(save.timeline == state.timeline, "only the current timeline saves")
     _require(save.step > state.newest_step, "a checkpoint must be newer than all that count")
     _require(state.doubt is None, "nothing is saved while steps are in doubt")
+    if state.timelines:
+        state = give_up(_confirm_retractions(state), [old.step for old in state.set_aside if old.step <= save.step])
+    if state.checkpoint(save.step):
+        save = replace(save, is_permanent=True)
     return replace(
-        state,
+        _split_at(state, save.step, [save]),
         timelines=(*state.timelines[:-1], *(replace(last, undone=False) for last in state.timelines[-1:])),
-        checkpoints=(*state.checkpoints, save),
-        set_aside=tuple(other for other in state.set_aside if other.step > save.step),
+        earlier_keep=None,
         highest_save=max(state.highest_save, save.step),
         aborted=tuple(abort for abort in state.aborted if abort.step > save.step),
         mismatches=tuple(claim for claim in state.mismatches if claim.step >= save.step),
@@ -199,34 +274,58 @@ def _mark_permanent(state: LedgerState) -> LedgerState:
     return replace(state, checkpoints=tuple(marked))
 
 
+def _with_keep_every(state: LedgerState, steps: int) -> LedgerState:
+    return replace(state, keep_every=steps, keep_every_version=state.keep_every_version + 1)
+
+
+def _with_earlier_keep(state: LedgerState) -> LedgerState:
+    ordinary = tuple(save.step for save in (*state.checkpoints, *state.set_aside) if not save.is_permanent)
+    return replace(state, earlier_keep=state.earlier_keep or EarlierKeep(state.keep, state.keep_every, ordinary))
+
+
+def _withdraw_keep(state: LedgerState) -> LedgerState:
+    if (earlier := state.earlier_keep) is None:
+        return state
+    ordinary = (replace(save, is_permanent=False) for save in state.checkpoints if save.step in earlier.ordinary)
+    state = _split_at(state, state.newest_step, ordinary)
+    return replace(_with_keep_every(state, earlier.keep_every), keep=earlier.keep, earlier_keep=None)
+
+
+def _recover(state: LedgerState, change: c.Recover) -> LedgerState:
+    state = _split_at(state, state.newest_step, (replace(save, is_permanent=True) for save in change.saves))
+    return replace(state, highest_save=max([state.highest_save, *(save.step for save in change.saves)]))
+
+
 def _prune(state: LedgerState, prune: c.Prune) -> LedgerState:
     _require(state.newest_step not in prune.steps, "the newest checkpoint is never pruned")
     _require(state.first_step not in prune.steps, "a fork's first checkpoint is never pruned")
-    permanent = (save.step for save in state.checkpoints if save.is_permanent)
+    permanent = (save.step for save in (*state.checkpoints, *state.set_aside) if save.is_permanent)
     _require(set(prune.steps).isdisjoint(permanent), "a permanent checkpoint is never pruned")
     _require(state.doubt is None, "nothing is pruned while steps are in doubt")
-    return replace(
-        state,
-        checkpoints=tuple(save for save in state.checkpoints if save.step not in prune.steps),
-        set_aside=tuple(save for save in state.set_aside if save.step not in prune.steps),
-    )
+    return give_up(state, prune.steps)
 
 
 def _go_back(state: LedgerState, change: c.GoBack) -> LedgerState:
-    start, saves = change.start, (*state.checkpoints, *state.set_aside)
+    start = change.start
     step, retracted = start.from_step, start.retracts_from
     _require(start.timeline == state.timeline + 1, "timelines begin in order")
     _require(step == state.first_step or state.checkpoint(step), "a timeline begins at a checkpoint")
     _require(not 0 < retracted <= step, "a timeline begins before the steps that it retracts")
     _require(state.doubt is None or 0 < retracted <= state.doubt.first, "going back retracts the steps in doubt")
-    kept = tuple(save for save in saves if save.step <= step)
-    timeline = Timeline(start, _highest_steps(kept), barred=change.barred, why=change.why, mismatches=state.mismatches)
-    return replace(
+    state = _split_at(_withdraw_retractions(state, step), step)
+    inherited = _highest_steps(state.checkpoints)
+    timeline = Timeline(start, inherited, False, change.barred, change.why, state.mismatches, retracted={})
+    if doubt := state.doubt:
+        since = min(_author(state, suspect, doubt.first) for suspect in (state.timeline, doubt.timeline))
+        timeline = timeline.retracting(doubt.first if start.retract else retracted, since)
+    if start.retract and all(accepted.last <= step for accepted in state.accepted):  # Or doubted steps could return.
+        timeline = replace(timeline, is_pending=True)
+    elif start.retract or (retracted and not doubt):
+        timeline = timeline.retracting(retracted, since=0)
+    state = replace(
         state,
         launch=None,
         timelines=(*state.timelines, timeline),
-        checkpoints=kept,
-        set_aside=tuple(save for save in saves if step < save.step and not 0 < retracted <= save.step),
         aborted=(),
         doubt=None,
         accepted=tuple(doubt for doubt in state.accepted if not 0 < retracted <= doubt.first),
@@ -236,21 +335,40 @@ def _go_back(state: LedgerState, change: c.GoBack) -> LedgerState:
         ending=None,
         failure=None,
     )
+    return give_up(state)
+
+
+def _confirm_retractions(state: LedgerState) -> LedgerState:
+    def confirmed(timeline: Timeline) -> Timeline:
+        return replace(timeline.retracting(timeline.start.from_step + 1, since=0), is_pending=False)
+
+    timelines = tuple(confirmed(timeline) if timeline.is_pending else timeline for timeline in state.timelines)
+    return give_up(replace(state, timelines=timelines))
+
+
+def _withdraw_retractions(state: LedgerState, step: int) -> LedgerState:
+    """The run returns to the checkpoint of `step`, which takes back a `--retract` of that step that is pending."""
+    timelines = (replace(one, is_pending=False) if one.start.from_step < step else one for one in state.timelines)
+    return replace(state, timelines=tuple(timelines))
 
 
 def _reinstate(state: LedgerState) -> LedgerState:
     _require(state.set_aside, "only checkpoints that were set aside are reinstated")
-    returned = _highest_steps(state.set_aside)
-    last = (replace(last, inherited=last.inherited | returned, undone=True) for last in state.timelines[-1:])
-    checkpoints = (*state.checkpoints, *state.set_aside)
+    still_retracted = (timeline.start.from_step for timeline in state.timelines[:-1] if timeline.is_pending)
+    step = min(still_retracted, default=state.set_aside[-1].step)
+    returned = _highest_steps(save for save in state.set_aside if save.step <= step)
+    last = (
+        replace(last, inherited=last.inherited | returned, undone=not state.has_saved, is_pending=False)
+        for last in state.timelines[-1:]
+    )
     reopened = (claim for timeline in state.timelines[-1:] for claim in timeline.mismatches)
-    state = replace(state, mismatches=tuple(dict.fromkeys((*state.mismatches, *reopened))))
-    return replace(state, timelines=(*state.timelines[:-1], *last), checkpoints=checkpoints, set_aside=())
+    mismatches = tuple(dict.fromkeys((*state.mismatches, *reopened)))
+    return replace(_split_at(state, step), timelines=(*state.timelines[:-1], *last), mismatches=mismatches)
 
 
-def _highest_steps(saves: tuple[c.Save, ...]) -> dict[int, int]:
+def _highest_steps(saves: Iterable[c.Save]) -> dict[int, int]:
     """For `Timeline.inherited`. `saves` are in order."""
-    return {save.timeline: save.step for save in saves}
+    return {timeline: save.step for save in saves for timeline in save.timelines}
 
 
 def _doubt(state: LedgerState, doubt: c.Doubt) -> LedgerState:
@@ -266,9 +384,15 @@ def _doubt(state: LedgerState, doubt: c.Doubt) -> LedgerState:
         last = max(found.last for found in (earliest, state.doubt, doubt) if found)
         return replace(state, doubt=replace(earliest, last=last))
     timelines = list(state.timelines)
-    timelines[heir] = replace(timelines[heir], start=replace(timelines[heir].start, retracts_from=doubt.first))
-    sound = tuple(save for save in state.set_aside if save.timeline > heir or save.step < doubt.first)
-    return replace(state, timelines=tuple(timelines), set_aside=sound)
+    timelines[heir] = timelines[heir].retracting(doubt.first, _author(state, doubt.timeline, doubt.first))
+    return give_up(replace(state, timelines=tuple(timelines)))
+
+
+def _author(state: LedgerState, timeline: int, step: int) -> int:
+    """The first timeline that may have computed `step` as `timeline` has it. Earlier ones owe nothing to that step."""
+    inherited = state.timelines[timeline - 1].inherited if 0 < timeline <= state.timeline else {}
+    sources = [writer for writer, highest in inherited.items() if highest >= step and writer < timeline]
+    return _author(state, min(sources), step) if sources else timeline
 
 
 def _last_heir(state: LedgerState, doubt: c.Doubt) -> int:

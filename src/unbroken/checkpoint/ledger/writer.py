@@ -70,9 +70,10 @@ class Ledger:
             raise Superseded("Other hosts have launched this run anew") if state.launch else WentBack
         return state
 
-    def begin(self, launch: Launch, replacing: Launch | None) -> bool:
+    def begin(self, launch: Launch, replacing: Launch | None, also: Decide = lambda _: ()) -> bool:
         """Appends `launch`. False if a launch other than the one that it is `replacing` has come first."""
-        return self.update(lambda state: [launch] if state.launch in (None, replacing) else []).launch == launch
+        state = self.update(lambda state: [launch, *also(state)] if state.launch in (None, replacing) else [])
+        return state.launch == launch
 
     def append(self, *changes: Change) -> LedgerState:
         """For changes that hold in any state, and that do no harm if a retry appends them twice."""
@@ -95,7 +96,7 @@ class Ledger:
             if number == 1:
                 state = older_hosts.secure_manifests(self.store, state)
             has_base = number % BASE_EVERY == 0 or (number == 1 and state != LedgerState())
-            entry = Entry(number, state.head.hash, changes, state if has_base else None)
+            entry = Entry(number, state.head.hash, changes, state if has_base else None, entries.VERSION)
             entry_hash, data = entries.seal(entry)
             appended = entries.after(state, entry, entry_hash)
             if self._create(entry, data):

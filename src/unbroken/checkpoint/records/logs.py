@@ -139,7 +139,7 @@ def _start_path(timeline: int) -> str:
 
 
 def _first_retracted(retractions: Iterable[Retraction], generation: int) -> float:
-    return min((first_step for before, first_step in retractions if generation < before), default=math.inf)
+    return min((one.first_step for one in retractions if one.since <= generation < one.before), default=math.inf)
 
 
 def read_terms(store: Store) -> list[list[Event]]:
@@ -159,6 +159,14 @@ def has_step(store: Store, generations: Collection[int], step: int) -> bool:
     logs = (paths for paths in reversed(history.logs()) if _generation_of_log(paths[0]) in generations)
     tails = (_read_since(history, paths, step, lambda _: None) for paths in logs)
     return any(isinstance(event, Stepped) and event.step >= step for tail in tails for event in tail)
+
+
+def was_reported_as_saved(store: Store, timeline: int, step: int) -> bool:
+    """Whether a coordinator of `timeline` has recorded that it saved `step`, or that it resumed from there."""
+    history = _History(store)
+    logs = (paths for paths in reversed(history.logs()) if _timeline_of_log(paths[0]) == timeline)
+    tails = (_read_since(history, paths, step, lambda _: None) for paths in logs)
+    return any(isinstance(event, Saved | Restored) and event.step == step for tail in tails for event in tail)
 
 
 def read_backwards(store: Store, skip: Skip | None = None) -> Iterator[Event]:
@@ -247,8 +255,7 @@ def still_has(store: Store, segment: tuple[str, bytes] | None) -> bool:
 def retractions(store: Store) -> list[int]:
     """Changes whenever the run takes back a part of its history."""
     state = ledger.read(store, with_history=True)
-    older = [retraction.first_step for retraction in state.old_retractions]
-    return [*older, *(timeline.start.retracts_from for timeline in state.timelines)]
+    return [*(retraction.first_step for retraction in state.retractions), *[0] * state.timeline]
 
 
 def read_evidence(store: Store) -> Iterator[Evidence]:
@@ -264,7 +271,7 @@ def read_evidence_segment(store: Store, path: str) -> list[Evidence]:
 
 def evidence_segments(store: Store) -> list[list[str]]:
     """The paths of each worker's log, oldest first."""
-    return [list(paths) for _, paths in groupby(_list(store, "evidence"), key=lambda path: path.rpartition("-")[0])]
+    return _by_log(path for path in _list(store, "evidence") if re.search(r"-\d{6}\.jsonl$", path))
 
 
 def last_evidence_segments(store: Store, workers: Sequence[str]) -> list[bytes | None]:

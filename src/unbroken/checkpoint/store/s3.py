@@ -24,6 +24,7 @@ from unbroken.checkpoint.store.base import (
     path_parts,
     read_in,
 )
+from unbroken.checkpoint.store.refusals import Refusals
 from unbroken.errors import Refused
 
 if TYPE_CHECKING:
@@ -36,6 +37,7 @@ _BYTES_PER_SILENCE = 8 << 20
 # S3 takes 5 GiB in one request. Smaller objects go in one, since a killed multipart upload leaves orphaned parts.
 _MULTIPART_ABOVE = 4 << 30
 _MIN_PART_BYTES, _MAX_PARTS = 5 << 20, 10_000  # The limits that S3 sets for a multipart upload.
+_FALSE_MISMATCHES = 3  # A server that wrongly fails so many comparisons of ETags in a row cannot make them.
 _SEGMENT = re.compile(r"(.+)-\d+\.jsonl")  # A part of a log (records/logs.py), after that log's name.
 
 
@@ -55,9 +57,8 @@ class S3Store:
         """The ETag and the first bytes of the owner's record, as last read."""
         self._last_segments: dict[str, tuple[str, str | None]] = {}
         """For each log, the path and the ETag of the last write, if that was acknowledged."""
-        self._takes_if_match = True
-        self._latest_writes: dict[str, object] = {}
-        """For each log, a token of the write that began last."""
+        self._false_mismatches = 0
+        self._vague_refusals = Refusals()
 
     def get(self, path: str, limit: int | None = None) -> bytes | None:
         with self._request("read", path):
@@ -97,7 +98,7 @@ class S3Store:
             return bytes(found.bytes()) if (found.meta["e_tag"] or "").strip('"') == tag.strip('"') else b""
 
     def put(self, path: str, data: Data) -> bool:
-        with self._request("write", path):
+        with self._request("write", path, size=len(data)):
             read_in(data)
             multipart, began = len(data) > _MULTIPART_ABOVE, time.monotonic()
             if not multipart:
@@ -114,25 +115,26 @@ class S3Store:
     def _put_once(self, path: str, data: Data) -> None:
         """A log's segment replaces only its previous version, so a gateway that repeats the request undoes nothing."""
         client = self._client(len(data), retries=0)
-        if not (self._takes_if_match and (segment := _SEGMENT.fullmatch(path))):
+        if not (self._false_mismatches < _FALSE_MISMATCHES and (segment := _SEGMENT.fullmatch(path))):
             client.put(path, data, use_multipart=False)
             return
-        self._latest_writes[segment[1]] = this_write = object()
         last_path, tag = self._last_segments.pop(segment[1], ("", None))
         mode: PutMode = {"e_tag": tag} if tag and last_path == path else "create"
         try:
             self._last_segments[segment[1]] = path, client.put(path, data, mode=mode, use_multipart=False)["e_tag"]
         except BaseError as error:
-            # A log has one writer, so unless a repeat has overtaken this request, the server cannot compare.
-            # Each refusal would cost the log a new segment.
-            is_alone = self._latest_writes[segment[1]] is this_write
-            if mode != "create" and is_alone and _code(error) in ("NotImplemented", "PreconditionFailed"):
-                self._takes_if_match = False
+            # Each refusal costs the log a new segment, so a server that cannot compare is not asked to. A log has one
+            # writer, and a segment only grows. So a mismatch is true only if a repeat has overtaken this request.
+            if mode != "create" and _code(error) == "NotImplemented":
+                self._false_mismatches = _FALSE_MISMATCHES
+            elif mode != "create" and _code(error) == "PreconditionFailed":
+                self._false_mismatches += client.head(path)["size"] < len(data)
             raise
+        if mode != "create":
+            self._false_mismatches = 0
 
     def create(self, path: str, data: bytes) -> bool:
-
-        with self._request("write", path):
+        with self._request("write", path, size=len(data)):
             try:
                 self._client(len(data)).put(path, data, mode="create", use_multipart=False)
             except AlreadyExistsError:
@@ -179,11 +181,12 @@ class S3Store:
         )
 
     @contextmanager
-    def _request(self, verb: str, path: str, is_folder: bool = False) -> Iterator[None]:
+    def _request(self, verb: str, path: str, is_folder: bool = False, size: int = 0) -> Iterator[None]:
         """Validates `path`, and turns obstore's errors into a `StoreError` that holds no secrets."""
 
         if not is_folder:
             path_parts(path, self._location)
+        began = time.monotonic()
         try:
             if self._owner and verb != "read":  # Reads are many, and a manifest names its run itself.
                 self._owner.check(self._read_start(self._owner.record), self._location)
@@ -195,12 +198,15 @@ class S3Store:
             # A full server may hold a write until it times out, or answer it with an error that names no cause.
             if verb == "write" and _is_vague(error) and self._answers_reads():
                 reason = f"the server answers reads, but did not take this write ({_code(error) or 'no reply'})"
-                kind, advice = NoRoom, "check whether it is full"
+                stays_full = self._vague_refusals.refused(size, time.monotonic() - began)
+                kind, advice = NoRoom if stays_full else StoreError, "check whether it is full"
             raise kind(f"Cannot {verb} {path} in {self._location}: {reason}; {advice}.") from None
         except BaseException as error:
             if type(error).__name__ != "PanicException":  # Rust's panic is no `Exception`, and cannot be imported.
                 raise
             raise StoreError(f"Cannot make a request to {self._location}: check the AWS_* variables.") from None
+        if verb == "write":
+            self._vague_refusals.accepted(size)
 
     def _read_start(self, path: str) -> bytes | None:
         """Precedes most requests, so the server is asked to send the bytes only if they have changed."""

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import re
 import secrets
 import socket
 import time
@@ -11,6 +12,7 @@ from contextlib import contextmanager, suppress
 from unbroken.checkpoint.store.base import Data, in_pieces
 
 FOLDER = ".drafts"
+_NAME = re.compile(r"[0-9a-f]{24}@")
 # Some shared file systems keep locks local to a machine, so another host's file is removed only at this age.
 _FOREIGN_SECONDS = 600
 
@@ -36,7 +38,7 @@ def write(folder: int, data: Data) -> Iterator[str]:
 
 def sweep(folder: int) -> None:
     """Removes the files of dead writers. A live writer that loses its file writes it again."""
-    for name in os.listdir(folder):
+    for name in filter(_NAME.match, os.listdir(folder)):
         with suppress(OSError):
             _remove_if_abandoned(folder, name)
 

@@ -1,0 +1,19 @@
+"""What the ledger learns from how a resume has gone. A start's flags cost no checkpoint unless the start succeeds."""
+
+from unbroken.checkpoint.ledger import LedgerState
+from unbroken.checkpoint.ledger import changes as c
+
+
+def after_loading(state: LedgerState) -> list[c.Change]:
+    """The run has loaded its checkpoint."""
+    return [c.ConfirmRetraction()] if any(timeline.is_pending for timeline in state.timelines) else []
+
+
+def after_failure(state: LedgerState, was_refused: bool) -> list[c.Change]:
+    """The resume was refused, or has failed before its first layout.
+
+    Once a timeline has saved, its going back has succeeded. Only a refusal, as of a step that does not reproduce the
+    history, then shows that the run needs the checkpoints that were set aside.
+    """
+    reinstates = state.set_aside and (was_refused or not state.has_saved)
+    return [*([c.Reinstate()] if reinstates else []), *([c.WithdrawKeep()] if state.earlier_keep else [])]
