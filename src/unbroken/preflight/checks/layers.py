@@ -48,7 +48,7 @@ def check_rebuild(model: Model, index: int, second_inputs: Tensors) -> str:
     model.keep(())
     gc.collect(1)
     build_layer(model, index)
-    if any(old() is new for old in old_parameters for new in model.layers[index].parameters()):
+    if not {id(old()) for old in old_parameters}.isdisjoint(map(id, model.layers[index].parameters())):
         raise Refused(
             f"The builder of {model.name(index)} returns parameters that exist outside it. It must make new "
             "ones on each call. To share a weight between layers, name it in `tied`."

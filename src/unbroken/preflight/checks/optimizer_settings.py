@@ -52,7 +52,8 @@ def own_numbers(states: Sequence[LayerState]) -> dict[str, str]:
 def parameter_specs(model: Model, index: int) -> list[ParameterSpec]:
     """A layer's trainable parameters, tied ones included, in the order of `named_parameters`. Call it when built."""
     held = {t.parameter: (state, t) for state in model.layer_states.values() for t in state.trainables}
-    settings = {state.name: settings_by_parameter(state.update.built) for state, _ in held.values() if state.update}
+    states = model.layer_states.values()
+    settings = {state.name: settings_by_parameter(state.update.built) for state in states if state.update}
     names, specs = plain_names(model.job), []
     for parameter in (parameter for parameter in model.layers[index].parameters() if parameter in held):
         state, trainable = held[parameter]
