@@ -61,10 +61,14 @@ def test_a_witness_notices_the_first_wrong_update_of_a_stage_on_one_machine(tmp_
             return stack.enter_context(Command("join", JOB, *flags, env=env, prefix=on_machine(machine)))
 
         _, one, _ = join("faulty", "update"), join("one"), join("two")
-        # The pipeline cannot do without the faulty machine, so the run ends.
-        assert "at step 230: the replicas' hashes differ" in one.wait(1).errors and "faulty" in one.errors
+        # The pipeline cannot do without the faulty machine, so the run waits for another.
+        one.wait_for("warning", lambda event: "faulty and one and two keep differing" in event["message"])
+        assert max(one.bits()) == 229
+        one.wait_for("evicted", lambda event: "faulty" in event["worker"] and "hashes differ" in event["reason"])
+        join("three")
+        one.wait()
     reference = unbroken("reference", JOB, "--dir", tmp_path / "reference", "--json", *steps).bits()
-    assert one.bits().items() <= reference.items()
+    assert one.bits().items() <= reference.items() and max(one.bits()) == 240
 
 
 def test_checks_all_needs_two_machines_and_lets_no_single_wrong_pass_count(tmp_path: Path) -> None:
