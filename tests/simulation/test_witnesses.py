@@ -143,3 +143,18 @@ def test_the_only_survivor_of_a_stage_goes_on_from_a_step_that_was_reported(mach
         host.kill()
     script.finish()
     assert not script.events(events.Restored)
+
+
+def test_the_doubt_about_one_machine_s_lone_steps_spares_those_of_another(monkeypatch: pytest.MonkeyPatch) -> None:
+    script = before_step_9((0, 1), 1, steps=60)
+    script.declare("kill_host")
+    script.run.hosts[1].kill()
+    script.run.add_host(1)
+    script.until_event(events.Stepped, step=12)
+    for _ in range(2):
+        script.run.add_host(1)
+    script.until(lambda: len(script.dp_groups()[0]) == 3)
+    spoil(script, lambda worker, _: worker.startswith("h2"), monkeypatch)
+    script.until(lambda: ledger.read(script.run.storage.files).doubt)
+    doubt = ledger.read(script.run.storage.files).doubt
+    assert 5 < doubt.first <= 9 and "h1" not in doubt.message

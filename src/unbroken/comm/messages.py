@@ -163,6 +163,8 @@ class Finding(_Message, frozen=True):
     """The step by which the answer was due. However late it came, the steps in doubt are counted back from this."""
     culprit: str = ""
     """The machine that computes wrongly, if the others' results single it out. Otherwise the job may be at fault."""
+    suspect: str = ""
+    """The one machine that a finding without a `culprit` is about, if it is left to the user to go back."""
 
 
 def most_serious(*findings: Finding | None) -> Finding | None:

@@ -40,8 +40,9 @@ def finding(record: Sequence[LoneSteps], offenders: Sequence[m.Bar], live: Colle
         slots = (bar.scope for bar in offenders if bar.scope[0] == m.SLOT and bar.step > lone.last)
         if own and sum(bool(within(slot, own)) for slot in slots) >= min(len(own), 2):
             message = (
-                f"{lone.machine} computed steps {lone.first} to {lone.last} with no other machine to check it, and "
-                "other machines have since proved its results wrong more than once. Remove or mend that machine."
+                f"{lone.machine} computed steps {lone.first} to {lone.last}, or some of them, with no other machine to "
+                "check it, and other machines have since proved its results wrong more than once. Remove or mend that "
+                "machine."
             )
-            return m.Finding(message, lone.first, due=lone.first + DOUBT_STEPS - 1)
+            return m.Finding(message, lone.first, due=lone.first + DOUBT_STEPS - 1, suspect=lone.machine)
     return None

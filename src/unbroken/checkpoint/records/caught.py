@@ -22,5 +22,5 @@ def caught_while_alone(state: LedgerState, event: Stepped) -> Finding | None:
                 f"{lone.machine} computed steps {first} to {lone.last} alone while the store was away, although its "
                 "results had differed from another machine's. Remove or mend that machine."
             )
-            return Finding(message, first, due=first + DOUBT_STEPS - 1)
+            return Finding(message, first, due=first + DOUBT_STEPS - 1, suspect=lone.machine)
     return None

@@ -53,13 +53,15 @@ def _with_lone_steps(store: Store, finding: Finding) -> Finding:
     if (event := next((event for event in history if event.step <= finding.step), None)) is None:
         return finding
     for lone in event.alone:
-        is_suspect = lone.machine == finding.culprit if finding.culprit else lone.last < event.step
+        machine = finding.culprit or finding.suspect
+        is_suspect = lone.machine == machine if machine else lone.last < event.step
         due = lone.first + DOUBT_STEPS - 1
         if is_suspect and due < finding.due:
             # Only a user may give up many more steps than a finding usually costs.
             culprit = finding.culprit if finding.due - due <= DOUBT_STEPS else ""
-            why = f"{lone.machine} computed steps {lone.first} to {lone.last} with no other machine to check it."
-            finding = Finding(f"{finding.message} {why}", finding.step, due, culprit)
+            steps = f"steps {lone.first} to {lone.last}, or some of them,"
+            why = f"{lone.machine} computed {steps} with no other machine to check it."
+            finding = Finding(f"{finding.message} {why}", finding.step, due, culprit, finding.suspect)
     return finding
 
 
@@ -68,7 +70,9 @@ def first_doubted(state: LedgerState, finding: Finding, reached: int) -> int:
 
     Steps that survived one finding are not doubted by the next, for which no older checkpoint would be left.
     """
-    first = min(finding.due, max(reached, finding.step)) - DOUBT_STEPS + 1
+    # A finding about a suspect's lone steps comes from no sample, and its `due` gives just the first of those steps.
+    due = finding.due if finding.suspect else min(finding.due, max(reached, finding.step))
+    first = due - DOUBT_STEPS + 1
     return max(first, min(state.trusted + 1, finding.step), state.first_step + 1)
 
 
