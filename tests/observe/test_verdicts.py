@@ -127,7 +127,7 @@ def test_replay_blames_no_worker_for_an_edit(command: Commands, tmp_path: Path) 
 
 def test_replay_has_the_arguments_of_the_latest_launch(command: Commands, tmp_path: Path) -> None:
     command.reference(tmp_path, job=JOBS / "skipping.py", on_nonfinite="stop", status=1)
-    command.reference(tmp_path, job=JOBS / "skipping.py", on_nonfinite="skip")
+    run(tmp_path, job=JOBS / "skipping.py", on_nonfinite="skip")
     (tmp_path / "run.json").chmod(0o600)
     assert "DIFFERS" not in unbroken("replay", tmp_path, "--step", 6).output
 

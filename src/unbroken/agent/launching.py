@@ -32,7 +32,7 @@ from unbroken.checkpoint import forgotten, ledger
 from unbroken.checkpoint.attempts import keep_changes, remember_keep
 from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
 from unbroken.checkpoint.ledger.changes import Launch
-from unbroken.checkpoint.records.run import read_status, update_run_record
+from unbroken.checkpoint.records.run import read_status, record_job_file, update_run_record
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.settings import Credentials
 from unbroken.comm.shared_flags import shared_flags
@@ -166,6 +166,7 @@ class Entrance:
         if outcome is Outcome.JOIN:
             remember_keep(host.store, *keep)
             return self._as_guest(state)
+        record_job_file(host.store, self._preflight)
         Ledger(host.store).begin(replace(self._own, time=time.time()), state.launch, partial(keep_changes, *keep))
         return None
 
