@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.checkpoint.test_timelines import save
+from tests.checkpoint.test_timelines import go_back, save, start
 from tests.support.launches import RUN, TOKEN, enter, host_of, register
 from tests.support.servers import EtcdCluster
 from unbroken.agent import mounts
@@ -226,3 +226,37 @@ def test_so_it_does_if_a_script_makes_the_mount(tmp_path: Path, empty_etcd: Etcd
     with pytest.raises(StoreError):
         mounts.require_configured_mounts(str(tmp_path))
         Memory(empty_etcd, TOKEN, str(tmp_path)).check(open_store(str(tmp_path)))
+
+
+@pytest.mark.parametrize("remembers", ["etcd", "the host"])
+@pytest.mark.parametrize(("token", "path"), [("another token", "/run"), ("another token", "/old"), (TOKEN, "/old")])
+def test_an_old_copy_is_refused_with_any_token_and_at_any_path(
+    run_dir: Path, store: Store, empty_etcd: Etcd, memory: Memory, remembers: str, token: str, path: str
+) -> None:
+    launch(store, "first", 10)
+    old_copy, last = copy_of(run_dir), launch(store, "second", 20)
+    memory.record_launch(last) if remembers == "etcd" else memory.note(last, mounts.mount_of("/run"), has_left=True)
+    assert Memory(empty_etcd, token, path).check(store) is None
+    with pytest.raises(StoreError, match="a copy from before the checkpoint of step 20") as refusal:
+        Memory(empty_etcd, token, path).check(old_copy)
+    assert Memory(empty_etcd, token, path, name_in(refusal)).check(old_copy) == last
+
+
+def test_an_old_copy_does_not_displace_a_lone_host_that_has_gone_back(
+    run_dir: Path, store: Store, memory: Memory
+) -> None:
+    launch(store, "first", 10, 20)
+    old_copy = copy_of(run_dir)
+    go_back(store, start(1, 10))
+    memory.record_launch(replace(launch(store, "second"), provisional=True))
+    with pytest.raises(StoreError, match="a copy from before"):
+        memory.check(old_copy)
+
+
+def test_the_flag_is_spent_once_the_run_that_it_names_has_gone_on(
+    store: Store, empty_etcd: Etcd, tmp_path: Path
+) -> None:
+    (told := Memory(empty_etcd, TOKEN, "/run", RUN)).record_launch(launch(store, "restored", 10))
+    with pytest.raises(StoreError, match="holds no run") as refusal:
+        told.check(bare := open_store(str(tmp_path / "bare"), make=True))
+    assert Memory(empty_etcd, TOKEN, "/run", name_in(refusal)).check(bare)

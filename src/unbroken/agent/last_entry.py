@@ -29,7 +29,7 @@ from unbroken.numerics.digests import digest
 
 _ROOT = "/unbroken/directories/"
 _KIND = b"last entry"
-_NOTES = HostNotes("last-entries")
+_NOTES, _NOTES_BY_RUN = HostNotes("last-entries"), HostNotes("last-entries-by-run")
 
 
 class LastEntry(msgspec.Struct, frozen=True):
@@ -41,14 +41,24 @@ class LastEntry(msgspec.Struct, frozen=True):
     provisional: bool = False
     displaced: str = ""
     """The provisional launch whose place this one took. Its host exits when it reads this."""
+    timeline: int = 0
+    outlived_flag: bool = False
+    """Whether the run has gone on with a --forget-run of its own id on the line. That flag is then spent."""
 
     @classmethod
     def of(cls, run: str, state: LedgerState) -> "LastEntry":
-        return cls(run, state.launch.id if state.launch else "", state.head, state.newest_step)
+        return cls(run, state.launch.id if state.launch else "", state.head, state.newest_step, timeline=state.timeline)
+
+    @property
+    def progress(self) -> tuple[int, int]:
+        """Ranks two copies of a run. One that has gone back is ahead of one that has not, at any step."""
+        return self.timeline, self.step
 
     def name_for(self, run: str | None) -> str:
         """What --forget-run must say for a directory that holds `run`. No name comes twice, so the flag can stay."""
-        return f"{self.run}-{self.head.hash[:8]}" if run == self.run else self.run
+        if run == self.run:
+            return f"{self.run}-{self.head.hash[:8]}"
+        return f"{self.run}-{self.launch[:8]}" if self.outlived_flag else self.run
 
 
 class _Note(msgspec.Struct, frozen=True):
@@ -152,6 +162,7 @@ class Memory:
                 return own
 
     def record_launch(self, own: LastEntry) -> None:
+        own = self._with_flag(own)
         for slot in (self._slot_of(own.run), self._at_path):
             while not slot.swap(slot.read()[1], own):
                 pass
@@ -172,11 +183,24 @@ class Memory:
             if entry and entry.displaced == own.launch:
                 raise Refused(self._describe_displacement(own, entry))
         for slot, entry, revision in found:
-            if (wanted := self._advanced(entry, own, is_current)) != entry:
+            if (wanted := self._advanced(entry, self._with_flag(own), is_current)) != entry:
                 slot.swap(revision, wanted)
 
     def note(self, own: LastEntry, mount: str, has_left: bool = False) -> None:
-        _NOTES.write(self._note_name, msgspec.json.encode(_Note(own, mount, self._cluster, has_left)))
+        note = msgspec.json.encode(_Note(self._with_flag(own), mount, self._cluster, has_left))
+        _NOTES_BY_RUN.write(self._name_by_run(own.run), note)
+        _NOTES.write(self._note_name, note)
+
+    def _with_flag(self, own: LastEntry) -> LastEntry:
+        return replace(own, outlived_flag=True) if self._forget == own.run else own
+
+    def _name_by_run(self, run: str) -> str:
+        return digest(os.fsencode(f"{socket.gethostname()} {self._cluster} {run}"))
+
+    def _noted_at_any_path(self, run: str) -> LastEntry | None:
+        with suppress(msgspec.DecodeError):
+            return msgspec.json.decode(_NOTES_BY_RUN.get(self._name_by_run(run)), type=_Note).entry
+        return None
 
     def _remembered(self, store: Store) -> tuple[LastEntry | None, str | None]:
         """The entry that the store must have, and the id of the run that it holds."""
@@ -186,6 +210,7 @@ class Memory:
         if (expected := at_path or noted) and expected.run != run:
             return self.of_run(expected.run) or expected, run
         entry, noted = self._of_any_token(run) if run else None, noted if noted and noted.run == run else None
+        noted = (self._noted_at_any_path(run) if run else None) or noted
         # etcd may have been away for the last checkpoints. A note of another launch may have been forgotten since.
         if noted and (entry is None or (noted.launch == entry.launch and noted.head > entry.head)):
             return noted, run
@@ -210,7 +235,7 @@ class Memory:
         if not remembered.provisional or self._forget == run:
             return False
         if run == remembered.run:
-            return state.newest_step > remembered.step
+            return LastEntry.of(remembered.run, state).progress > remembered.progress
         return is_live and state.newest_step > 0 and not self._may_be_a_leftover(store)
 
     def _may_be_a_leftover(self, store: Store) -> bool:
@@ -229,7 +254,7 @@ class Memory:
         if not is_current or (is_other_run and not found.provisional and has_claim(self._etcd, found.run)):
             return found
         # etcd was emptied while another host started, or has been restored from a snapshot.
-        displaces = found.provisional and (is_other_run or found.step < own.step)
+        displaces = found.provisional and (is_other_run or found.progress < own.progress)
         return replace(own, displaced=found.launch if displaces else "")
 
     def _describe_displacement(self, own: LastEntry, entry: LastEntry) -> str:

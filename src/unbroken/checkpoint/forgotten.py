@@ -18,7 +18,9 @@ from unbroken.numerics.digests import digest
 
 def find(store: Store, state: LedgerState) -> tuple[Save, ...]:
     """Oldest first. If the run is live, they include those that it has committed since `state`."""
-    kept = (save for save in (*state.checkpoints, *state.set_aside) if state.head.number)
+    if not state.head.number:  # Reading such a run fails if it ever had a ledger.
+        return ()
+    kept = *state.checkpoints, *state.set_aside
     known = {path for save in kept for path in (save.manifest, manifest_path(save.step))}
     paths = (path for path in store.list("saves") if is_own_file(path) and path.endswith("manifest.json"))
     whole = filter(None, (_read(store, path) for path in paths if path not in known))
@@ -48,7 +50,7 @@ def _read(store: Store, path: str) -> Save | None:
 
 def _was_committed(store: Store, state: LedgerState, save: Save) -> bool:
     """False for one that was pruned, or whose coordinator was lost between the manifest and the entry."""
-    if save.timeline > state.timeline or not state.head.number:
+    if save.timeline > state.timeline:
         return True
     is_next = save.timeline == state.timeline and save.step > state.newest_step
     return is_next and was_reported_as_saved(store, save.timeline, save.step)
