@@ -16,9 +16,10 @@ from unbroken.checkpoint import attempts, catalog, forgotten, ledger
 from unbroken.checkpoint.ledger import Ledger, entries
 from unbroken.checkpoint.ledger import changes as c
 from unbroken.checkpoint.manifest import folder, manifest_path
-from unbroken.checkpoint.records import logs
+from unbroken.checkpoint.records import in_doubt, logs
 from unbroken.checkpoint.records.open_checks import read_open_checks, read_reserve
 from unbroken.checkpoint.store import open_store
+from unbroken.comm.messages import Finding
 from unbroken.errors import Damaged, Refused
 
 STEPS = 10, 20, 30, 40, 50, 60
@@ -94,14 +95,21 @@ def test_going_back_from_a_damaged_checkpoint_loses_no_other(files: Files) -> No
     assert_whole(files)
 
 
-def test_the_advice_of_a_finding_spares_the_checkpoints_and_the_history_of_another_timeline(files: Files) -> None:
+@pytest.mark.parametrize("culprit", ["", "bad"])
+def test_the_advice_of_a_finding_spares_the_checkpoints_and_the_history_of_another_timeline(
+    files: Files, culprit: str
+) -> None:
+    """With a culprit, the run goes back by itself."""
+    train(files, 200)
     assert obeys(files, 20)
     train(files, 25, 30, 45)
-    follow(files, mark(files, 21, 46, timeline=1))
+    if failure := in_doubt.record(files, Finding("wrong.", 45, 45, culprit), 45, 1000, timeline=1):
+        follow(files, failure.message)
+    assert bool(failure) != bool(culprit) and catalog.newest_step(files) == 20
     clean(files)
     assert_whole(files)
     assert not ledger.read(files).checkpoint(45)
-    assert logs.read_recorded_results(files, 0, pytest.fail).steps.keys() == set(STEPS)
+    assert logs.read_recorded_results(files, 0, pytest.fail).steps.keys() == {*STEPS, 200}
 
 
 def test_a_retraction_whose_resume_fails_is_taken_back_and_its_flag_is_not_spent(files: Files) -> None:

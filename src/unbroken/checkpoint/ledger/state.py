@@ -318,9 +318,11 @@ def _go_back(state: LedgerState, change: c.GoBack) -> LedgerState:
     if doubt := state.doubt:
         since = min(_author(state, suspect, doubt.first) for suspect in (state.timeline, doubt.timeline))
         timeline = timeline.retracting(doubt.first if start.retract else retracted, since)
+    elif change.barred:  # This entry takes the place of the finding's.
+        timeline = timeline.retracting(retracted, _author(state, state.timeline, retracted))
     if start.retract and all(accepted.last <= step for accepted in state.accepted):  # Or doubted steps could return.
         timeline = replace(timeline, is_pending=True)
-    elif start.retract or (retracted and not doubt):
+    elif start.retract or (retracted and not (doubt or change.barred)):
         timeline = timeline.retracting(retracted, since=0)
     state = replace(
         state,
