@@ -62,6 +62,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | entry | subject |
 |---|---|
 | [checkpoints.md](checkpoints.md) | A checkpoint with many writers counts completely or not at all. |
+| [what-may-be-deleted.md](what-may-be-deleted.md) | One function gives checkpoints up, and a finding reaches only the timelines that build on its steps. |
 | [ledger.md](ledger.md) | One chain of entries in the store decides who may write and what was saved. |
 | [emergency-checkpoints.md](emergency-checkpoints.md) | Workers save a stop by themselves, with or without a coordinator. |
 | [checkpoint-speed.md](checkpoint-speed.md) | Checkpoints without a stall, a faster export, and `--keep-every`. |
