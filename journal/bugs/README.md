@@ -421,6 +421,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A host that keeps stalling for less than the deadline holds the whole run back](stuttering-host-holds-the-run-back.md) | **open** |
 | [Sound uint16 shards are refused if every other id is below 8](pairs-look-like-wider-tokens.md) | **open** |
 | [A configuration of pydantic turned off the spot checks](pydantic-turns-off-the-spot-checks.md) | fixed |
 | [A fork would not replace the export of its first checkpoint](fork-refuses-its-own-export.md) | fixed |

@@ -1,0 +1,32 @@
+"""Hosts that keep coming and going within the deadline."""
+
+import pytest
+
+from tests.simulation.script import JITTERS
+from tests.simulation.test_known_issues import expect, training
+from tests.simulation.world import DEADLINE
+from unbroken import events
+
+
+def open_bug(name: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=f"journal/bugs/{name}.md")
+
+
+def steps_beside_a_stalling_host(wakes: bool) -> int:
+    script = training(JITTERS[0], (1, 1, 1, 1), step_seconds=0.2, steps=2000)
+    script.declare("freeze_host", "freeze_worker")
+    processes = [script.run.hosts[-1], *script.run.hosts[-1].workers]
+    for _ in range(25):
+        for process in processes:
+            process.freeze()
+        script.wait(0.6 * DEADLINE)
+        for process in processes * wakes:
+            process.thaw()
+        script.wait(0.05 * DEADLINE)
+    return len(script.events(events.Stepped))
+
+
+@open_bug("stuttering-host-holds-the-run-back")
+def test_a_host_that_keeps_stalling_costs_little_more_than_one_that_is_gone() -> None:
+    stuttering, gone = map(steps_beside_a_stalling_host, (True, False))
+    expect(stuttering > 0.6 * gone, f"{stuttering} simulated steps with that host, and {gone} without it")
