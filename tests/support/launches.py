@@ -50,7 +50,7 @@ def memory_of(host: Host) -> Memory:
 
 def enter(host: Host, steps: int = STEPS) -> Membership:
     job = SimpleNamespace(rates={}, format=0, order=SimpleNamespace(ramp=()))
-    preflight: Any = SimpleNamespace(profile=SimpleNamespace(steps=steps), job=job)
+    preflight: Any = SimpleNamespace(profile=SimpleNamespace(steps=steps), job=job, file=None)
     announcer = Announcer(host, steps, None, None)
     entered = Entrance(host, memory_of(host), RUN, preflight, announcer, Glimpse(), time.time()).enter()
     assert isinstance(entered, Membership)
