@@ -42,12 +42,18 @@ def adopt(layer_state: LayerState, saved: State, step: int, change: RecipeChange
     _replay_schedule(layer_state, update, step)
     replayed, own_values = _settings(update), first_values(update) if change.new_first_values else {}
     has_dropped_groups = saved_record.drop_groups(update, record)
-    resumes_scheduler = saved_record.is_graph(record) and change.has_same_schedule
+    # Unless the job's own code can change a setting by the gradients, the replay is all that there is to know.
+    is_replay_whole = audited.only_schedules(update.built.all_optimizers(), update.built.all_schedulers())
+    has_own_scheduler = not all(map(audited.is_stock_scheduler, update.built.all_schedulers()))
+    may_follow_training = saved_record.is_graph(record) and has_own_scheduler and not is_replay_whole
+    resumes_scheduler = may_follow_training and change.has_same_schedule
     layer_state.load(state | {name: write_json(record)}, for_fork=not resumes_scheduler)
     merge = _Merge(update, change, resumes_scheduler, [] if PLACES + update.name in saved else replayed)
     for group, first, wanted in zip(update.groups(), built, replayed, strict=False):
         if has_dropped_groups:
             group.update(wanted)
+        elif is_replay_whole:
+            group.update({key: value for key, value in wanted.items() if not _is_same(group.get(key, ...), value)})
         else:
             group.update({key: value for key, value in wanted.items() if merge.takes(key, group, first, value)})
     loaded = first_values(update) if change.new_first_values else {}
@@ -94,7 +100,8 @@ class _Merge:
             return self._has_another_schedule(key, saved[key])
         if not self.change.may_have_changed(key):
             return False
-        if str(saved[key]) not in self.change.parent.values.get(key, ()):
+        is_described = not all(parameter.is_meta for parameter in saved["params"])  # If not, it is another layer's.
+        if is_described and str(saved[key]) not in self.change.parent.values.get(key, ()):
             raise self._unclear(key, saved[key], "Begin with the parent's value, or set the rate with learning_rate.")
         return True
 

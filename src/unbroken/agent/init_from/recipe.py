@@ -60,6 +60,8 @@ class RecipeChange:
     def has_same_schedule(self) -> bool:
         """As far as the fingerprints show."""
         parent, fork = self.parent, self.fork
+        if any(label.startswith("lr_scheduler") for label in self.new_first_values):  # Such as a private milestone.
+            return False
         has_same_samples = all(fork.rates.get(step, rate) == rate for step, rate in parent.rates.items())
         return has_same_samples and (parent.scheduler, bool(parent.rates)) == (fork.scheduler, bool(fork.rates))
 
