@@ -59,6 +59,15 @@ class DataPaths:
         return not self._not_data.match(path)
 
 
+def is_of_a_run(path: str) -> bool:
+    """Whether some run has written this file. Those of a sweep may lie beside the data, and their hosts read them."""
+    return any(one.name in _OF_A_RUN and _holds_a_run(one.parent) for one in (Path(path), *Path(path).parents))
+
+
+def _holds_a_run(folder: Path) -> bool:
+    return any(os.path.exists(folder / name) for name in (".drafts", "arithmetic.json"))
+
+
 def _expand(pattern: str) -> list[str]:
     matches: Iterable[str] = [pattern] if os.path.exists(pattern) else glob.glob(pattern, recursive=True)
     paths = (path for match in map(Path, matches) for path in (match.rglob("*") if match.is_dir() else [match]))

@@ -19,7 +19,7 @@ CLOCK_SECONDS = 2.0
 """Two changes within this time may give a file the same times, on the coarsest of file systems."""
 _DIRTY_SECONDS = 40.0
 """A write through a mapping sets the file's times only if its page is clean. Linux cleans a page within this time."""
-_ARROW_FINGERPRINT = re.compile(rb'"fingerprint": "[0-9a-f]{16}"')
+_ARROW_FINGERPRINT = re.compile(rb'"fingerprint": "[0-9a-f]{16}(_\d+_of_\d+)?"')
 """Hugging Face's `datasets` writes it into a cache's header. It depends on the source's path and modification time."""
 
 

@@ -12,7 +12,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 
 from unbroken.data.accesses import FolderAccesses
-from unbroken.data.data_paths import DataPaths
+from unbroken.data.data_paths import DataPaths, is_of_a_run
 
 _MOST_FOLDERS, _LISTING_SECONDS = 4000, 1.0
 _LEAST_QUIET_SECONDS = 0.1
@@ -48,7 +48,7 @@ class UnseenReads:
     def _counts(self, path: str) -> bool:
         folder, name = os.path.split(path.removesuffix("-wal"))
         is_watched = name in self._suffixes[folder] or _suffix(name) in self._suffixes[folder]
-        return is_watched and self._paths.may_be_data(path)
+        return is_watched and self._paths.may_be_data(path) and not is_of_a_run(path)
 
 
 def find_unseen_reads(named: Iterable[str], paths: DataPaths, load: Callable[[], Collection[str]]) -> Suffixes:
@@ -63,7 +63,7 @@ def find_unseen_reads(named: Iterable[str], paths: DataPaths, load: Callable[[],
     accesses, began = FolderAccesses(folders, with_writes=True), time.monotonic()
     explained = {".py", *map(_suffix, load())}  # Other hosts on this machine may be loading the job.
     unseen = {path for path in accesses.take() or () if _suffix(path) not in explained and paths.may_be_data(path)}
-    if unseen:
+    if unseen := {path for path in unseen if not is_of_a_run(path)}:
         load()
         unseen &= accesses.take() or set()
     if unseen:
@@ -107,5 +107,5 @@ def _open_databases() -> Iterator[str]:
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with suppress(OSError):
             is_writable = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDWR
-            if is_writable and os.path.isfile(path := os.readlink(f"/proc/self/fd/{descriptor}")):
+            if descriptor > 2 and is_writable and os.path.isfile(path := os.readlink(f"/proc/self/fd/{descriptor}")):
                 yield path
