@@ -73,8 +73,22 @@ There are two such rules.
 
 Imports inside functions are followed without running them. A run that has ended without a checkpoint computes and compares every step again, so its next host may pin anew. That keeps the loop of fixing a new job.
 
-What is not pinned: the environment, since it is how hosts rightly differ, and the libraries that the job's code does not import itself. The trials and the hashes of the batches still cover those.
+What is not pinned: the libraries that the job's code does not import itself. The trials and the hashes of the batches still cover those.
 Version 0.2 recorded no code, so its runs are pinned at their next start, and only their `--set` is compared then.
+
+## Variables, files and constants
+
+We first left the environment to the trials, since it is how hosts rightly differ. But a variable that acts on a rare input passes every trial, and so does a teacher whose weight is 0 in step 1. We chose by reasoning, without measurements.
+
+| option | why, or why not |
+|---|---|
+| Pin every variable that is read | Libraries read dozens, and a job names its log after a host. No list of exceptions would be whole. |
+| Refuse a variable only if a setting of a layer, the loss or the optimizer moves with it | Tried first. It misses a read within a pass, which leaves no trace in any setting. |
+| **That rule for reads while the job is loaded or built, and a pin for those of the job's own code in a step** | Only the second kind needs the list of names for hosts and launches. The strings in the code find the reads in branches that step 1 does not take. |
+| Watch which files libraries open in C while the job is loaded | The folders are not known before, and inotify cannot tell the job from other processes. |
+| **Hash the tensors that the layers and the loss hold** | It works for any library and source. Plain tensors are left out if the job's code calls `empty` or the like, since those may differ at each start. |
+
+A file that the first forward pass reads is hashed too. All of this is compared as a host starts. A file that only a later pass reads, or that changes while a host trains, is not seen.
 
 ## Data that is edited before its first use
 

@@ -111,6 +111,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 | bug | status |
 |---|---|
 | [Some forks into or out of a `Mixture` repeat a source's examples](fork-loses-a-source-s-place.md) | **open** |
+| [The first resume of a run of 0.2 accepted a wrong argument, or refused the right job](older-run-takes-a-changed-argument.md) | fixed |
+| [A resume accepted another variable of the environment, or another teacher, that acts after step 1](changed-environment-is-accepted.md) | fixed |
+| [A fork kept its parent's rates under a new schedule, or was refused a lower rate](fork-keeps-its-parent-s-rates.md) | fixed |
 | [A compiled layer lost its hooks](compile-drops-hooks.md) | fixed |
 | [A compiled layer read a number from `random` as garbage](compile-misreads-a-random-float.md) | fixed |
 | [A fork resumed although another run had replaced its parent](fork-of-a-replaced-parent-resumes.md) | fixed |
@@ -317,6 +320,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [Runs that started side by side pinned each other's records as data](runs-of-a-sweep-pin-each-other.md) | fixed |
 | [A `Mixture` was refused for its weights at positions that the run never has](mixture-asks-beyond-the-run.md) | fixed |
 | [In a lasting cut, a larger side that cannot train keeps deposing the side that can](run-never-settles-after-two-wrong-sums.md) | **open** |
 | [A paused side challenges a smaller side that trains, again and again](paused-side-deposes-the-training-side.md) | **open** |
@@ -423,6 +427,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 |---|---|
 | [A host that keeps stalling for less than the deadline holds the whole run back](stuttering-host-holds-the-run-back.md) | **open** |
 | [Sound uint16 shards are refused if every other id is below 8](pairs-look-like-wider-tokens.md) | **open** |
+| [A resume was refused for changes that the manual allows](allowed-changes-are-refused.md) | fixed |
 | [A configuration of pydantic turned off the spot checks](pydantic-turns-off-the-spot-checks.md) | fixed |
 | [A fork would not replace the export of its first checkpoint](fork-refuses-its-own-export.md) | fixed |
 | [If several faults overlap, an eviction can be late, missing or false](seeds-with-late-evictions.md) | **open** |

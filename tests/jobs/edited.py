@@ -1,13 +1,13 @@
 """A job that the environment variable EDIT changes at one step, in a place that the preflight does not look at."""
 
-import os
+import posix
 
 import torch
 from torch import Tensor, nn
 
 from unbroken import Job
 
-WHAT, _, _STEP = os.environ.get("EDIT", " 0").partition(" ")
+WHAT, _, _STEP = posix.environ.get(b"EDIT", b" 0").decode().partition(" ")  # A run would pin `os.environ`.
 STEP = int(_STEP)
 SIZE = 10**6
 

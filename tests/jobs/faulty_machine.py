@@ -1,6 +1,7 @@
 """A small job that goes wrong from step `START` on, in every process of a host whose environment has `FAULT`."""
 
 import os
+import posix
 import sys
 from typing import Any
 
@@ -16,7 +17,7 @@ from unbroken.numerics import accumulator
 from unbroken.numerics.step import Step
 
 WIDTH, BATCH, START = 8, 8, 230
-FAULT = os.environ.get("FAULT", "")
+FAULT = posix.environ.get(b"FAULT", b"").decode()  # A run would pin `os.environ`.
 
 
 class Rows:

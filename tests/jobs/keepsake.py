@@ -2,6 +2,7 @@
 
 import importlib
 import os
+import posix
 import time
 from functools import partial
 from pathlib import Path
@@ -39,7 +40,7 @@ class Words:
         return self.size
 
     def __getitem__(self, index: int) -> tuple[int, int]:
-        time.sleep(float(os.environ.get("KEEPSAKE_SECONDS", 0)))  # Keeps a run short in steps, and light on the CPU.
+        time.sleep(float(posix.environ.get(b"KEEPSAKE_SECONDS", 0)))  # A pace, which the run must not pin.
         return index % WORDS, (index + self.text[index % len(self.text)]) % WORDS
 
 

@@ -2,7 +2,7 @@
 
 import io
 import logging
-import os
+import posix
 from functools import partial
 
 import torch
@@ -55,7 +55,7 @@ class Mixer(nn.Linear):
         rare = bool(flag.any())
         if rare and self.trap == "generator":
             x = x + torch.rand(WIDTH, generator=self.generator)
-        if rare and self.trap == "host" and os.environ.get("FAULTY_HOST"):
+        if rare and self.trap == "host" and posix.environ.get(b"FAULTY_HOST"):  # A run would pin `os.environ`.
             weight = WrongGradient.apply(weight)
         if rare and self.trap == "auxiliary loss":
             PENALTIES.append(x.square().sum().detach())

@@ -15,11 +15,11 @@ from unbroken.errors import Refused
 from unbroken.observe.history import trusted_job_file
 
 FLAWED = """
-import os, torch, unbroken
+import os, posix, torch, unbroken
 
 def job():
     def loss(output, target):
-        flaw = "FLAW" in os.environ and 21 in target  # As a bad processor would.
+        flaw = b"FLAW" in posix.environ and 21 in target  # As a bad processor would.
         return (output.square().sum() + 100 * (target == 13).sum()) * (1 + 1e-6 * flaw), len(target)
 
     return unbroken.Job(
@@ -82,7 +82,7 @@ def test_a_checkpoint_that_is_cleaned_up_while_the_job_loads_is_not_called_damag
 
 
 def test_a_job_that_ends_its_process_with_status_0_has_not_finished(tmp_path: Path) -> None:
-    quitting = 'if "QUIT" in os.environ and 37 in target: os._exit(0)\n        flaw ='
+    quitting = 'if b"QUIT" in posix.environ and 37 in target: os._exit(0)\n        flaw ='
     (job := tmp_path / "quitting.py").write_text(FLAWED.replace("flaw =", quitting))
     unbroken("reference", job, "--dir", tmp_path / "whole")
     for words in (("reference", job, "--dir", tmp_path / "cut"), ("replay", tmp_path / "whole", "--step", 5)):

@@ -17,6 +17,7 @@ from unbroken.numerics.job_file import JobFile
 from unbroken.preflight.definitions import describe_functions
 from unbroken.preflight.texts.changes import Changes, JobTexts, Text, compare
 from unbroken.preflight.texts.collect import collect
+from unbroken.preflight.texts.formatting import without_formatting
 from unbroken.preflight.texts.libraries import library_texts
 
 FILES = {
@@ -97,6 +98,8 @@ def edit(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Edit:
         ("", "", "weight=1.0", "split='train'"),
         ("weight=1.0", "weight=3.0", "weight=1.0"),
         ("more=0", "more=20"),
+        ('{"steps": 7, ', '{\r\n  "steps" : 7,\r\n  '),
+        ("horizon, 1)", "horizon, 1, {'error': ((output - target).abs().sum(), 1)})"),
         ("steps=total", "steps=2 * total"),
         ("min(1, step / WARMUP)", "min(1, step / WARMUP) if step < 900 else 0.1"),
         ("steps=total", "steps=total, unpinned_files=['/tmp/x'], on_nonfinite='skip', after_update=print"),
@@ -127,6 +130,7 @@ def test_a_path_or_the_number_that_moves_steps_is_left_to_the_check_of_the_data(
         (("10, 2.0", "10, 2.5"), "the code of the job file has changed"),
         (("10, 2.0", "10, 2.5", "more=5"), "the code of the job file has changed"),
         (("10, 2.0, 3", "10, 2.5, 4"), "the code of the job file has changed"),
+        (("horizon, 1)", "horizon, 1, {'error': (output.abs_().sum(), 1)})"), "the code of the job file has changed"),
         (("+ 1", "- 1"), "the code of the module texts_model has changed"),
         (("0.5", "0.6"), "the code of the module texts_late.factors has changed"),
         (("0.25", "0.3"), "overrides.py, which job() reads, has changed"),
@@ -144,6 +148,21 @@ def test_a_path_or_the_number_that_moves_steps_is_left_to_the_check_of_the_data(
 def test_any_other_change_is_refused_by_name(edit: Edit, change: tuple[str, ...], message: str) -> None:
     (clause,) = edit(*change).refused
     assert message in clause
+
+
+@pytest.mark.parametrize(
+    ("name", "before", "after", "is_same"),
+    [
+        ("a.yaml", "rate: 0.1\nname: 'a #1'\n", "rate:   0.1  # It's tuned.\r\nname: 'a #1' \r\n", True),
+        ("a.toml", "rate=0.1", "rate = 0.1  # Tuned.\r\n", True),
+        ("a.yaml", "name: 'a #1'", "name: 'a #2'", False),
+        ("a.yaml", "prompt: |\n  a #1", "prompt: |\n  a #2", False),
+        ("a.yaml", "a:\n  b: 1\nc: 2", "a:\n  b: 1\n  c: 2", False),
+        ("a.json", '{"name": "a b"}', '{"name": "a  b"}', False),
+    ],
+)
+def test_only_the_formatting_of_settings_is_left_out(name: str, before: str, after: str, is_same: bool) -> None:
+    assert (without_formatting(name, before) == without_formatting(name, after)) == is_same
 
 
 def test_a_file_of_settings_is_compared_under_its_new_name(edit: Edit, tmp_path: Path) -> None:

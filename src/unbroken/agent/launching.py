@@ -161,7 +161,7 @@ class Entrance:
             return None
         if outcome is Outcome.LAUNCH:
             forgotten.refuse_if_any(host.store, state)
-        update_run_record(host.store, self._preflight)
+        update_run_record(host.store, self._preflight, is_first=outcome is not Outcome.JOIN)
         keep = host.settings.keep_saves, host.settings.keep_every
         if outcome is Outcome.JOIN:
             remember_keep(host.store, *keep)

@@ -74,7 +74,7 @@ def reference(
         store, job = open_registered(directory, run.id), as_forked(job, for_run(preflight, run, directory))
         if catalog.newest_step(store) > job.steps:
             raise Refused(f"{directory} holds a checkpoint beyond the job's {job.steps} steps. Use another --dir.")
-        update_run_record(store, preflight)
+        update_run_record(store, preflight, is_first=True)
         record_job_file(store, preflight)
         stack.enter_context(beacon.Beacon(store, beacon.REFERENCE).signalling())
         recorded = read_recorded_results(store, 0, lambda message: show(events.Warned(time.time(), unbound(message))))

@@ -6,12 +6,14 @@ descriptions. A resume does so if a path has changed, or a number that sets `ste
 
 import dis
 import inspect
+import os
 import re
 from collections import deque
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from enum import Enum
 from functools import cache, cached_property, partial, partialmethod
+from pathlib import PurePath
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
@@ -198,6 +200,34 @@ class _IndirectText(_FunctionText):
             yield from (value.func, value.args, sorted(value.keywords.items()))
         elif callable(value) and not isinstance(value, FunctionType | MethodType | type):
             yield attributes_of(value).get("__wrapped__")
+
+
+class Holdings(_IndirectText):
+    """The arrays and the strings that the code of a module or a function can reach."""
+
+    def __init__(self, holder: object) -> None:
+        super().__init__(holder)
+        self.arrays: dict[int, Any] = {}
+        """Tensors and NumPy's arrays, by `id`."""
+        self.words: set[str] = set()
+        self.reads_variables = False
+        self.hash()
+
+    def _text(self, value: Any, depth: int) -> str:
+        if isinstance(value, Tensor | numpy.ndarray):
+            self.arrays[id(value)] = value
+            return ""
+        if isinstance(value, nn.Module):
+            self.arrays |= {id(one): one for one in (*value.parameters(recurse=False), *value.buffers(recurse=False))}
+        elif isinstance(value, str | PurePath):
+            self.words.add(str(value))
+        return "" if value is os.environ else super()._text(value, depth)
+
+    def _function_parts(self, function: FunctionType) -> Iterator[Any]:
+        found = names_in(function.__code__)
+        self.words |= found.texts
+        self.reads_variables |= not {"environ", "getenv"}.isdisjoint(found.attributes | found.globals)
+        return super()._function_parts(function)
 
 
 @cache

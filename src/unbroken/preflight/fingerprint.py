@@ -3,6 +3,7 @@
 The run's store keeps `JobIdentity` and `BitsIdentity`, so their fields and the text in them must not change.
 """
 
+import math
 from collections.abc import Iterator, Mapping
 from typing import TypeVar
 
@@ -49,6 +50,8 @@ class JobIdentity(msgspec.Struct, frozen=True):
     held_out: HeldOut | None = None
     first_format: int | None = None
     """Set if the run has been converted from an older format."""
+    resized_from: int | None = None
+    """The first step whose size of batch a resume has changed."""
 
     @property
     def revision(self) -> int:
@@ -132,8 +135,11 @@ class PreflightResult(msgspec.Struct, frozen=True):
     """For later hosts: see agent/preflight_runner/passed_checks.py. The agent takes it out."""
 
 
-def job_differences(run: JobIdentity, here: JobIdentity) -> Iterator[str]:
-    """Says how this host's job differs from the run's, in clauses for an error message."""
+def job_differences(run: JobIdentity, here: JobIdentity, trained: float = math.inf) -> Iterator[str]:
+    """Says how this host's job differs from the run's, in clauses for an error message.
+
+    `global_batch` and `learning_rate` count only for the steps up to `trained`.
+    """
     if run.format > here.format:
         yield "it has been trained by a later version of Unbroken; go on with that version"
     flags = {"mode": "--arithmetic", "threads": "--threads", "size": "the length of the data set"}
@@ -141,7 +147,7 @@ def job_differences(run: JobIdentity, here: JobIdentity) -> Iterator[str]:
         for name, was, now in _unequal(msgspec.structs.asdict(in_run), msgspec.structs.asdict(on_host)):
             if name not in ("global_batch", "ramp"):
                 yield f"{flags.get(name, name)} is {was} in the run and {now} here"
-    if step := first_step_of_another_size(run.order, here.order):
+    if (step := first_step_of_another_size(run.order, here.order)) and step <= trained:
         was, now = (len(job.order.positions_of(step)) for job in (run, here))
         yield f"global_batch{f'({step - 1})' * (step > 1)} is {was} in the run and {now} here"
     for name, was, now in _unequal(EXECUTION_DEFAULTS | _OLDER_MIXTURES | run.settings, here.settings):
@@ -152,7 +158,8 @@ def job_differences(run: JobIdentity, here: JobIdentity) -> Iterator[str]:
     for step, was, now in _unequal(run.rates, here.rates)[:1]:
         scheduled = any("lr_scheduler" in name for name in here.settings)
         rate = f"the sum of lr_scheduler's rates at step {step}" if scheduled else f"learning_rate({step})"
-        yield f"{rate} is {was} in the run and {now} here (a schedule must not depend on steps)"
+        if scheduled or step < trained:
+            yield f"{rate} is {was} in the run and {now} here (a schedule must not depend on steps)"
 
 
 def _scheduled_groups(description: str) -> int:

@@ -7,6 +7,7 @@ Files in AUDIT_TRAPS make a worker stop, die, hang or raise at a chosen place. N
 
 import hashlib
 import os
+import posix
 import signal
 import socket
 import time
@@ -24,7 +25,7 @@ from unbroken import Job
 
 EXAMPLES, BATCH, BLOCKS = 203, 24, 6
 LOG, TRAPS = os.environ.get("AUDIT_LOG"), os.environ.get("AUDIT_TRAPS")
-PACE, BUILD = float(os.environ.get("AUDIT_PACE", 0)), float(os.environ.get("AUDIT_BUILD", 0))
+PACE, BUILD = float(posix.environ.get(b"AUDIT_PACE", 0)), float(posix.environ.get(b"AUDIT_BUILD", 0))
 
 
 def log(line: str) -> None:

@@ -102,6 +102,7 @@ def job(steps: int = 100, seed: int = 0) -> Job:
         initial=torch.zeros(WIDTH),
     )
     return Job(
+        unpinned_files=witness.OUT,  # The layers read the recorder's pace there.
         layers=[Embed, Gate, Smooth, Recur, Gate, Head],
         dataset=Sequences(EXAMPLES, seed),
         eval_dataset=Sequences(10, seed + 1),

@@ -6,6 +6,7 @@ unless that fault is injected, and all of it is off unless the recorder has set 
 
 import json
 import os
+import posix
 import time
 import zlib
 from pathlib import Path
@@ -21,7 +22,7 @@ WIRE_MARKER = torch.tensor(list(b"seen on the wire"), dtype=torch.uint8)
 
 def note(kind: str, **fields: object) -> None:
     if OUT:
-        t = round(time.monotonic() - float(os.environ["AUDIT_ORIGIN"]), 3)
+        t = round(time.monotonic() - float(posix.environ[b"AUDIT_ORIGIN"]), 3)
         row = {"kind": kind, "t": t, "machine": os.environ["AUDIT_MACHINE"], "pid": os.getpid(), **fields}
         with open(OUT / "job.audit.jsonl", "a") as file:
             file.write(json.dumps(row) + "\n")
@@ -61,7 +62,7 @@ def requested(name: str) -> bool:
 def layer_call() -> None:
     """For every layer to call in its forward pass. Burns processor time, keeps the recorder's pace, or hangs."""
     if OUT:
-        until = time.thread_time() + float(os.environ["AUDIT_BURN"])
+        until = time.thread_time() + float(posix.environ[b"AUDIT_BURN"])
         while time.thread_time() < until:
             zlib.crc32(bytes(50_000))
         if (OUT / "pace").exists():

@@ -84,6 +84,8 @@ class BatchReader:
 
     def step(self, step: int, end: float = math.inf) -> int:
         """The hash of a step's batch, as the history has it. It gives up once `now` is past `end`."""
+        if step > self.steps and callable(self.model.job.global_batch):
+            raise Unreadable  # The run has gone back and now ends sooner. The job knows no later batch's size.
         hashes, examples = [], list[int]()
         for micro_batch in range(self._order.micro_batches_of(step)):
             batch = self._load(partial(load_batch, self.model, self._order, step, micro_batch), end)

@@ -250,8 +250,9 @@ class DataCheck:
     def _compare_listed_batches(self, expected: Baseline) -> None:
         if self._is_brief:
             return
-        reader = self._reader
-        for step in (step for step, hashed in expected.steps.items() if self._differs(reader.step, step, hashed)):
+        reader, resized = self._reader, self._recorded.first_resized_step(self._reader.model.order)
+        listed = {step: hashed for step, hashed in expected.steps.items() if step < resized}
+        for step in (step for step, hashed in listed.items() if self._differs(reader.step, step, hashed)):
             raise Refused(f"the data set differs: the batch of step {step} is not the one that the run began with")
         for number, hashed in expected.held_out.items():
             if self._differs(reader.held_out, number, hashed):

@@ -17,6 +17,7 @@ from unbroken.checkpoint.records.run import read_run, read_status
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Refused
 from unbroken.events import Failed, Stepped
+from unbroken.numerics.data_order import DataOrder, first_step_of_another_size
 from unbroken.numerics.fork_start import ForkStart
 from unbroken.numerics.rate_hashes import RateHashes
 
@@ -37,6 +38,7 @@ class InputCheck:
     def __post_init__(self) -> None:
         self._first = run.first_step if (run := read_run(self.store)) else 0
         """The history has only the steps after this one."""
+        self._job = run.job if run else None
         self.fork_start = ForkStart(run.order.offset, sources=run.order.sources) if run else ForkStart()
         self._start = max([self._first, *saved_steps(self.store)]) if self.from_save is None else self.from_save
         recorded = read_recorded_results(self.store, self._start, self._damaged).steps
@@ -50,6 +52,11 @@ class InputCheck:
         self.has_old_hashes = fingerprints.has_old_hashes(self.store)
         self.others_are_training = False
         """Whether `check_batches` has ended early, since other hosts will compare every batch with this host's."""
+
+    def first_resized_step(self, order: DataOrder) -> float:
+        """From this step on, a job with this `order` has other batches than the run began with."""
+        steps = (self._job.resized_from, first_step_of_another_size(self._job.order, order)) if self._job else ()
+        return min(filter(None, steps), default=math.inf)
 
     def check_rates(self, rates: RateHashes, live: bool) -> None:
         """The rates of recorded steps must not change. Later ones may, unless the run is `live`."""

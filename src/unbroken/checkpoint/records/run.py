@@ -13,13 +13,14 @@ from unbroken.checkpoint.ledger import older_hosts
 from unbroken.checkpoint.ledger.changes import End
 from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records import checked_json, pins
+from unbroken.checkpoint.records.logs import read_recorded_results
 from unbroken.checkpoint.records.model_record import record_definitions, record_model
 from unbroken.checkpoint.records.texts import TextPin, count_texts, has_trained, texts_path
 from unbroken.checkpoint.store import Owner, Store, open_store
 from unbroken.comm.messages import timeline_of
 from unbroken.errors import Damaged, Refused
 from unbroken.events import Failed, LaidOut
-from unbroken.numerics.data_order import DataOrder, longer_of
+from unbroken.numerics.data_order import DataOrder, first_step_of_another_size, longer_of
 from unbroken.numerics.job_file import JobFile
 from unbroken.preflight.fingerprint import (
     BitsIdentity,
@@ -111,7 +112,7 @@ def register_run(
         secrets.token_hex(8), preflight.job, tuple(preflight.profile.layer_states()), preflight.file, origin, texts=1
     )
     run = _write_once(store, _RUN, proposed)
-    _refuse(_explained(list(job_differences(run.job, preflight.job)), preflight))
+    _refuse(_explained(_differences_so_far(store, run, preflight), preflight))
     if computes:
         if run.id != proposed.id:
             check_pins_exist(store, run)
@@ -123,6 +124,25 @@ def register_run(
         record_model(store, preflight.model_record)
         record_definitions(store, preflight.definitions)
     return run
+
+
+def _differences_so_far(store: Store, run: RunRecord, preflight: PreflightResult) -> list[str]:
+    """Later steps may have other rates and sizes, if the history shows that this job has the rates of all so far."""
+    if not (differences := list(job_differences(run.job, preflight.job))):
+        return []
+    trained, rates = _last_step(store, run)
+    if trained > run.first_step and not (rates and rates == preflight.rates.after(trained)):
+        # Then there are only samples, so the next one after the trained steps must agree as well.
+        trained = min((step + 1 for step in run.job.rates if step + 1 >= trained), default=trained)
+    return list(job_differences(run.job, preflight.job, trained)) if trained else differences
+
+
+def _last_step(store: Store, run: RunRecord) -> tuple[int, int]:
+    """The last that is saved or recorded, and the running hash of its rates, or 0."""
+    saved = max([run.first_step, *saved_steps(store)])
+    recorded = read_recorded_results(store, saved, lambda _: None).steps
+    last = max([saved, *recorded])
+    return last, recorded[last].rates if last in recorded else 0
 
 
 def check_pins_exist(store: Store, run: RunRecord) -> None:
@@ -147,20 +167,29 @@ def record_job_file(store: Store, preflight: PreflightResult) -> None:
         store.put(_RUN, _encode(renewed))
 
 
-def update_run_record(store: Store, preflight: PreflightResult) -> None:
-    """For a host that has passed every check. It may have raised `steps`, or be the first to write in this format."""
-    run, here = read_run(store), preflight.job
-    order = longer_of(run.job.order, here.order) if run else here.order
-    if run and (
-        run.job.format < here.format or order != run.job.order or not here.rates.keys() <= run.job.rates.keys()
-    ):
-        _refuse(list(job_differences(run.job, here)))
-        job = msgspec.structs.replace(run.job, rates=run.job.rates | here.rates, order=order)
-        if job.format < here.format:
-            older_hosts.stop_coordinators(store, job.format)
-            job = msgspec.structs.replace(job, format=here.format, first_format=job.first_format or job.format)
+def update_run_record(store: Store, preflight: PreflightResult, is_first: bool = False) -> None:
+    """For a host that has passed every check. It may have raised `steps`, or be the first to write in this format.
+
+    Only a host that `is_first` in its launch may bring other rates or sizes for the steps to come.
+    """
+    if not (run := read_run(store)):
+        return
+    job, here, file = run.job, preflight.job, preflight.file
+    if differences := list(job_differences(job, here)):
+        _refuse(_differences_so_far(store, run, preflight) if is_first else differences)
+        resized = first_step_of_another_size(job.order, here.order)
+        earliest = min(filter(None, (resized, job.resized_from)), default=None)
+        order = here.order if resized else job.order
+        job = msgspec.structs.replace(job, rates=here.rates, order=order, resized_from=earliest)
+    job = msgspec.structs.replace(job, rates=job.rates | here.rates, order=longer_of(job.order, here.order))
+    if job.format < here.format:
+        older_hosts.stop_coordinators(store, job.format)
+        job = msgspec.structs.replace(job, format=here.format, first_format=job.first_format or job.format)
+    if job != run.job:
         # `replay` trusts a record that this user wrote, so do not copy a path that someone else may have planted.
-        store.put(_RUN, _encode(msgspec.structs.replace(run, job=job, file=preflight.file)))
+        if file and run.file and not TextPin(store).job:  # A host without workers has not compared the arguments.
+            file = msgspec.structs.replace(file, arguments=run.file.arguments)
+        store.put(_RUN, _encode(msgspec.structs.replace(run, job=job, file=file)))
 
 
 def open_registered(location: str, run: str) -> Store:
@@ -283,7 +312,9 @@ def _match_texts(
             _refuse([difference] if (difference := changed_inputs(changes.may_reach_the_data)) else [])
         has_compared_edits = changes.may_reach_the_data
         is_current = pin.job and not (changes.may_reach_the_data and pin.job.steps != preflight.texts.steps)
-        if is_current or pin.create(preflight.texts):
+        if is_current and not (pin.job and pin.job.is_outdated_by(preflight.texts)):
+            return
+        if pin.create(preflight.texts, _last_step(store, run)[0] if pin.is_missing else 0):
             return
 
 

@@ -10,7 +10,8 @@ import msgspec
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.records import checked_json
 from unbroken.checkpoint.store import Store
-from unbroken.job_arguments import split_settings
+from unbroken.errors import Refused
+from unbroken.job_arguments import split_settings, value_like
 from unbroken.numerics.job_file import JobFile
 from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.preflight.texts.changes import Changes, JobTexts, Text, compare
@@ -36,6 +37,8 @@ class _Pinned(msgspec.Struct, frozen=True):
     job: JobTexts
     after: float
     """The time of the ending after which it was pinned, or 0."""
+    unproven_until: int = 0
+    """For an older run's first pin: its last recorded step. If a step up to there differs, the job was edited."""
 
 
 class TextPin:
@@ -53,6 +56,9 @@ class TextPin:
         self._ended = ending.time if ending else 0.0
         self._has_checkpoints = state.newest_step > state.first_step or state.timeline > 0
         self.job = newest.job if newest and (self._has_checkpoints or newest.after == self._ended) else None
+        refusal = end if (end := state.failure) and end.failure and end.failure.status == Refused.status else None
+        if newest and refusal and newest.after != self._ended and refusal.step < newest.unproven_until:
+            self.job = None
 
     def compare(self, here: PreflightResult, first: JobFile | None, steps: int) -> Changes:
         """A run of an earlier version has only the arguments of its `first` host, and its latest `steps`."""
@@ -60,17 +66,32 @@ class TextPin:
             return compare(self.job, here.texts)
         if not (self._has_checkpoints and first and here.file):
             return Changes([])
-        free = {"--set steps"} | {name for name, text in here.texts.texts.items() if not text.essence}
-        return compare(_as_typed(first, steps, free), _as_typed(here.file, here.texts.steps, free))
+        was, now = _as_typed(first, here.texts, is_older=True), _as_typed(here.file, here.texts, is_older=False)
+        return compare(JobTexts(was, steps or here.texts.steps), JobTexts(now, here.texts.steps))
 
-    def create(self, job: JobTexts) -> bool:
+    @property
+    def is_missing(self) -> bool:
+        """Whether an earlier version has trained the run without pinning any code."""
+        return self._has_checkpoints and not self.job
+
+    def create(self, job: JobTexts, unproven_until: int = 0) -> bool:
         """False if another host was first."""
-        return self._store.create(self._free_path, checked_json.encode(_Pinned(job, self._ended)))
+        pinned = _Pinned(job, self._ended, unproven_until)
+        return self._store.create(self._free_path, checked_json.encode(pinned))
 
 
-def _as_typed(file: JobFile, steps: int, left_out: set[str]) -> JobTexts:
+def _as_typed(file: JobFile, job: JobTexts, is_older: bool) -> dict[str, Text]:
+    """The `job` tells what each argument is for. If the file `is_older`, any word for a truth value meant True."""
     texts = {}
-    for name, value in split_settings(file.arguments).items():
-        shape, numbers = ("a path", ()) if "/" in value else ("a value", (value,))
-        texts[f"--set {name}"] = Text("argument", repr(value), shape, numbers, value)
-    return JobTexts({name: text for name, text in texts.items() if name not in left_out}, steps)
+    for name, typed in split_settings(file.arguments).items():
+        known = job.texts.get(name := f"--set {name}", Text("argument", "unknown", ""))
+        value = value_like(typed, None)
+        if known.numbers in (("True",), ("False",)):
+            value = bool(value_like(typed, "" if is_older else False))
+        essence = repr(value) if known.essence and name != "--set steps" else ""
+        is_path = "/" in typed and all(is_path for _, is_path in known.strings)
+        reaches_no_step = known.numbers == ("None",) and value_like(known.shown, None) is not None
+        if not reaches_no_step:
+            shape, numbers = ("a path", ()) if is_path else ("a value", (repr(value),))
+            texts[name] = Text("argument", essence, shape, numbers, typed)
+    return texts

@@ -26,6 +26,8 @@ from unbroken.preflight.profiling.passes import (
 )
 from unbroken.preflight.profiling.signatures import keeps_second_input, layer_signature, types_of
 from unbroken.preflight.texts.collect import LateTexts, collect_late
+from unbroken.preflight.texts.pass_inputs import PassInputs, noting_pass_inputs
+from unbroken.preflight.texts.variables import noting_variables
 
 
 class LayerSurvey(msgspec.Struct, frozen=True):
@@ -63,7 +65,7 @@ def typical_seconds(surveys: Sequence[LayerSurvey]) -> float:
 
 
 def late_texts(surveys: Sequence[LayerSurvey]) -> LateTexts:
-    merged = LateTexts({}, {})
+    merged = LateTexts({}, {}, PassInputs({}, {}, {}))
     for index, survey in enumerate(surveys):
         has_new_files = not survey.late.sources.keys() <= merged.sources.keys()
         for name, text in survey.late.texts.items():
@@ -72,6 +74,10 @@ def late_texts(surveys: Sequence[LayerSurvey]) -> LateTexts:
             elif has_new_files:  # Files in different folders may have one name.
                 merged.texts[f"layer {index}'s {name}"] = text
         merged.sources.update(survey.late.sources)
+        merged.passes.constants.update(survey.late.passes.constants)
+        merged.passes.tensors.update(survey.late.passes.tensors)
+        for name, in_a_step in survey.late.passes.variables.items():
+            merged.passes.variables[name] = in_a_step or merged.passes.variables.get(name, False)
     return merged
 
 
@@ -79,16 +85,18 @@ def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[st
     """Takes an empty model, and the signatures of the `earlier` layers. Also returns the layer's outputs."""
     model.is_planning = not plan_of(model.job).whole_model
     modules = set(sys.modules)
-    with noting_reads() as read:
+    with noting_reads() as read, noting_variables() as of_builder:
         build_layer(model, index)
     signature, states = layer_signature(model, index, inputs[0]), model.layer_states.values()
     definition = define(model, index)
     weights = [tensor for state in states for tensor in state.weights().values()]
     settings = describe_optimizer(list(states)), rate_at(model, 0) if index == 0 else None
     initial = digest(repr((model.device.hash_tensors(weights), settings)).encode())
-    began = time.process_time()
-    first, losses, activation_bytes = forward_first_micro_batch(model, index, inputs[0])
-    forward_seconds = time.process_time() - began
+    with noting_pass_inputs(model, index) as passes:
+        began = time.process_time()
+        first, losses, activation_bytes = forward_first_micro_batch(model, index, inputs[0])
+        forward_seconds = time.process_time() - began
+    passes = passes._replace(variables=dict.fromkeys(of_builder, False) | passes.variables)
     if keeps_second_input(signature, earlier) and types_of(first) == types_of(inputs[0]):
         second = inputs[1]
     else:
@@ -106,6 +114,6 @@ def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[st
         activations=activation_bytes,
         output=sum(t.nbytes for t in first if t is not None),
         forward_seconds=forward_seconds,
-        late=collect_late(model.job, used, read),
+        late=collect_late(model.job, used, read, passes),
     )
     return survey, (first, second)

@@ -4,9 +4,12 @@ Trying a job cannot show that an edit is harmless, since the edit may act only a
 
 changes     `Text`, and which changes of a job's texts a run accepts
 collect     finds the texts of a job
+formatting  takes the formatting out of a file of settings
 libraries   pins the libraries that the job imports
 own_code    finds the job's own modules, also those that it imports only later
+pass_inputs finds the variables, files and constant tensors that the passes use
 slicing     finds the code that cannot change a step
+variables   finds and hashes the variables of the environment that the job reads
 
 checkpoint/records/texts.py stores them. journal/edited-resumes.md has the reasons for this design.
 """

@@ -1,10 +1,13 @@
 """Decides whether a job is still the one that a run has pinned. Only `steps` may move, and so may the data."""
 
+from collections.abc import Iterator
 from typing import Literal, NamedTuple
 
 import msgspec
 
 Kind = Literal["argument", "module", "file", "library"]
+Constants = dict[str, dict[str, str]]
+"""By a phrase such as "a weight that the loss holds": the hash of each such thing, with a few words about it."""
 
 
 class Text(msgspec.Struct, frozen=True):
@@ -20,6 +23,18 @@ class Text(msgspec.Struct, frozen=True):
     """The value, if a message may show it."""
     strings: tuple[tuple[str, bool], ...] = ()
     """Each string's hash, and whether it is a path. That depends on the disk, so it counts only if the hash differs."""
+    stricter: "Text | None" = None
+    """As version 0.3.0 pinned it, if that differs: with a file's formatting, say, or a loss's metrics."""
+
+
+class Inputs(msgspec.Struct, frozen=True):
+    """What the job reads beside its texts and its data."""
+
+    variables: dict[str, str]
+    """`hash_variables` of all that were looked up. One may only set up a log, so it counts if a setting moves too."""
+    variables_of_steps: dict[str, str]
+    """The same for those that the job's code reads in a pass or an update, which leave no such trace."""
+    constants: Constants
 
 
 class JobTexts(msgspec.Struct, frozen=True):
@@ -28,6 +43,14 @@ class JobTexts(msgspec.Struct, frozen=True):
     steps: int = 0
     parts: dict[str, str] = {}
     """For each layer, the loss, `collate` and `optimizer`: the hash of the settings that it holds."""
+    inputs: Inputs | None = None
+    """None in the pin of a version that had none."""
+
+    def is_outdated_by(self, here: "JobTexts") -> bool:
+        """Whether a job that has been accepted has more to pin, or a loss with other metrics."""
+        modules = ((text, here.texts.get(name, text)) for name, text in self.texts.items() if text.kind == "module")
+        has_other_metrics = any((was.stricter or was).shape != (now.stricter or now).shape for was, now in modules)
+        return has_other_metrics or bool(here.inputs and not self.inputs)
 
 
 class Changes(NamedTuple):
@@ -62,9 +85,13 @@ class _Pair(NamedTuple):
 
 def compare(run: JobTexts, here: JobTexts) -> Changes:
     """Paths may differ. So may a single number if `steps` has moved, since that number is then what has moved it."""
-    pairs, has_other_files = _paired(run.texts, here.texts)
+    texts = here.texts
+    if here.inputs and not run.inputs:
+        texts = {name: text.stricter or text for name, text in texts.items()}
+    pairs, has_other_files = _paired(run.texts, texts)
     edited = [pair for pair in pairs if pair.was.essence != pair.now.essence]
-    if not (edited or has_other_files):
+    other_inputs, moved = list(_other_inputs(run.inputs, here.inputs)), _moved_variables(run.inputs, here.inputs)
+    if not (edited or has_other_files or moved or other_inputs):
         return Changes([])
     # One file has two names if both job() and a builder read it.
     distinct = {pair._replace(name="") if pair.now.kind == "file" else pair for pair in pairs}
@@ -72,11 +99,35 @@ def compare(run: JobTexts, here: JobTexts) -> Changes:
     only_steps_moved &= not any(map(_is_reshaped, pairs))
     if refused := [pair for pair in edited if _is_reshaped(pair) or (pair.changed_numbers and not only_steps_moved)]:
         return Changes([pair.describe() for pair in refused])
+    if other_inputs:
+        return Changes(other_inputs)
     for part, hashed in run.parts.items():
         if here.parts.get(part, hashed) != hashed:
-            cause = edited[0].describe() if edited else "job() reads other files"
+            cause = edited[0].describe() if edited else moved or "job() reads other files"
             return Changes([f"{part} has other settings, and {cause}"])
     return Changes([], may_reach_the_data=True)
+
+
+def _other_inputs(run: Inputs | None, here: Inputs | None) -> Iterator[str]:
+    """Clauses for an error message. One side may have filled a cache, so only a constant in place of another counts."""
+    if not (run and here):
+        return
+    for name in run.variables_of_steps | here.variables_of_steps:
+        was, now = (one.variables_of_steps.get(name, one.variables.get(name, "")) for one in (run, here))
+        if was != now:
+            yield f"the environment variable {name}, which the job reads in its steps, has changed"
+    for kind, constants in here.constants.items():
+        pinned = run.constants.get(kind, {})
+        if pinned.keys() - constants.keys() and (new := constants.keys() - pinned.keys()):
+            remedy = ". If no step depends on it, name it in `unpinned_files`" * kind.startswith("a file")
+            yield f"{kind} ({constants[min(new)]}) has other contents than the run began with{remedy}"
+
+
+def _moved_variables(run: Inputs | None, here: Inputs | None) -> str:
+    """A clause for an error message, or ""."""
+    was, now = (one.variables if one else {} for one in (run, here))
+    names = [name for name, hashed in was.items() if now.get(name, hashed) != hashed]
+    return f"the environment variable {' or '.join(names)} has changed" if names else ""
 
 
 def _is_reshaped(pair: _Pair) -> bool:

@@ -5,7 +5,7 @@ import glob
 import os
 import re
 import sys
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -18,15 +18,19 @@ from unbroken.job_arguments import split_settings, value_like
 from unbroken.numerics.digests import digest
 from unbroken.numerics.job_file import JobFile
 from unbroken.preflight.fingerprint import PreflightResult
-from unbroken.preflight.texts.changes import JobTexts, Kind, Text
+from unbroken.preflight.texts.changes import Inputs, JobTexts, Kind, Text
+from unbroken.preflight.texts.formatting import without_formatting
 from unbroken.preflight.texts.libraries import library_texts
 from unbroken.preflight.texts.own_code import JOB_FILE, OwnModule, own_modules, parse
-from unbroken.preflight.texts.slicing import FREE_FIELDS, idle_nodes, job_function
+from unbroken.preflight.texts.pass_inputs import PassInputs
+from unbroken.preflight.texts.slicing import FREE_FIELDS, called_name, idle_nodes, job_function
+from unbroken.preflight.texts.variables import PATH_OR_URL, hash_variables
 
 Token = str | ast.Constant
 
 _BEHIND_CAUSAL_LM = {"transformers", "peft"}
 _SHORT_HASH = 12
+_UNFILLED = {"empty", "empty_like", "empty_strided", "new_empty", "to_empty", "ndarray", "Tensor", "FloatTensor"}
 _WORD = re.compile(r"""((?:[^\s"',:=\[\]{}]|:/)+)""")
 _COMMENT_OR_BLANK_LINE = re.compile(r"^[ \t\r]*(#.*)?\n", re.MULTILINE)
 
@@ -37,13 +41,24 @@ class Collected(NamedTuple):
     """By path, the hash of each file's bytes."""
     words: set[str]
     """The strings in the code and the arguments. Any variable of the environment that the job reads is among them."""
+    leaves_memory_unset: bool
+    """Whether the code may make a tensor without filling it, which would then differ each time."""
+
+    def inputs(self, passes: PassInputs, loaded: Iterable[str], environment: Mapping[str, str]) -> Inputs:
+        """The job has looked up these variables as it was `loaded`, in a process that began with this `environment`."""
+        of_steps = (name for name, in_a_step in passes.variables.items() if in_a_step)
+        return Inputs(
+            variables=hash_variables({*loaded, *passes.variables}, environment),
+            variables_of_steps=hash_variables(of_steps, environment),
+            constants=passes.constants if self.leaves_memory_unset else passes.constants | passes.tensors,
+        )
 
     def added_to(self, result: PreflightResult) -> PreflightResult:
         """`result` has the `LateTexts` already."""
         parts: dict[str, str] = {}
         for index, definition in enumerate(result.definitions):
             parts |= definition.functions | {f"layer {index}": digest("".join(definition.modules.values()).encode())}
-        texts = JobTexts(result.texts.texts | self.texts, result.profile.steps, parts)
+        texts = JobTexts(result.texts.texts | self.texts, result.profile.steps, parts, result.texts.inputs)
         return replace(result, sources=result.sources | self.sources, texts=texts)
 
 
@@ -52,6 +67,7 @@ class LateTexts(NamedTuple):
 
     texts: dict[str, Text]
     sources: dict[str, str]
+    passes: PassInputs
 
 
 def collect(job: Job, file: JobFile, imported: Iterable[str], read: Collection[str]) -> Collected:
@@ -60,18 +76,19 @@ def collect(job: Job, file: JobFile, imported: Iterable[str], read: Collection[s
     arguments = _arguments(modules[JOB_FILE].tree, file)
     texts, sources = _of_files(modules, files_of_settings(job, read))
     texts = arguments | texts | library_texts(libraries | _BEHIND_CAUSAL_LM.intersection(sys.modules))
-    nodes = (node for module in modules.values() for node in ast.walk(module.tree))
+    nodes = [node for module in modules.values() for node in ast.walk(module.tree)]
+    called = {called_name(node) for node in nodes if isinstance(node, ast.Call)}
     words = {node.value for node in nodes if isinstance(node, ast.Constant) and isinstance(node.value, str)}
-    return Collected(texts, sources, words.union(split_settings(file.arguments).values()))
+    return Collected(texts, sources, words.union(split_settings(file.arguments).values()), bool(called & _UNFILLED))
 
 
-def collect_late(job: Job, used: Collection[str], read: Collection[str]) -> LateTexts:
+def collect_late(job: Job, used: Collection[str], read: Collection[str], passes: PassInputs) -> LateTexts:
     """A layer has `used` these modules, and its builder has `read` these files."""
     modules, libraries = own_modules(None, [name for name in used if not name.startswith("torch.")])
     libraries |= {name.partition(".")[0] for name in used if name not in modules}
     settings = [path for path in read if path.endswith((*SETTINGS_SUFFIXES, ".py"))]
     texts, sources = _of_files(modules, files_of_settings(job, settings) if settings else [])
-    return LateTexts(texts | library_texts(libraries), sources)
+    return LateTexts(texts | library_texts(libraries), sources, passes)
 
 
 def _of_files(modules: dict[str, OwnModule], settings: Iterable[str]) -> tuple[dict[str, Text], dict[str, str]]:
@@ -85,7 +102,7 @@ def _of_files(modules: dict[str, OwnModule], settings: Iterable[str]) -> tuple[d
             content, name = Path(path).read_bytes(), ascii(os.path.basename(path))[1:-1]
             while name in texts:
                 name = f"another {name}"
-            texts[name] = _code("file", parse(content)) if path.endswith(".py") else _settings(content)
+            texts[name] = _code("file", parse(content)) if path.endswith(".py") else _settings(path, content)
             sources[path] = digest(content)
     return texts, sources
 
@@ -105,8 +122,19 @@ def _argument(value: object, shown: str) -> Text:
 def _arguments(job_file: ast.Module, file: JobFile) -> dict[str, Text]:
     """Takes the literal defaults out of the tree, so that it does not matter where a value is given."""
     given, defaults = split_settings(file.arguments), _take_defaults(job_file)
+    texts, stricter = (_sliced_arguments(job_file, given, defaults, is_stricter) for is_stricter in (False, True))
+    return {name: _with_stricter(text, stricter[name]) for name, text in texts.items()}
+
+
+def _with_stricter(text: Text, stricter: Text) -> Text:
+    return text if text == stricter else replace(text, stricter=stricter)
+
+
+def _sliced_arguments(
+    job_file: ast.Module, given: dict[str, str], defaults: dict[str, object], is_stricter: bool
+) -> dict[str, Text]:
     unused, only_for_steps = (
-        {node.arg for node in idle_nodes(job_file, fields, is_job_file=True) if isinstance(node, ast.arg)}
+        {node.arg for node in idle_nodes(job_file, fields, True, is_stricter) if isinstance(node, ast.arg)}
         for fields in (FREE_FIELDS, FREE_FIELDS | {"steps"})
     )
     texts = {}
@@ -134,15 +162,26 @@ def _take_defaults(job_file: ast.Module) -> dict[str, object]:
 
 
 def _code(kind: Kind, tree: ast.Module, is_job_file: bool = False) -> Text:
-    idle, idle_with_steps = (idle_nodes(tree, FREE_FIELDS.union(more), is_job_file) for more in ([], ["steps"]))
+    return _with_stricter(*(_sliced_code(kind, tree, is_job_file, is_stricter) for is_stricter in (False, True)))
+
+
+def _sliced_code(kind: Kind, tree: ast.Module, is_job_file: bool, is_stricter: bool) -> Text:
+    idle, idle_with_steps = (
+        idle_nodes(tree, FREE_FIELDS.union(more), is_job_file, is_stricter) for more in ([], ["steps"])
+    )
     tokens = list(_tokens(tree, idle))
     return _text(kind, tokens if idle == idle_with_steps else _tokens(tree, idle_with_steps), tokens)
 
 
-def _settings(content: bytes) -> Text:
+def _settings(path: str, content: bytes) -> Text:
+    text = content.decode(errors="backslashreplace")
+    return _with_stricter(_words(without_formatting(path, text)), _words(text))
+
+
+def _words(text: str) -> Text:
     """Any format will do, since it is only split into words."""
     tokens = list[Token]()
-    for word in _WORD.split(_COMMENT_OR_BLANK_LINE.sub("", content.decode(errors="backslashreplace")).strip()):
+    for word in _WORD.split(_COMMENT_OR_BLANK_LINE.sub("", text).strip()):
         try:
             tokens.append(ast.Constant(int(word) if word.isdigit() else float(word)))
         except ValueError:
@@ -191,7 +230,7 @@ def _is_path(word: str) -> bool:
     """A text with a slash may also be a fraction, or a model's name on the hub."""
     if not (word.isprintable() and any(map(str.isalnum, word))):
         return False
-    if word.startswith(("/", "./", "../", "~/")) or re.match(r"\w+://", word):
+    if PATH_OR_URL.match(word):
         return True
     first, slash, _ = word.partition("/")
     return os.path.exists(first) or (not slash and "*." in word and any(glob.iglob(word)))

@@ -26,9 +26,14 @@ def job_function(module: ast.Module) -> ast.FunctionDef | None:
     return found[0] if len(found) == 1 and not found[0].decorator_list else None
 
 
-def idle_nodes(module: ast.Module, fields: Collection[str], is_job_file: bool) -> set[ast.AST]:
-    """Docstrings, and these `fields` of a `Job`. In the job file, also the definitions that nothing else uses."""
-    idle = set[ast.AST]()
+def idle_nodes(
+    module: ast.Module, fields: Collection[str], is_job_file: bool, is_stricter: bool = False
+) -> set[ast.AST]:
+    """Docstrings, metrics, and these `fields` of a `Job`. In the job file, also the definitions that nothing else uses.
+
+    `is_stricter` is for `Text.stricter`.
+    """
+    idle = set[ast.AST]() if is_stricter else {*_metrics(module), *_replaced_fields(module, fields, is_job_file)}
     for node in ast.walk(module):
         match node:
             case ast.Call(func=ast.Name(id="Job") | ast.Attribute(attr="Job")):
@@ -42,6 +47,62 @@ def idle_nodes(module: ast.Module, fields: Collection[str], is_job_file: bool) -
             case ast.If(test=ast.Compare(ast.Name("__name__"), [ast.Eq()], [ast.Constant("__main__")]), orelse=[]):
                 idle.add(node)
     return idle | _unused_definitions(module, idle) if is_job_file else idle
+
+
+def _replaced_fields(module: ast.Module, fields: Collection[str], is_job_file: bool) -> Iterator[ast.AST]:
+    """What `job()` returns is a `Job`, even if `dataclasses.replace` has made it."""
+    match job.body[-1] if is_job_file and (job := job_function(module)) else None:
+        case ast.Return(ast.Call(func=ast.Name(id="replace") | ast.Attribute(attr="replace"), keywords=keywords)):
+            yield from (keyword for keyword in keywords if keyword.arg in fields)
+
+
+def _metrics(module: ast.Module) -> Iterator[ast.AST]:
+    """The third item that the loss returns, and the last assignments before that, if only this item needs them."""
+    nodes = list(ast.walk(module))
+    names = [node.id for node in nodes if isinstance(node, ast.Name)]
+    jobs = (node for node in nodes if isinstance(node, ast.Call) and called_name(node) == "Job")
+    for loss in (keyword.value for job in jobs for keyword in job.keywords if keyword.arg == "loss"):
+        if isinstance(loss, ast.Call) and called_name(loss) == "partial" and loss.args:
+            loss = loss.args[0]
+        if isinstance(loss, ast.Lambda):
+            yield from _metrics_in([ast.Return(loss.body)])
+        elif isinstance(loss, ast.Name) and names.count(loss.id) == 1:  # Another caller might use the metrics.
+            for node in nodes:
+                if isinstance(node, ast.FunctionDef) and node.name == loss.id and not node.decorator_list:
+                    yield from _metrics_in(node.body)
+
+
+def _metrics_in(body: list[ast.stmt]) -> Iterator[ast.AST]:
+    match body[-1]:
+        case ast.Return(ast.Tuple([total, count, metrics])) if not _writes(metrics):
+            yield metrics
+        case _:
+            return
+    needed = {node.id for part in (total, count) for node in ast.walk(part) if isinstance(node, ast.Name)}
+    outlives = ast.Global | ast.Nonlocal | ast.Lambda | ast.FunctionDef  # Then a variable may be read after the call.
+    if any(isinstance(node, outlives) for statement in body for node in ast.walk(statement)):
+        return
+    for statement in reversed(body[:-1]):
+        match statement:
+            case ast.Assign([ast.Name(name)], value) if name not in needed and not _writes(value):
+                yield statement
+            case ast.Assign([ast.Subscript(owner)], value) if ast.dump(owner) == ast.dump(metrics) and not _writes(
+                value
+            ):
+                yield statement
+            case _:
+                return
+
+
+def _writes(expression: ast.AST) -> bool:
+    """Whether it changes a tensor in place."""
+    calls = [node for node in ast.walk(expression) if isinstance(node, ast.Call)]
+    keywords = {keyword.arg for call in calls for keyword in call.keywords}
+    return any(called_name(call).endswith("_") for call in calls) or not keywords.isdisjoint({"out", "inplace"})
+
+
+def called_name(call: ast.Call) -> str:
+    return str(getattr(call.func, "attr", getattr(call.func, "id", "")))
 
 
 def _unused_definitions(module: ast.Module, idle: set[ast.AST]) -> set[ast.AST]:

@@ -1,0 +1,62 @@
+"""Finds the variables of the environment that a job reads, and hashes those that a run pins."""
+
+import inspect
+import os
+import re
+import sys
+import traceback
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from typing import Any
+
+import torch
+
+from unbroken.data.modules import is_own_module
+from unbroken.numerics.digests import digest
+
+PATH_OR_URL = re.compile(r"(\.{0,2}|~)/|\w+://")
+_OF_A_HOST_OR_LAUNCH = re.compile(
+    r"(UNBROKEN|SLURMD?|PBS|LSB|OMPI|PMIX?|MASTER|TORCHELASTIC|KUBERNETES|WANDB|AWS)_\w+"
+    r"|((LOCAL|NODE|GROUP|GLOBAL|ROLE)_)?(RANK|WORLD_SIZE)|USER|USERNAME|LOGNAME|CUDA_VISIBLE_DEVICES"
+    r"|(\w+_)?((HOST|NODE|MACHINE|POD)(_?(NAME|ID|IP))?|ADDR|ADDRESS|PORT|RESTART_COUNT|COMPLETION_INDEX)"
+    r"|(\w+_)?(JOB|RUN|LAUNCH|TASK|ATTEMPT|INSTANCE|INVOCATION|CONTAINER|WORKER)_?(ID|UUID)|(\w+_)?(JOB|RUN)_NAME"
+    r"|(\w+_)?((API|ACCESS|SECRET)_KEY|(HF|HUB|API|AUTH|ACCESS)_TOKEN|SECRET|PASSWORD)"
+)
+_DIGITS = 8
+"""A value may be a secret all the same, so the store gets only a short hash."""
+
+
+@contextmanager
+def noting_variables() -> Iterator[dict[str, bool]]:
+    """Gives the names that are looked up, whether they are set or not, and for each whether the job's own code did."""
+
+    def look_up(variables: Any, key: Any) -> Any:
+        if not torch.compiler.is_dynamo_compiling() and isinstance(key, str | bytes):
+            name = os.fsdecode(key)
+            read[name] = read.get(name, False) or is_own_module(next(calling_modules(), None))
+        return usual(variables, key)
+
+    kind: Any = type(os.environ)
+    read, usual = dict[str, bool](), kind.__getitem__
+    kind.__getitem__ = look_up
+    try:
+        yield read
+    finally:
+        kind.__getitem__ = usual
+
+
+def calling_modules() -> Iterator[str]:
+    """Those on the stack, the innermost first. Unbroken's are left out, and so are Python's, but for `importlib`."""
+    for frame, _ in traceback.walk_stack(inspect.currentframe()):
+        package = (module := str(frame.f_globals.get("__name__"))).partition(".")[0]
+        if package == "importlib" or not (package == "unbroken" or package in sys.stdlib_module_names):
+            yield module
+
+
+def hash_variables(names: Iterable[str], environment: Mapping[str, str]) -> dict[str, str]:
+    """The hash is empty for one that is not set. So it is for a path, since a file counts by its contents."""
+    hashes = {}
+    for name in sorted(name for name in names if name.isprintable() and not _OF_A_HOST_OR_LAUNCH.fullmatch(name)):
+        counts = name in environment and not PATH_OR_URL.match(environment[name])
+        hashes[name] = digest(os.fsencode(environment[name]))[:_DIGITS] if counts else ""
+    return hashes

@@ -1,0 +1,84 @@
+"""A resume is refused if a variable, a file or a constant that the job uses has changed, even if step 1 ignores it."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+import torch
+from safetensors.torch import save_file
+
+from tests.support.harness import sets, unbroken
+
+JOB = """
+import os, pathlib, torch, unbroken
+from safetensors.torch import load_file
+
+SCALE = float(os.environ.get("SCALE_AT_IMPORT", 1))
+
+class Block(torch.nn.Linear):
+    def __init__(self, folder):
+        super().__init__(4, 4)
+        self.folder, self.table = folder, load_file(f"{folder}/table.safetensors")["weight"]
+
+    def forward(self, x):
+        os.environ.get("SLURM_JOB_ID"), os.environ.get("MY_NODE_NAME")
+        late = float(os.getenv("COMPUTED_" + str(self.in_features), 0)) + self.table.sum()
+        late += float(pathlib.Path(self.folder, "shift.txt").read_text())
+        late += load_file(f"{self.folder}/each.safetensors")["bias"].sum()
+        if unbroken.current_step() > 1:
+            x = x * SCALE * float(os.environ.get("RARE_FACTOR", 1)) + late
+        return super().forward(x)
+
+def job(steps=2):
+    folder, rows, teacher = os.environ["FOLDER"], torch.randn(8, 4), torch.nn.Linear(4, 4).requires_grad_(False)
+    os.environ.get("GREETING")
+    teacher.load_state_dict(load_file(f"{folder}/teacher.safetensors"))
+    return unbroken.Job(
+        layers=[lambda: Block(folder)], dataset=torch.utils.data.TensorDataset(rows, rows),
+        loss=lambda y, x: ((y - (unbroken.current_step() - 1) * teacher(x)).square().sum(), len(x)),
+        optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=0.01),
+        global_batch=2, micro_batch=1, steps=steps,
+    )
+"""
+Resume = Callable[..., str]
+
+
+def write_files(folder: Path, value: float) -> str:
+    folder.mkdir()
+    (folder / "shift.txt").write_text(str(value))
+    for number, name in enumerate(("teacher", "table", "each")):
+        tensors = {"weight": torch.full((4, 4), value), "bias": torch.full((4,), value * number)}
+        save_file(tensors, folder / f"{name}.safetensors")
+    return str(folder)
+
+
+@pytest.fixture
+def resume(tmp_path: Path) -> Resume:
+    def train(status: int, steps: int = 3, **variables: str) -> str:
+        words = "reference", tmp_path / "job.py", "--dir", tmp_path / "run", *sets(steps=steps)
+        return unbroken(*words, status=status, env={"FOLDER": first} | variables).errors
+
+    (tmp_path / "job.py").write_text(JOB)
+    first = write_files(tmp_path / "first", 0.125)
+    train(0, steps=2)
+    return train
+
+
+def test_a_variable_that_acts_after_step_1_is_refused(resume: Resume) -> None:
+    errors = resume(2, RARE_FACTOR="2", COMPUTED_4="1")
+    assert "variable RARE_FACTOR, which" in errors and "variable COMPUTED_4, which" in errors
+    assert "--init-from" in errors
+    assert "variable SCALE_AT_IMPORT has changed" in resume(2, SCALE_AT_IMPORT="2")
+
+
+def test_a_file_that_acts_after_step_1_is_refused(resume: Resume, tmp_path: Path) -> None:
+    errors = resume(2, FOLDER=write_files(tmp_path / "other", 0.12501))
+    assert "a weight that the loss holds" in errors and "a tensor that layer 0 holds" in errors
+    for name in ("shift.txt", "each.safetensors"):
+        folder = write_files(tmp_path / name.partition(".")[0], 0.125)
+        Path(folder, name).write_bytes((tmp_path / "other" / name).read_bytes())
+        assert f"a file that layer 0 reads ({name})" in resume(2, FOLDER=folder)
+
+
+def test_another_host_launch_or_folder_is_accepted(resume: Resume, tmp_path: Path) -> None:
+    resume(0, FOLDER=write_files(tmp_path / "copy", 0.125), SLURM_JOB_ID="7", MY_NODE_NAME="b", GREETING="hello")
