@@ -155,3 +155,11 @@ def test_a_late_write_of_a_superseded_coordinator_does_not_count(command: Comman
     late = Stepped(log.stat().st_mtime, 3, 1.0, 1.0, 4, "of another rate", 0.1)
     log.write_bytes(log.read_bytes() + msgspec.json.encode(late) + b"\n")
     assert verify(str(tmp_path)).ok
+
+
+def test_a_hook_keeps_the_parent_s_weights_after_a_resume(command: Commands, tmp_path: Path) -> None:
+    command.reference(tmp_path / "parent", steps=2)
+    flags, job = ("--init-from", tmp_path / "parent", "--weights-only"), {"kind": "hooked", "per_layer": True}
+    expected = command.reference(tmp_path / "whole", *flags, steps=3, **job).bits()
+    command.reference(tmp_path / "fork", *flags, steps=2, **job)
+    assert run(tmp_path / "fork", steps=3, **job).bits() == {3: expected[3]}

@@ -22,7 +22,7 @@ from unbroken.agent.fork_client import (
 )
 from unbroken.agent.host import Host
 from unbroken.agent.init_from import start as init_from
-from unbroken.agent.init_from.forked_preflight import for_run, has_own_optimizer
+from unbroken.agent.init_from.forked_preflight import for_run, needs_first_weights
 from unbroken.agent.spot_checks.source_snapshot import read_sources
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.origin import Origin
@@ -108,7 +108,7 @@ def share_checks(host: Host, job: CheckedJob) -> None:
 def for_the_run(job: CheckedJob, run: RunRecord, directory: str) -> CheckedJob:
     """With what a fork takes from its parent."""
     of_checker = for_run(job.checker.preflight, run, directory)
-    if not has_own_optimizer(of_checker):  # Its samples then have all that it needs.
+    if not needs_first_weights(of_checker):  # Its samples then have all that it needs.
         of_checker = replace(of_checker, initial_weights=None)
     checker = replace(job.checker, preflight=of_checker)
     return dataclasses.replace(job, preflight=for_run(job.preflight, run, directory), checker=checker)

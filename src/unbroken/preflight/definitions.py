@@ -52,10 +52,11 @@ def define(model: Model, index: int) -> Definition:
     modules = describe_layer(layer := model.layers[index])
     updates = {name: state.update for name, state in model.layer_states.items()}
     values = {name: first_values(update) for name, update in updates.items() if update and update.graph}
+    may_keep = any(update and update.may_keep_first_weights for update in updates.values())
     functions = {} if index else describe_functions(model.job)
     functions[f"a function that layer {index} calls"] = _IndirectText(layer).hash()
     is_library_s = vars(layer).get(AS_BUILT) == modules and index in vars(layer).get(PLACES, ())
-    return Definition(modules, values, is_library_s, functions)
+    return Definition(modules, values, is_library_s, functions, may_keep)
 
 
 def describe_functions(job: Job) -> dict[str, str]:

@@ -82,6 +82,8 @@ class Definition(msgspec.Struct, frozen=True):
     """Whether it is just as a library such as `unbroken.huggingface` has built it."""
     functions: dict[str, str] = {}
     """Only for the first layer: see `describe_functions`."""
+    may_keep_first_weights: bool = False
+    """Whether `SealedUpdate.may_keep_first_weights` holds for any of its layer states."""
 
 
 class Samples(msgspec.Struct, frozen=True):

@@ -4,7 +4,7 @@ from collections.abc import Callable, Collection
 from contextlib import closing
 
 from unbroken.agent.init_from import parts
-from unbroken.agent.init_from.forked_preflight import has_own_optimizer
+from unbroken.agent.init_from.forked_preflight import needs_first_weights
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records.run import open_registered
 from unbroken.checkpoint.shards import read_layer_states
@@ -22,7 +22,7 @@ def as_forked(job: Job, preflight: PreflightResult) -> Job:
     """`preflight` is from `for_run`."""
     read = _WeightsReader(preflight.initial_weights).read if preflight.initial_weights else None
     order = preflight.profile.order
-    return with_fork_start(job, ForkStart(order.offset, read, has_own_optimizer(preflight), order.sources))
+    return with_fork_start(job, ForkStart(order.offset, read, needs_first_weights(preflight), order.sources))
 
 
 class _WeightsReader:

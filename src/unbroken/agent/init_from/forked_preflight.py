@@ -15,5 +15,6 @@ def for_run(preflight: PreflightResult, run: RunRecord, directory: str) -> Prefl
     return replace(preflight, profile=replace(preflight.profile, order=order), initial_weights=weights)
 
 
-def has_own_optimizer(preflight: PreflightResult) -> bool:
-    return any(layer.first_values for layer in preflight.definitions)
+def needs_first_weights(preflight: PreflightResult) -> bool:
+    """Whether a layer of a fork with --weights-only needs the parent's weights at every build, also after step 0."""
+    return any(layer.may_keep_first_weights for layer in preflight.definitions)

@@ -81,6 +81,12 @@ class SealedUpdate:
     def is_guarded(self) -> bool:
         return bool(self._stand_ins)
 
+    @property
+    def may_keep_first_weights(self) -> bool:
+        """Whether the job's functions have left anything that may hold the weights' first values as constants."""
+        is_marked = any(vars(p).keys() - attributes.keys() for p, (attributes, _, _) in self._as_given.items())
+        return bool(self.graph or self.built.hooked or is_marked or (self._job.per_layer and self.built.schedulers))
+
     def groups(self) -> list[dict[str, Any]]:
         return self.built.groups()
 
