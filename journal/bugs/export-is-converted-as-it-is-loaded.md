@@ -8,7 +8,7 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** An export has the weights as they were trained, since `export` runs none of the job's code. `load_export` passed them through the module's conversion.
 
-**Fix.** `load_export` gives such a module its own `state_dict` entries, and then copies each trained weight into place.
+**Fix.** `load_export` gives such a module its own `state_dict` entries, and then copies each trained weight into place. The preflight notes such weights, and `export` puts them in `extra_state.safetensors`, so that a plain `load_state_dict` reports them as missing. Checkpoints of 0.3.0 lack that note.
 
 **Cost.** One more copy of each weight on loading.
 

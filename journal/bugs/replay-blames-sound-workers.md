@@ -12,4 +12,4 @@ Severity: wrong answer. Status: fixed.
 
 **Cost.** One listing at each launch, and one write if its arguments are new.
 
-**Test.** `tests/observe/test_verdicts.py::test_replay_blames_no_worker_for_an_edit`, `tests/observe/test_verdicts.py::test_replay_has_the_arguments_of_the_latest_launch`
+**Test.** `tests/observe/test_verdicts.py::test_replay_blames_no_worker_for_an_edit`, `tests/observe/test_verdicts.py::test_replay_has_the_arguments_of_the_latest_launch`, `tests/golden/test_own_optimizers.py::test_its_steps_are_replayed_as_recorded`
