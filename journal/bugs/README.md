@@ -10,6 +10,19 @@ The README lists [all open bugs](../../README.md#known-issues).
 | bug | status |
 |---|---|
 | [A stop saves nothing if one optimizer update outlasts --stop-timeout](stop-in-a-long-update-saves-nothing.md) | **open** |
+| [Going back deleted checkpoints that were kept for good](going-back-deletes-permanent-checkpoints.md) | fixed |
+| [A finding after going back deleted the sound checkpoints that were set aside](finding-deletes-another-timeline.md) | fixed |
+| [`--retract` to a damaged checkpoint discarded the intact ones](retract-to-a-damaged-checkpoint.md) | fixed |
+| [The advice for a damaged entry of the ledger destroyed the run](advice-for-the-ledger-destroys-the-run.md) | fixed |
+| [Brief errors of S3 passed for a full store](brief-errors-pass-for-a-full-store.md) | fixed |
+| [One 412 let a repeated write cut the history](one-412-ends-if-match.md) | fixed |
+| [A failover skipped steps of `--keep-every`](failover-skips-keep-every.md) | fixed |
+| [A run deleted and overwrote a user's files in its directory](run-destroys-a-user-s-files.md) | fixed |
+| [A refused start changed what the run keeps](refused-start-changes-what-is-kept.md) | fixed |
+| [A spent `--from-save` was obeyed again after a later resume had failed](spent-from-save-is-obeyed-after-a-failure.md) | fixed |
+| [A damaged record of the open spot checks freed their checkpoint](damaged-record-frees-the-reserve.md) | fixed |
+| [An old copy resumed after a new token, an emptied etcd or a going back](old-copy-resumes.md) | fixed |
+| [A `--forget-run` that stayed on the line after a restore began a new run](forget-run-outlives-a-restore.md) | fixed |
 | [--from-save was obeyed again at each restart, also after the run had finished](from-save-obeyed-again.md) | fixed |
 | [A --forget-run that was left on the line acted again](spent-forget-run-acts-again.md) | fixed |
 | [A `qint8` or `complex32` buffer crashed every worker at the first checkpoint](quantised-buffer-crashes-the-first-checkpoint.md) | fixed |
