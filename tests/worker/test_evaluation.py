@@ -155,3 +155,10 @@ def test_a_run_whose_steps_are_lowered_to_a_checkpoint_evaluates_it_once(tmp_pat
         lines = store.get(name).splitlines(keepends=True)
         store.put(name, b"".join(x for x in lines if b'"saved"' not in x and b'"evaluated"' not in x))
     assert "lacks the evaluation of step 2" in unbroken("verify", tmp_path / "single", status=1).output
+
+
+def test_an_evaluation_has_the_values_that_its_own_step_has_left(tmp_path: Path) -> None:
+    flags = "--dir", tmp_path, "--workers", 2, "--stages", 2, "--deadline", 60, "--json"
+    evaluations = unbroken("run", JOBS / "annealed.py", *flags).all("evaluated")
+    seen = {event["step"]: set(event["metrics"].values()) for event in evaluations}
+    assert seen == {0: {1}, 2: {2}, 4: {4}, 6: {6}}
