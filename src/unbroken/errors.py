@@ -8,6 +8,8 @@ from pathlib import Path
 
 OUT_OF_MEMORY = os.EX_OSERR
 """The exit status of a process in which an essential thread raised MemoryError."""
+DATA_STORE = "a read from the store of the data"
+"""Stands for any call that has raised `DataAway`."""
 _MAX_TEXT = 20_000  # Characters of the user's traceback. It travels in every report of its worker.
 
 
@@ -27,12 +29,16 @@ class JobFailed(UnbrokenError):
     """The user's code raised, or the loss or a gradient is not finite."""
 
 
+class DataAway(OSError):
+    """The store of a data set of ours is slow or away. That is no fault of the job, so it never fails the run."""
+
+
 class CallRaised(JobFailed):
     """A call into the user's code raised. The cause may be transient, so the work can be retried."""
 
     def __init__(self, name: str, where: str, error: BaseException) -> None:
         super().__init__(f"The job failed {where}, in {name}.\n{user_traceback(error)}")
-        self.call = f"{name}, {where}"
+        self.call = DATA_STORE if isinstance(error, DataAway) else f"{name}, {where}"
         summary = "".join(traceback.format_exception_only(error)[-1:]).strip().partition("\n")[0][:200]
         self.summary = _sendable(summary)
 

@@ -1,8 +1,6 @@
 """What every stage of an agent's start needs: the flags, the store, etcd, the fork server and the output."""
 
-import random
 import tempfile
-import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import dataclass, field
@@ -26,6 +24,7 @@ from unbroken.comm.settings import Settings
 from unbroken.coordinator.crowd import Crowd
 from unbroken.data.pins import DataPlan
 from unbroken.errors import Refused
+from unbroken.retrying import keep_trying
 
 T = TypeVar("T")
 
@@ -109,17 +108,16 @@ def retry_until_available(
 
     Each retry waits up to `spread` seconds longer, at random.
     """
-    end, warned = time.monotonic() + _STARTUP_DEADLINES * deadline, False
-    while True:
-        try:
-            return attempt()
-        except (EtcdAway, StoreError, Unreachable) as error:
-            if time.monotonic() > end or isinstance(error, EtcdDenies):
-                raise Refused(str(error)) from None
-            if not warned:
-                warn(f"Waiting to start. {error}")
-            warned = True
-            time.sleep(0.2 + random.uniform(0, spread))
+    away = EtcdAway, StoreError, Unreachable
+
+    def may_pass(error: Exception) -> bool:
+        return isinstance(error, away) and not isinstance(error, EtcdDenies)
+
+    try:
+        seconds = _STARTUP_DEADLINES * deadline
+        return keep_trying(attempt, may_pass, seconds, lambda error: warn(f"Waiting to start. {error}"), spread)
+    except away as error:
+        raise Refused(str(error)) from None
 
 
 def _socket_folder(stack: ExitStack) -> str:

@@ -7,7 +7,11 @@ import os
 from typing import Any, NamedTuple
 
 from unbroken.data.helper_process import Channel, start_helper
-from unbroken.errors import Refused
+from unbroken.errors import DataAway, Refused
+from unbroken.retrying import keep_trying
+
+_LIST_SECONDS = 90.0
+"""For how long the job's load waits for a server that is away."""
 
 
 class StoredFile(NamedTuple):
@@ -24,7 +28,8 @@ class S3Objects:
 
     def matching(self, pattern: str) -> list[StoredFile]:
         try:
-            return [StoredFile(*found) for found in self._ask("matching", pattern)]
+            listed = keep_trying(lambda: self._ask("matching", pattern), lambda e: type(e) is DataAway, _LIST_SECONDS)
+            return [StoredFile(*found) for found in listed]
         except OSError as error:
             raise Refused(str(error)) from None
 
@@ -43,8 +48,8 @@ class S3Objects:
         except IndexError:
             reader = start_helper("unbroken.checkpoint.store.s3_reader")
         reader.send(request)
-        answer = reader.receive()
+        answer, error, may_pass = reader.receive()
         idle.append(reader)
-        if isinstance(answer, str):
-            raise OSError(answer)
+        if error:
+            raise DataAway(error) if may_pass else OSError(error)
         return answer

@@ -11,7 +11,7 @@ from torch.utils.data import default_collate
 
 from unbroken.device.interface import Device
 from unbroken.device.older_bits import Change
-from unbroken.errors import CallRaised, Refused
+from unbroken.errors import DATA_STORE, CallRaised, Refused
 from unbroken.job import Job
 from unbroken.numerics import new_memory
 from unbroken.numerics.data_order import DataOrder, HeldOut
@@ -20,6 +20,7 @@ from unbroken.numerics.model import data_order as data_order
 from unbroken.numerics.names import COLLATE, DATA_SET, HELD_OUT_SET
 from unbroken.numerics.reading import Reading
 from unbroken.numerics.relations import UNRELATED, Relations, batch_relations
+from unbroken.retrying import keep_trying
 from unbroken.step_number import HELD_OUT_STEP, at_step
 from unbroken.torch_private import tree_map_only
 
@@ -71,12 +72,19 @@ def _memory(model: Model) -> AbstractContextManager[None]:
 def _load(model: Model, dataset: Reading, index: int, name: str, when: str, *key: int | str) -> Any:
     """Loads one example. Each attempt has the same seed, so a retry gives what the first attempt would have."""
     where = f"{when}, on example {index}"
-    for pause in _RETRY_PAUSES if model.calls.retries_loads else ():
-        with suppress(CallRaised), model.calls(name, where, *key):
+
+    def load() -> Any:
+        with model.calls(name, where, *key):
             return dataset.example(index)
+
+    def is_awaited(error: Exception) -> bool:
+        return model.calls.awaits_data and isinstance(error, CallRaised) and error.call == DATA_STORE
+
+    for pause in _RETRY_PAUSES if model.calls.retries_loads else ():
+        with suppress(CallRaised):
+            return keep_trying(load, is_awaited)
         time.sleep(pause)
-    with model.calls(name, where, *key):
-        return dataset.example(index)
+    return keep_trying(load, is_awaited)
 
 
 def _collate(model: Model, examples: Any, indices: list[int], when: str, *key: int | str) -> Batch:

@@ -44,6 +44,8 @@ class Calls:
         """`announce` is called with each call's name as the call begins, and with "" as it ends."""
         self.retries_loads = True
         """Whether an example that raises is loaded again here. In a run, the coordinator has it retried elsewhere."""
+        self.awaits_data = True
+        """Whether a load waits here while the store of the data is away. A worker leaves that to the coordinator."""
         self.seed_generators = device.older_bits.seeder(device.fast_seeder())
         self._seed = seed
         self._announce = announce or (lambda _: None)

@@ -24,13 +24,13 @@ _FIRST_MARGIN = 10
 """The same factor for a first call, which only the preflight has measured, on an otherwise idle host."""
 _TRIAL_UPDATES = 2
 """A call that overran its timeout gets longer only until this many updates have begun, unless it is slow again."""
-_COMPILING = 5
-"""One call may spend this many first-call timeouts in a compiler. That time does not count against its own timeout."""
-_COMPILERS = re.compile(
+_EXCUSED = 5
+"""One call may spend this many first-call timeouts in `_EXCUSES`. That time does not count against its own timeout."""
+_EXCUSES = re.compile(
     r"/(torch/(_dynamo/convert_frame|_inductor/(compile_fx|codecache|async_compile)|utils/cpp_extension)"
-    r"|triton/(compiler/compiler|runtime/autotuner)|numba/core/compiler)\.py$"
+    r"|triton/(compiler/compiler|runtime/autotuner)|numba/core/compiler|unbroken/data/s3_objects)\.py$"
 )
-"""Files that are on the stack while code is compiled, and not while compiled code runs."""
+"""Files that are on the stack only while code is compiled, or during a request to S3, which has its own timeout."""
 
 
 @dataclass(slots=True)
@@ -42,8 +42,8 @@ class _Call:
     timed: bool = False
     """Whether the network thread has seen this call running."""
     seconds: float = 0.0
-    compiling: float = 0.0
-    """Seconds in a compiler, which are not among `seconds`."""
+    excused: float = 0.0
+    """Seconds in `_EXCUSES`, which are not among `seconds`."""
 
 
 class CallTimer:
@@ -114,8 +114,8 @@ class CallTimer:
             return 0
         elapsed, call.timed = elapsed if call.timed else min(elapsed, time.monotonic() - call.began), True
         # The stack is examined only for calls that have lasted some ticks, which keeps short ones cheap.
-        if call.seconds > call.timeout / 20 and call.compiling < _COMPILING * self._generous and self._is_compiling():
-            call.compiling += elapsed
+        if call.seconds > call.timeout / 20 and call.excused < _EXCUSED * self._generous and self._is_excused():
+            call.excused += elapsed
         else:
             call.seconds += elapsed
         return int(call.seconds / (_OVERRUN * call.timeout))
@@ -158,5 +158,5 @@ class CallTimer:
         if not self._fixed and _MARGIN * seconds > (self.slowest.timeout if self.slowest else self._deadline):
             self.slowest = SlowCall(name, seconds, _MARGIN * seconds)
 
-    def _is_compiling(self) -> bool:
-        return any(_COMPILERS.search(frame.f_code.co_filename) for frame in stack_of(self._thread))
+    def _is_excused(self) -> bool:
+        return any(_EXCUSES.search(frame.f_code.co_filename) for frame in stack_of(self._thread))

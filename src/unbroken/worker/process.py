@@ -110,7 +110,8 @@ def work(
 
     device = default_device()
     model = Model(job, Calls(job.seed, device, training.announce_call), device)
-    model.calls.retries_loads, model.allowed_uses = False, profile.allowed_uses
+    model.calls.retries_loads = model.calls.awaits_data = False
+    model.allowed_uses = profile.allowed_uses
     model.rates, model.rates_file = preflight.rates, rates_file
     model.loading, model.loads_into_zeros = data.loading, data.plan.loads_into_zeros
     data.each_block = partial(model.calls, DATA_FILES, "in a step", "pins")

@@ -25,6 +25,10 @@ class NoRoom(StoreError):
     """The store is full, or acts as if it were. Deleting something may help."""
 
 
+class Denied(StoreError):
+    """The store has answered that the keys, the bucket or the object are wrong."""
+
+
 class NoHardLinks(StoreError):
     """The directory's file system cannot create a file only if it is absent."""
 

@@ -1,9 +1,12 @@
-"""The process that answers the requests of data/s3_objects.py. An answer that is a text is an error."""
+"""The process that answers the requests of data/s3_objects.py.
+
+Each answer is a result, an error, and whether that may pass.
+"""
 
 from contextlib import suppress
 from functools import cache
 
-from unbroken.checkpoint.store.base import StoreError
+from unbroken.checkpoint.store.base import Denied, StoreError
 from unbroken.checkpoint.store.s3 import S3Store
 from unbroken.data.helper_process import connection_to_parent
 from unbroken.data.patterns import fixed_folder, matching_keys
@@ -18,8 +21,9 @@ def main() -> None:
             try:
                 answer: object = _matching(*arguments) if kind == "matching" else _read(*arguments)
             except (StoreError, Refused) as error:
-                answer = str(error)
-            parent.send(answer)
+                parent.send((None, str(error), not isinstance(error, Denied | Refused)))
+            else:
+                parent.send((answer, "", False))
 
 
 def _matching(pattern: str) -> list[tuple[str, int, str]]:
