@@ -10,6 +10,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 import traceback
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -408,6 +409,29 @@ def test_a_request_that_s3_s_client_repeated_takes_nothing_out_of_a_log(monkeypa
         gateway.shutdown()
     files.put(*held[0])
     assert read_terms(files) == [events]
+
+
+def test_a_small_shard_is_stored_although_the_server_takes_longer_than_for_any_other_request(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    files = Files()
+
+    class BusyServer(BaseHTTPRequestHandler):
+        def do_PUT(self) -> None:
+            files.put(self.path.removeprefix("/bucket/"), self.rfile.read(int(self.headers["content-length"])))
+            time.sleep(1.5)
+            self.send_response_only(200)
+            for header in (("ETag", "0"), ("Content-Length", "0")):
+                self.send_header(*header)
+            self.end_headers()
+
+    with HTTPServer(("127.0.0.1", 0), BusyServer) as server:
+        threading.Thread(target=server.handle_request, daemon=True).start()
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{server.server_port}")
+        for name in ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"):
+            monkeypatch.setenv(name, "key")
+        S3Store("s3://bucket", silence_seconds=1).put("saves/0.safetensors", b"x")
+    assert files.data == {"saves/0.safetensors": b"x"}
 
 
 @pytest.mark.parametrize("conditions", ["honoured", "refused"])

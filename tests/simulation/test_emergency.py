@@ -12,7 +12,9 @@ from unbroken import events
 from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger import changes as c
+from unbroken.checkpoint.manifest import shard_prefix
 from unbroken.checkpoint.records.logs import read_terms
+from unbroken.checkpoint.store import NoRoom
 from unbroken.comm import messages as m
 from unbroken.comm.settings import KEPT, Cadence
 from unbroken.coordinator.effects import Send
@@ -261,3 +263,58 @@ def test_a_worker_that_cannot_save_tells_its_host_why(seed: int) -> None:
     _lose_it_once_step_5_is_decided(script := _training(seed, (1,), 1))
     script.cut(["h1"], ["store"])
     assert _stop(script) == [] and script.run.workers["h1-0-0"]._emergency.obstacle == "The store is away."
+
+
+@pytest.mark.parametrize("fifth", ["an unfinished attempt", "an earlier emergency checkpoint"])
+def test_a_stop_saves_in_a_store_that_is_full_with_five_checkpoints(seed: int, fifth: str) -> None:
+    script = Script(scenario((0, 2), Shape(4, False, 6), LayoutConfig(2, 2, "1f1b"), cadence=Cadence(3)), seed)
+    files, put = script.run.storage.files, script.run.storage.files.put
+    script.declare("kill_coordinator", "kill_host", "partition", "leave")
+
+    def folders(*more: str) -> set[str]:
+        return {path.split("/")[1] for path in (*files.list("saves"), *more)}
+
+    def put_if_it_fits(path: str, data: bytes) -> None:
+        if path.startswith("saves/") and len(folders(path)) > KEPT + 1:
+            raise NoRoom("The store is full.")
+        put(path, data)
+
+    files.put = put_if_it_fits
+    script.until_event(events.Stepped, step=13)
+    _lose_the_coordinator(script)
+    if fifth == "an unfinished attempt":
+        earlier = script.commands(m.Work)[-3].seq
+        files.data[f"{shard_prefix(13, earlier)}0.safetensors"] = b""
+        script.run.network.cuts = []
+    else:
+        assert _stop(script)[-1] == 13
+        script.run.hosts[1].kill()
+        script.run.add_host(2)
+    script.until_event(events.Stepped, step=14)
+    _lose_the_coordinator(script)
+    assert len(folders()) == KEPT + 1
+    assert _stop(script, *script.run.hosts[-1].workers)[-1] == 14
+
+
+@pytest.mark.parametrize(("dead_step", "fraction"), [(13, 0.3), (13, 0.7), (14, 0.5)])
+def test_a_stop_saves_although_a_dead_attempt_leaves_room_for_only_some_of_its_shards(
+    seed: int, dead_step: int, fraction: float
+) -> None:
+    script = Script(scenario((0, 2), Shape(4, False, 6), LayoutConfig(2, 2, "1f1b"), cadence=Cadence(3)), seed)
+    files, put = script.run.storage.files, script.run.storage.files.put
+    script.declare("kill_coordinator", "partition", "leave")
+    script.until_event(events.Stepped, step=14)
+    _lose_the_coordinator(script)
+
+    def used_bytes() -> int:
+        return sum(len(data) for path, data in files.data.items() if path.endswith(".safetensors"))
+
+    def put_if_it_fits(path: str, data: bytes) -> None:
+        if path.endswith(".safetensors") and used_bytes() + len(data) > (KEPT + 1.1) * checkpoint_bytes:
+            raise NoRoom("The store is full.")
+        put(path, data)
+
+    checkpoint_bytes, files.put = used_bytes() / KEPT, put_if_it_fits
+    seq = next(work.seq for work in script.commands(m.Work) if work.decision and work.decision.result.step == dead_step)
+    files.data[f"{shard_prefix(dead_step, seq)}0.safetensors"] = bytes(int(fraction * checkpoint_bytes))
+    assert _stop(script)[-1] == 14

@@ -18,7 +18,7 @@ from unbroken.agent.linux import adopt_orphans, allow_many_descriptors
 from unbroken.checkpoint.one_reading import OneReadingStore
 from unbroken.checkpoint.records.run import open_registered
 from unbroken.checkpoint.store import StoreError, open_store
-from unbroken.checkpoint.store.timeouts import for_host
+from unbroken.checkpoint.store.timeouts import START_DEADLINES, for_host
 from unbroken.comm.etcd import Etcd, EtcdAway, EtcdDenies
 from unbroken.comm.settings import Settings
 from unbroken.coordinator.crowd import Crowd
@@ -27,8 +27,6 @@ from unbroken.errors import Refused
 from unbroken.retrying import keep_trying
 
 T = TypeVar("T")
-
-_STARTUP_DEADLINES = 12  # How many deadlines a starting agent waits for etcd or the store.
 
 
 @dataclass
@@ -114,7 +112,7 @@ def retry_until_available(
         return isinstance(error, away) and not isinstance(error, EtcdDenies)
 
     try:
-        seconds = _STARTUP_DEADLINES * deadline
+        seconds = START_DEADLINES * deadline
         return keep_trying(attempt, may_pass, seconds, lambda error: warn(f"Waiting to start. {error}"), spread)
     except away as error:
         raise Refused(str(error)) from None

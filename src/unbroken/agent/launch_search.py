@@ -11,6 +11,8 @@ store. How long they must be absent depends on the ports in the last status:
 | some do not answer         | its machines are gone, or cut off    | a deadline, up to 5 s               |
 | one accepts                | it is frozen, or holding an election | 10 s, or two deadlines              |
 | (it has no status yet)     | another host has just launched       | likewise                            |
+
+On a slow store, each wait lasts at least as long as a live coordinator may need between two statuses.
 """
 
 import math
@@ -19,6 +21,7 @@ import time
 from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum, auto
+from functools import cached_property
 from typing import NamedTuple
 
 from unbroken.agent import beacon
@@ -28,6 +31,7 @@ from unbroken.agent.proof import Prover, Verdict
 from unbroken.checkpoint.ledger.changes import Launch
 from unbroken.checkpoint.records.run import Status, has_run, read_status
 from unbroken.checkpoint.store import Store, StoreError
+from unbroken.checkpoint.store.probe import seconds_between_statuses
 from unbroken.comm.knocking import Knock, any_shakes_hands, knock, knock_on_all
 from unbroken.comm.shared_flags import SharedFlags
 from unbroken.comm.sockets import Keys, Network
@@ -185,6 +189,13 @@ class LaunchSearch:
     def _patience(self) -> float:
         return max(_FROZEN_SECONDS, 2 * self._deadline)
 
+    @cached_property
+    def _seconds_between_statuses(self) -> float:
+        return seconds_between_statuses(self._host.store)
+
+    def _outlasts(self, silence: float, seconds: float) -> bool:
+        return silence > seconds and silence > self._seconds_between_statuses
+
     def _read_signs(self) -> _Signs:
         store, launch = self._host.store, self.launch
         launch_id = launch.id if launch else ""
@@ -243,18 +254,18 @@ class LaunchSearch:
         if signs.claim:
             return False
         if self._is_alive or status is None:
-            return silence > self._patience
+            return self._outlasts(silence, self._patience)
         addresses = [status.coordinator, *status.addresses]
         if self._ports is None or silence > _GONE_SECONDS:
             self._ports = knock_on_all(addresses)
         match self._ports:
             case Knock.REFUSED:
                 unchanged = _since(self._glimpse.at) if self._glimpse.writes == signs.writes else 0
-                return all(map(self._is_local, addresses)) or max(silence, unchanged) > _STILL_SECONDS
+                return all(map(self._is_local, addresses)) or self._outlasts(max(silence, unchanged), _STILL_SECONDS)
             case Knock.UNANSWERED:
-                return silence > min(self._deadline, _GONE_SECONDS)
+                return self._outlasts(silence, min(self._deadline, _GONE_SECONDS))
             case Knock.ACCEPTED:
-                return silence > self._patience
+                return self._outlasts(silence, self._patience)
 
     def _has_running_workers_with_other_flags(self, signs: _Signs) -> bool:
         """Workers whose agents are frozen cannot go on, so they hold up no host that could take their place."""

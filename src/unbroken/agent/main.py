@@ -94,7 +94,7 @@ def run_agent(
 def _wait_for_the_store(host: Host, memory: Memory) -> None:
     directory = host.settings.directory
     host.retry(partial(for_host(host.store).ask, "find", directory, partial(require_configured_mounts, directory)))
-    checks.claim_directory(host.store, directory, host.stack, alone=host.is_local)
+    checks.claim_directory(host.store, directory, host.stack, host.is_local, host.settings.deadline, host.feed.warn)
     if not host.is_local:
         host.retry(partial(_check_what_is_remembered, host, memory))
     host.retry(partial(require_exclusive_create, host.store, directory))

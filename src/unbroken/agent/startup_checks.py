@@ -2,16 +2,20 @@
 
 import errno
 import fcntl
+import math
 import os
 import socket
 import time
+from collections.abc import Callable
 from contextlib import ExitStack
 
+from unbroken.agent.launch_search import Writes
 from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.records.run import has_run, read_run, read_status
 from unbroken.checkpoint.store import Store, StoreError, open_store
-from unbroken.checkpoint.store.timeouts import for_host
-from unbroken.comm.knocking import Knock, knock
+from unbroken.checkpoint.store.probe import seconds_between_statuses
+from unbroken.checkpoint.store.timeouts import START_DEADLINES, PatientStore, for_host
+from unbroken.comm.knocking import Knock, knock_on_all
 from unbroken.comm.settings import Settings
 from unbroken.errors import Refused
 from unbroken.numerics.digests import digest
@@ -21,10 +25,18 @@ _REWRITTEN = "status.json", "layers.json", "reserve.json", "open-checks.json", "
 """The files at the top of --dir that a run replaces without reading them."""
 
 
-def claim_directory(store: Store, directory: str, stack: ExitStack, alone: bool) -> None:
+def claim_directory(
+    store: Store,
+    directory: str,
+    stack: ExitStack,
+    alone: bool,
+    deadline: float = 0.0,
+    warn: Callable[[str], None] = lambda _: None,
+) -> None:
     """Creates the run directory if needed. With `alone` (`run` and `reference`), refuses one that is in use."""
     try:
         for_host(store).ask("make", directory, lambda: open_store(directory, make=True))
+        store = PatientStore(store, START_DEADLINES * deadline, lambda error: warn(f"Waiting to start. {error}"))
         if directory.startswith("s3://") and "\\" in directory and read_run(store) is None:
             raise Refused("Choose an S3 prefix without a backslash, since some servers cannot list one.")
         _refuse_to_overwrite(store, directory)
@@ -65,9 +77,13 @@ def _refuse_if_live(store: Store, directory: str) -> None:
     status = read_status(store)
     if status is None or not status.live:  # Its age proves nothing, since another machine's clock wrote it.
         return
-    if status.host != socket.gethostname() or knock(status.coordinator) is not Knock.REFUSED:
+    addresses = [status.coordinator, *status.addresses]
+    if status.host == socket.gethostname() and knock_on_all(addresses) is Knock.REFUSED:
+        return
+    before = Writes.read(store, status, status.launch)
+    for _ in range(max(math.ceil(seconds_between_statuses(store) / _STATUS_SECONDS), 1)):
         time.sleep(_STATUS_SECONDS)
-        if (later := read_status(store)) and later.live and later.time != status.time:
+        if (later := read_status(store)) and later.live and Writes.read(store, later, later.launch) != before:
             raise _in_use(directory)
 
 

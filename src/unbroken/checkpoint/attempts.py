@@ -11,7 +11,8 @@ shards' paths, so no attempt overwrites another.
    entry prunes the checkpoint that is no longer needed.
 
 A file is deleted only after the ledger shows that no checkpoint can ever need it: its checkpoint was pruned, or its
-attempt was overtaken or aborted. That never changes again, so a delete may arrive at any later time.
+attempt was overtaken or aborted. That never changes again, so a delete may arrive at any later time. The one
+exception is in `_append_to_a_full_store`.
 """
 
 from collections.abc import Collection
@@ -25,6 +26,7 @@ from unbroken.checkpoint import catalog
 from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
 from unbroken.checkpoint.ledger import changes as c
 from unbroken.checkpoint.ledger.state import apply
+from unbroken.checkpoint.ledger.writer import Decide
 from unbroken.checkpoint.manifest import (
     LARGEST_MANIFEST,
     Manifest,
@@ -34,10 +36,11 @@ from unbroken.checkpoint.manifest import (
     manifest_path,
     step_of,
 )
-from unbroken.checkpoint.retention import to_keep
+from unbroken.checkpoint.retention import indispensable, to_keep
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
+from unbroken.checkpoint.store.base import SeemsFull
 from unbroken.comm.messages import SequenceNumber, timeline_of
-from unbroken.comm.settings import DOUBT_STEPS, FEWEST_KEPT, KEPT
+from unbroken.comm.settings import FEWEST_KEPT, KEPT
 from unbroken.errors import Damaged
 from unbroken.numerics.digests import digest
 
@@ -51,6 +54,8 @@ class Retention(NamedTuple):
     keep: int = KEPT
     open_checks: Collection[int] = ()
     reserve: int = 0
+    at_most: int = 0
+    """For a stop that finds no room. It overrides a `Keep`, and spares only the `indispensable`. 0 is no limit."""
 
 
 class Committed(NamedTuple):
@@ -75,6 +80,7 @@ def commit(
     manifest: Manifest,
     seq: SequenceNumber,
     retention: Retention | None = Retention(),  # noqa: B008
+    just_read: LedgerState | None = None,
 ) -> Committed:
     """Writes the manifest, and appends the checkpoint to the ledger. It can be repeated after any error.
 
@@ -84,7 +90,7 @@ def commit(
     def is_open(state: LedgerState) -> bool:
         return all(may_be_committed(state, manifest.step, attempt) for attempt in {seq, *manifest.attempts})
 
-    state = ledger.update(lambda _: ())  # The ledger must exist before a manifest that names it.
+    state = ledger.update(lambda _: (), just_read)  # The ledger must exist before a manifest that names it.
     if is_open(state):
         manifest, save = _write_manifest(ledger, state, manifest, seq)
         save = replace(save, twins=_twins(ledger.store, state, manifest))
@@ -92,9 +98,9 @@ def commit(
         def decide(state: LedgerState) -> list[c.Change]:
             if state.doubt or not is_open(state):
                 return []
-            return [save, *_pruning(apply(state, save), retention)] if retention else [save]
+            return [save, *_pruning(ledger, apply(state, save), retention)] if retention else [save]
 
-        state = ledger.update(decide)
+        state = ledger.update(decide, just_read=state)
     if state.doubt or state.newest_step != manifest.step:
         return Committed(manifest, state.newest_step if state.newest_step > manifest.step else ABORTED)
     is_own = state.checkpoints[-1].checksum == digest(manifest.encode())
@@ -124,29 +130,50 @@ def remember_keep(store: Store, saves: int | None, every: int | None = None) -> 
         Ledger(store).update(partial(keep_changes, saves, every))
 
 
-def clean_up(ledger: Ledger, current: SequenceNumber, retention: Retention = Retention()) -> None:  # noqa: B008
-    """Deletes all files but those of the kept checkpoints, the `current` attempt, and later coordinators' attempts."""
+def clean_up(
+    ledger: Ledger,
+    current: SequenceNumber,
+    retention: Retention = Retention(),  # noqa: B008
+    given_up: Collection[tuple[int, SequenceNumber]] = (),
+) -> None:
+    """Deletes all files but those of the kept checkpoints, the `current` attempt, and later coordinators' attempts.
+
+    The attempts that are `given_up`, each a step and a sequence number, go too.
+    """
     files = ledger.store.list("saves")  # Before the ledger is read, so that it knows the timelines of all these files.
-    earlier = sorted({attempt for attempt in map(attempt_of, files) if attempt and attempt[1] < current})
+    earlier = sorted(
+        {attempt for attempt in map(attempt_of, files) if attempt and attempt[1] < current}.union(given_up)
+    )
 
     def decide(state: LedgerState) -> list[c.Change]:
         aborts = [c.Abort(step, seq) for step, seq in earlier if may_be_committed(state, step, seq)]
-        return [] if state.doubt else [*aborts, *_pruning(state, retention)]
+        return [] if state.doubt else [*aborts, *_pruning(ledger, state, retention)]
 
     try:
         state = ledger.update(decide)
     except NoRoom:  # What the ledger has given up already may make the room.
         _delete_unneeded(ledger, ledger.update(lambda _: ()), files)
-        state = ledger.update(decide)
+        state = _append_to_a_full_store(ledger, decide, files)
     _delete_unneeded(ledger, state, files)
 
 
-def clean_up_if_overfull(ledger: Ledger, current: SequenceNumber) -> None:
-    """For a worker, after two emergency checkpoints in a row. It knows no open spot checks, so it keeps the oldest."""
-    state = ledger.read()
-    steps = _prunable_steps(state)
-    if len(steps) > (state.keep.saves if state.keep else KEPT) + 1:
-        clean_up(ledger, current, Retention(open_checks=[steps[0] + DOUBT_STEPS]))
+def _append_to_a_full_store(ledger: Ledger, decide: Decide, files: list[str]) -> LedgerState:
+    """A store that is over its quota refuses even the entry that prunes. Only then are files deleted before it."""
+    try:
+        return ledger.update(decide)
+    except SeemsFull:
+        raise
+    except NoRoom:
+        state = ledger.read()
+        pruned = [step for change in decide(state) if isinstance(change, c.Prune) for step in change.steps]
+        if not (saves := [save for save in state.checkpoints if save.step in pruned]):
+            raise
+    ledger.deleted.add(saves[0].manifest)
+    for path in (path for path in files if step_of(path) == saves[0].step and is_own_file(path)):
+        FencedStore(ledger).delete(path)
+        with suppress(NoRoom):
+            return ledger.update(decide)
+    return ledger.update(decide)
 
 
 def may_be_committed(state: LedgerState, step: int, seq: SequenceNumber) -> bool:
@@ -158,8 +185,11 @@ def may_be_committed(state: LedgerState, step: int, seq: SequenceNumber) -> bool
 def _write_manifest(
     ledger: Ledger, state: LedgerState, manifest: Manifest, seq: SequenceNumber
 ) -> tuple[Manifest, c.Save]:
-    """No path is used for two manifests. So the usual one serves only the first that is written for a step."""
-    store, step = FencedStore(ledger), manifest.step
+    """No path is used for two manifests. So the usual one serves only the first that is written for a step.
+
+    The caller has just read `state`, which is the write's fence.
+    """
+    store, step = ledger.store, manifest.step
     # Coordinators that adopt one attempt may each encode it otherwise, so the name depends on every byte.
     unique = f"{folder(step)}/{seq.generation}-{seq.number}-{digest(manifest.encode())[:16]}-manifest.json"
     may_use_the_usual_path = step > state.highest_save and not state.hides_manifests
@@ -198,19 +228,23 @@ def _commit_again(ledger: Ledger, state: LedgerState, manifest: Manifest) -> Com
     return Committed(earlier, manifest.step)
 
 
-def _prunable_steps(state: LedgerState) -> list[int]:
+def prunable_steps(state: LedgerState) -> list[int]:
     return [save.step for save in state.checkpoints if not (save.is_first or save.is_permanent)]
 
 
-def _pruning(state: LedgerState, retention: Retention) -> list[c.Prune]:
+def _pruning(ledger: Ledger, state: LedgerState, retention: Retention) -> list[c.Prune]:
     """Checkpoints that were set aside count towards `keep`. The newest stays until the run has saved as far."""
     keep = state.keep.saves if state.keep else retention.keep
     reserve = retention.reserve if keep > FEWEST_KEPT else 0
-    steps = _prunable_steps(state)
+    deleted = [save.step for save in state.checkpoints[:-1] if save.manifest in ledger.deleted]
+    steps = [step for step in prunable_steps(state) if step not in deleted]
     aside = [save.step for save in state.set_aside if not save.is_permanent]
     kept_aside = aside[-max(1, keep - len(steps)) :]
     kept = to_keep(steps, max(1, keep - len(kept_aside)), retention.open_checks, reserve)
-    pruned = tuple(step for step in (*steps, *aside) if step not in (*kept, *kept_aside))
+    if retention.at_most:
+        spare = sorted(set(kept) - indispensable(steps, retention.open_checks, retention.reserve))
+        kept = sorted(set(kept) - set(spare[: max(len(kept) - retention.at_most, 0)]))
+    pruned = tuple(step for step in (*deleted, *steps, *aside) if step not in (*kept, *kept_aside))
     return [c.Prune(pruned)] if pruned else []
 
 

@@ -21,13 +21,18 @@ from unbroken.checkpoint.ledger import Ledger, LedgerState
 from unbroken.checkpoint.manifest import LARGEST_MANIFEST, Manifest, attempt_of, folder, is_complete, shard_prefix
 from unbroken.checkpoint.records.caught import caught_while_alone
 from unbroken.checkpoint.records.logs import history_log, read_recorded_results
+from unbroken.checkpoint.records.open_checks import read_reserve
 from unbroken.checkpoint.records.pins import PinLog
+from unbroken.checkpoint.retention import fewer_for_a_stop
 from unbroken.checkpoint.store import Store
 from unbroken.checkpoint.store.side_by_side import begin, side_by_side
 from unbroken.comm import messages as m
+from unbroken.comm.settings import DOUBT_STEPS, KEPT
 from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.numerics.digests import whole_hash
 
+FILE_TAG = "-emergency-"
+"""Is in the name of each contribution, and of its shards."""
 _SUFFIX = "-contribution.json"
 
 
@@ -60,6 +65,8 @@ class EmergencyCheckpoints:
         self.ledger = Ledger(store, run.launch, timeline)
         self._store, self._run, self._system = store, run, system
         self._known: dict[str, Contribution] = {}
+        self._counts_when_full: list[int] = []
+        """How many checkpoints could be pruned, at each call of `make_room`."""
 
     def contribute(
         self, prefix: str, testimony: m.Testimony, shards: Iterable[tuple[m.ShardId, m.Shard]], history: m.RecentHistory
@@ -110,7 +117,9 @@ class EmergencyCheckpoints:
 
         missing_shard = begin(self._system, partial(catalog.missing_shard, store, manifest))
         pins_are_open = begin(self._system, pins.open)
-        recorded = read_recorded_results(store, min(history.recorded, step), skip=lambda _: None).steps
+        recorded = read_recorded_results(
+            store, min(history.recorded, step), lambda _: None, self.ledger.last_read
+        ).steps
         lost, _ = missing_shard(), pins_are_open()
         state = self.ledger.read()  # This also fences the two logs.
         if not all(attempts.may_be_committed(state, step, attempt) for attempt in manifest.attempts):
@@ -131,8 +140,28 @@ class EmergencyCheckpoints:
             log.append(entries[number])
         pins.flush()
         log.flush()
-        attempts.commit(self.ledger, manifest, seq, retention=None)
-        attempts.clean_up_if_overfull(self.ledger, seq)
+        attempts.commit(self.ledger, manifest, seq, retention=None, just_read=state)
+        state = self.ledger.last_read or state
+        if len(attempts.prunable_steps(state)) > (state.keep.saves if state.keep else KEPT) + 1:  # After two in a row.
+            attempts.clean_up(self.ledger, seq, self._retention(state))
+
+    def make_room(self, step: int) -> None:
+        """The store has refused a write. This gives up the attempts that cannot help, and next time a checkpoint."""
+        obstacles = set()
+        for path in self._store.list("saves"):
+            attempt, is_ordinary = attempt_of(path), path.endswith(".safetensors") and FILE_TAG not in path
+            if attempt and (attempt[0] < step or (attempt[0] == step and is_ordinary)):
+                obstacles.add(attempt)
+        state, counts = self.ledger.read(), self._counts_when_full
+        count = len(attempts.prunable_steps(state))
+        at_most = fewer_for_a_stop(counts[0], count) if count in counts else 0
+        counts.append(count)
+        attempts.clean_up(self.ledger, m.SequenceNumber(0, 0), self._retention(state, at_most), obstacles)
+
+    def _retention(self, state: LedgerState, at_most: int = 0) -> attempts.Retention:
+        """A worker knows no open spot checks, so it keeps the oldest checkpoint."""
+        steps = attempts.prunable_steps(state)
+        return attempts.Retention(KEPT, [step + DOUBT_STEPS for step in steps[:1]], read_reserve(self._store), at_most)
 
 
 def new_prefix(state: LedgerState, step: int, seq: m.SequenceNumber) -> str:

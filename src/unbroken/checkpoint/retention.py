@@ -43,6 +43,17 @@ def to_keep(steps: Sequence[int], keep: int, open_checks: Collection[int] = (), 
     return sorted(distinct[:keep])
 
 
+def indispensable(steps: Sequence[int], open_checks: Collection[int], reserve: int) -> set[int]:
+    """The checkpoints that stay even if a stop has no room for its own: the newest, the safe ones and the reserve."""
+    newest = max(steps, default=0)
+    return {newest, safe_for(steps, newest), safe_for(steps, min([newest, *open_checks])), reserve}
+
+
+def fewer_for_a_stop(at_first: int, now: int) -> int:
+    """How many checkpoints to keep, if a stop still has no room. If deleting two has not helped, more would not."""
+    return max(now - 1, at_first - 2, 1)
+
+
 def reserve_for(steps: Sequence[int], given_up: Iterable[int], known: int = 0) -> int:
     """The checkpoint to keep for good, for the hosts that have been silent for so long that they are probably dead.
 

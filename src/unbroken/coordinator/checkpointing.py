@@ -434,10 +434,10 @@ class Checkpointing:
         if seconds_needed < seconds_left or attempt.has_lost_holders:  # The next attempt has all its writers.
             self.abandon()
 
-    def is_getting_on(self, patience: float) -> bool:
-        """Whether an attempt is being uploaded, or has been in its commit for less than `patience` seconds."""
+    def is_getting_on(self, step: int, patience: float) -> bool:
+        """Whether an attempt is being uploaded, or one of `step` began its commit under `patience` seconds ago."""
         if (attempt := self.checkpoint) and attempt.committing:
-            return self._membership.now - attempt.progress_at < patience
+            return attempt.step >= step and self._membership.now - attempt.progress_at < patience
         return attempt is not None and attempt.opened_at is not None
 
     def abandon_if_unagreed(self) -> None:

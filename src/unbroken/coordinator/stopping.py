@@ -56,6 +56,8 @@ class Stop:
 
     closing: bool = False
     """Set if no coordinator can follow this one. The run then writes a checkpoint, and computes no more steps."""
+    is_saving: bool = False
+    """Whether a stop has ended training, as of the last tick. The storage thread reads it."""
     is_emergency: bool = False
     """Whether the workers have been asked to save by themselves. No ordinary checkpoint begins meanwhile."""
     _asked_at: float = math.inf
@@ -144,14 +146,15 @@ class Stop:
                 del self._evicted[worker]
         if self.awaits_store:
             self.recovery.restore.request()  # The last request may have been served before the workers' commit.
+        self.is_saving = ends_training = self.is_asked and self.ends_training()
         if not self.is_asked:
             self._asked_at, self.is_emergency = math.inf, False
             return
         self._asked_at = min(self._asked_at, now)
-        if ends_training := self.ends_training():
+        if ends_training:
             self.checkpointing.make_way_for_a_stop(step, seconds_left=self._asked_at + self.timeout - now)
         if self._has_taken(_STOP_EMERGENCY if ends_training else _HAND_OVER_EMERGENCY):
-            self.is_emergency |= not self.checkpointing.is_getting_on(_STOP_EMERGENCY * self.timeout)
+            self.is_emergency |= not self.checkpointing.is_getting_on(step, _STOP_EMERGENCY * self.timeout)
         if self.is_emergency and now >= self._ask_again_at:
             self._ask_again_at = now + _ASK_EVERY * deadline
             self.out.send(live.keys() | self._evicted.keys(), m.EmergencySave(self.log.unrecorded()))

@@ -35,6 +35,7 @@ from unbroken.coordinator.effects import (
 )
 from unbroken.coordinator.evidence import missing_from
 from unbroken.coordinator.pruning_thread import PruningThread
+from unbroken.coordinator.room import RoomForAStop
 from unbroken.errors import Damaged, Refused, UnbrokenError, WentBack
 from unbroken.events import Event, Evicted, Failed, Finished, LaidOut, Pins, Stepped
 
@@ -99,6 +100,7 @@ class StorageThread:
         self._uploaded: tuple[SequenceNumber | None, int] = None, 0
         """The attempt at the workers' last refusal, and how many of its shards were written then."""
         self._keeps_fewer_until = -math.inf
+        self._room = RoomForAStop()
         self._old_evidence = PruningThread(FencedStore(self._clean_up_ledger), lambda: coordinator.log.progress)
         self._troubled_since = math.inf
         """Since when the store has failed, or been silent."""
@@ -147,6 +149,9 @@ class StorageThread:
                 self._full_since.pop(writer, None)
         full_since = self._full_since.setdefault(writer, now)
         knows_open_checks = self._latest_clean_up.horizon > 0
+        if self._coordinator.stop.is_saving and knows_open_checks and (state := self._ledger.last_read):
+            self._room.refused(len(attempts.prunable_steps(state)), time.monotonic())
+            self._clean_up_due.set()
         if now - full_since > _FULL_SECONDS and knows_open_checks:
             self._keeps_fewer_until = now + _FEWER_SECONDS
             self._clean_up_due.set()
@@ -235,6 +240,7 @@ class StorageThread:
             if committed.newest == attempts.ABORTED and self._ends_in_doubt([commit]):
                 continue
             self._full_since.clear()
+            self._room = RoomForAStop()
             self._clean_up_due.set()
             self._finish(commit, partial(self._coordinator.checkpoint_committed, *committed))
         if (status := self.status) and not self._commit_is_waiting:
@@ -364,7 +370,7 @@ class StorageThread:
                 return
             self._clean_up_due.clear()
             request, ledger = self._latest_clean_up, self._clean_up_ledger
-            store = FencedStore(ledger)
+            store, at_most = FencedStore(ledger), self._room.at_most
             try:
                 if self._in_doubt:
                     return
@@ -377,9 +383,10 @@ class StorageThread:
                 if failure := in_doubt.standing(ledger.read()):
                     self._post(partial(self._coordinator.found_doubt, failure))
                 else:
-                    attempts.clean_up(ledger, request.seq, self._retention(store, request))
+                    attempts.clean_up(ledger, request.seq, self._retention(store, request)._replace(at_most=at_most))
                     self._post(partial(self._coordinator.cleaned_up, request.seq, None))
             except WentBack:
                 self._post(self._coordinator.went_back)
             except UnbrokenError as error:
                 self._post(partial(self._coordinator.cleaned_up, request.seq, error))
+            self._room.cleaned_up(at_most, time.monotonic())

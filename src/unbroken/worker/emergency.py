@@ -19,7 +19,7 @@ from unbroken.checkpoint import catalog, emergency, spill
 from unbroken.checkpoint.emergency import Contribution, EmergencyCheckpoints
 from unbroken.checkpoint.ledger import LedgerState
 from unbroken.checkpoint.shards import SHARD_BYTES, LayerStates, cut, describe_shard, encode, join
-from unbroken.checkpoint.store import Store
+from unbroken.checkpoint.store import NoRoom, Store
 from unbroken.checkpoint.store.base import Data, Unreadable
 from unbroken.checkpoint.store.side_by_side import side_by_side
 from unbroken.checkpoint.store.timeouts import ReadThreads, RepeatingStore, request_seconds
@@ -147,7 +147,7 @@ class EmergencyWriter:
             timeline = m.timeline_of(held.seq.generation)
             checkpoints = checkpoints or EmergencyCheckpoints(self._store, self._run, timeline, self._system)
             try:
-                self._advance(checkpoints, held)
+                self._advance_or_make_room(checkpoints, held)
             except (UnbrokenError, OSError, Unreadable) as error:
                 self.obstacle = str(error) or "A shard that waited in this host's TMPDIR could not be read."
             for _ in range(math.ceil(self._deadline / 2 / _POLL_SECONDS)):
@@ -155,6 +155,13 @@ class EmergencyWriter:
                 if self._must_write:
                     break
         self._is_running = False
+
+    def _advance_or_make_room(self, checkpoints: EmergencyCheckpoints, held: HeldState) -> None:
+        try:
+            self._advance(checkpoints, held)
+        except NoRoom:
+            checkpoints.make_room(held.testimony.state.step)
+            raise
 
     def _advance(self, checkpoints: EmergencyCheckpoints, held: HeldState) -> None:
         """Looks at the store, and does the next thing that the checkpoint needs from this worker."""
@@ -224,7 +231,7 @@ class EmergencyWriter:
         missing = [[shard for shard in share if shard.hash and shard.id not in stored] for share in shares]
         share = next(filter(None, missing), []) if has_testified else missing[0]
         if share or not has_testified:
-            prefix = f"{emergency.new_prefix(ledger, own.state.step, held.seq)}{own.worker}-emergency-"
+            prefix = f"{emergency.new_prefix(ledger, own.state.step, held.seq)}{own.worker}{emergency.FILE_TAG}"
             for batch in _batches([shard for shard in share if (prefix, shard.id) not in effort.uploads]):
                 if not all(side_by_side(self._system, partial(self._upload, effort, prefix), batch)):
                     return True

@@ -3,7 +3,7 @@
 import copy
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Self
 
 from unbroken.checkpoint.ledger import entries, older_hosts
@@ -26,6 +26,7 @@ class _Seen:
     durable: int = 0
     """The number of an entry that is known to be durable."""
     is_lost: bool = False
+    deleted: set[str] = field(default_factory=set)
 
 
 class Ledger:
@@ -54,6 +55,11 @@ class Ledger:
         """The latest state that this process has seen, without a request."""
         return self._seen.state
 
+    @property
+    def deleted(self) -> set[str]:
+        """The manifests of checkpoints whose files this process has deleted, to make room for their `Prune`."""
+        return self._seen.deleted
+
     def read(self) -> LedgerState:
         """The present state. That takes two small requests if nothing has changed since the last call."""
         known, state = self._seen.head, self._seen.state
@@ -79,15 +85,15 @@ class Ledger:
         """For changes that hold in any state, and that do no harm if a retry appends them twice."""
         return self.update(lambda _: changes)
 
-    def update(self, decide: Decide) -> LedgerState:
+    def update(self, decide: Decide, just_read: LedgerState | None = None) -> LedgerState:
         """Appends what `decide` returns for the present state, and asks it again if another writer came first.
 
         The state that this returns is durable, and the ledger exists, even if `decide` returned nothing. After a
         `StoreError` the entry may have been appended, or may be yet. So `decide` must return nothing for a state that
-        has its changes already.
+        has its changes already. `just_read` spares the first reading. If it is out of date, no entry follows from it.
         """
         while True:
-            state = self.read()
+            state, just_read = just_read or self.read(), None
             changes = tuple(decide(state))
             self._make_durable(state)
             if state.head.number and not changes:

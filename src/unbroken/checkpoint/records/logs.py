@@ -15,7 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from unbroken.checkpoint import ledger
-from unbroken.checkpoint.ledger.state import Retraction
+from unbroken.checkpoint.ledger.state import LedgerState, Retraction
 from unbroken.checkpoint.records.results import RecordedResults, binding_results, computed_in
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import first_generation, first_term, term_of, timeline_of
@@ -108,9 +108,9 @@ def highest_term(store: Store) -> int:
 class _History:
     """The history's segments, as the ledger has them stand. The start of a timeline reads as a log of its own."""
 
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, state: LedgerState | None = None) -> None:
         listed = _list(store, "history")  # Before the ledger is read, so that it knows the timelines of all these logs.
-        self.state = ledger.read(store, with_history=True)
+        self.state = state or ledger.read(store, with_history=True)
         self._store, self._retractions = store, self.state.retractions
         self._starts = {_start_path(later.start.timeline): later.start for later in self.state.timelines}
         self.paths = sorted({*listed, *self._starts})
@@ -180,12 +180,13 @@ def read_steps_backwards(store: Store) -> Iterator[Stepped]:
         yield from (e for e in reversed(_read_events(store, path, lambda _: None)) if isinstance(e, Stepped))
 
 
-def read_recorded_results(store: Store, step: int, skip: Skip) -> RecordedResults:
+def read_recorded_results(store: Store, step: int, skip: Skip, state: LedgerState | None = None) -> RecordedResults:
     """The recorded results from `step` on, and perhaps some earlier ones.
 
-    Any log may have them, however many follow it: each refused resume leaves a log.
+    Any log may have them, however many follow it: each refused resume leaves a log. A caller may give the ledger's
+    `state`, if it checks afterwards that no timeline has begun since.
     """
-    history = _History(store)
+    history = _History(store, state)
     tails = [history.standing(log[0], _read_since(history, log, step, skip)) for log in history.logs()]
     doubt = history.state.doubt
     return binding_results(chain.from_iterable(tails), doubt.first if doubt else None)

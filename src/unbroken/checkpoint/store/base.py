@@ -29,6 +29,10 @@ class Denied(StoreError):
     """The store has answered that the keys, the bucket or the object are wrong."""
 
 
+class SeemsFull(NoRoom):
+    """The store keeps refusing writes, and names no cause."""
+
+
 class NoHardLinks(StoreError):
     """The directory's file system cannot create a file only if it is absent."""
 

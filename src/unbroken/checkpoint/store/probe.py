@@ -1,13 +1,30 @@
-"""Checks at the start that a store has the one operation on which every decision between two writers rests."""
+"""Tries a store at the start: its pace, and the one operation on which every decision between two writers rests."""
 
+import math
 import secrets
+import time
 from contextlib import suppress
 
 from unbroken.checkpoint.store.base import NoHardLinks, NoRoom, Store, StoreError
 from unbroken.errors import Refused
 
+_REQUESTS_PER_STATUS = 30
+"""A coordinator may make so many requests in a row between two statuses, if it commits a checkpoint meanwhile."""
 _CONSTANT = "arithmetic.json"
 """Every run that has trained has this file, and it never changes."""
+
+
+def seconds_between_statuses(store: Store) -> float:
+    """For how long the store's pace alone can keep a live run from rewriting its status."""
+    path, seconds = f"probe-{secrets.token_hex(8)}", math.inf
+    for _ in range(3):  # One write may have sat out an outage, or a stall of this host.
+        began = time.monotonic()
+        with suppress(NoRoom):
+            store.put(path, b"")
+        seconds = min(seconds, time.monotonic() - began)
+    with suppress(StoreError):
+        store.delete(path)
+    return _REQUESTS_PER_STATUS * seconds
 
 
 def require_exclusive_create(store: Store, location: str) -> None:

@@ -15,8 +15,10 @@ from obstore.exceptions import AlreadyExistsError, BaseError, NotModifiedError
 from unbroken.checkpoint.store.base import (
     OWNER_BYTES,
     Data,
+    Denied,
     NoRoom,
     Owner,
+    SeemsFull,
     StoreError,
     check_exact_size,
     check_size,
@@ -24,6 +26,7 @@ from unbroken.checkpoint.store.base import (
     path_parts,
     read_in,
 )
+from unbroken.checkpoint.store.owner_check import OwnerCheck
 from unbroken.checkpoint.store.refusals import Refusals
 from unbroken.errors import Refused
 
@@ -34,6 +37,11 @@ _SILENCE_SECONDS = 10
 _PROBE_SECONDS = 0.5  # The timeout of the read that tells a full server from an unreachable one.
 # A server says nothing until an upload ends, so the timeout grows by _SILENCE_SECONDS for every this many bytes.
 _BYTES_PER_SILENCE = 8 << 20
+# All writers upload their shards at once, so even a small one may queue for long. It gets at least so many silences.
+# A request that really hangs is repeated long before that, by timeouts.py.
+_SHARD_SILENCES = 16
+_MAX_PATIENCE = 16  # Timeouts double when one has struck, up to this factor.
+_DENIALS = "AccessDenied", "InvalidAccessKeyId", "SignatureDoesNotMatch", "NoSuchBucket", "NoSuchKey", "InvalidRange"
 # S3 takes 5 GiB in one request. Smaller objects go in one, since a killed multipart upload leaves orphaned parts.
 _MULTIPART_ABOVE = 4 << 30
 _MIN_PART_BYTES, _MAX_PARTS = 5 << 20, 10_000  # The limits that S3 sets for a multipart upload.
@@ -52,6 +60,9 @@ class S3Store:
             raise Refused("An S3 location looks like s3://bucket/prefix. Keys go in the AWS_* variables.")
         _check_variables()
         self._silence_seconds, self._owner = silence_seconds, owner
+        self._owner_check = OwnerCheck(self._check_owner)
+        self._patience, self._late_size = 1, 0
+        """The factor on all timeouts, and the bytes of the request that last raised it. As large a one lowers it."""
         self._clients: dict[tuple[int, int], obstore.store.S3Store] = {}
         self._last_start: tuple[str | None, bytes] = None, b""
         """The ETag and the first bytes of the owner's record, as last read."""
@@ -109,12 +120,12 @@ class S3Store:
                     if time.monotonic() - began > self._silence_seconds / 2:
                         raise
             part_bytes = max(_MIN_PART_BYTES, math.ceil(len(data) / _MAX_PARTS))
-            self._client(len(data)).put(path, data, use_multipart=multipart, chunk_size=part_bytes)
+            self._client(_silences(path, len(data))).put(path, data, use_multipart=multipart, chunk_size=part_bytes)
             return True
 
     def _put_once(self, path: str, data: Data) -> None:
         """A log's segment replaces only its previous version, so a gateway that repeats the request undoes nothing."""
-        client = self._client(len(data), retries=0)
+        client = self._client(_silences(path, len(data)), retries=0)
         if not (self._false_mismatches < _FALSE_MISMATCHES and (segment := _SEGMENT.fullmatch(path))):
             client.put(path, data, use_multipart=False)
             return
@@ -136,7 +147,7 @@ class S3Store:
     def create(self, path: str, data: bytes) -> bool:
         with self._request("write", path, size=len(data)):
             try:
-                self._client(len(data)).put(path, data, mode="create", use_multipart=False)
+                self._client(_silences(path, len(data))).put(path, data, mode="create", use_multipart=False)
             except AlreadyExistsError:
                 # S3 reports a conflict with an unfinished write, which may yet fail, in the same way.
                 self._client().head(path)
@@ -156,9 +167,9 @@ class S3Store:
                 if _code(error) != "NoSuchKey":
                     raise
 
-    def _client(self, upload: int = 0, retries: int = 2) -> obstore.store.S3Store:
-        """A client whose timeout suits `upload` bytes. Made lazily, since obstore's threads do not survive a fork."""
-        silences = 1 << (upload // _BYTES_PER_SILENCE).bit_length()  # A power of two, so that we keep few clients.
+    def _client(self, silences: int = 1, retries: int = 2) -> obstore.store.S3Store:
+        """A client that waits so many `silences`. Made lazily, since obstore's threads do not survive a fork."""
+        silences *= self._patience
         if (silences, retries) not in self._clients:
             self._clients[silences, retries] = self._connect(self._silence_seconds * silences, retries)
         return self._clients[silences, retries]
@@ -186,20 +197,24 @@ class S3Store:
 
         if not is_folder:
             path_parts(path, self._location)
-        began = time.monotonic()
+        if self._owner and verb != "find":
+            self._owner_check.before(is_read=verb == "read")
+        began, patience = time.monotonic(), self._patience
+        timeout = self._silence_seconds * patience * (_silences(path, size) if verb == "write" else 1)
         try:
-            if self._owner and verb != "read":  # Reads are many, and a manifest names its run itself.
-                self._owner.check(self._read_start(self._owner.record), self._location)
             yield
         except (BaseError, OSError, ValueError) as error:
+            if time.monotonic() - began >= timeout:
+                self._patience, self._late_size = min(2 * patience, _MAX_PATIENCE), size
             # Not chained: a server's refusal can quote the request, with its key and token.
             reason, advice = _reason(error), _general_advice()
             kind = NoRoom if re.search("Full|Quota", _code(error) or "") else StoreError
+            kind = Denied if _code(error) in _DENIALS else kind
             # A full server may hold a write until it times out, or answer it with an error that names no cause.
             if verb == "write" and _is_vague(error) and self._answers_reads():
                 reason = f"the server answers reads, but did not take this write ({_code(error) or 'no reply'})"
                 stays_full = self._vague_refusals.refused(size, time.monotonic() - began)
-                kind, advice = NoRoom if stays_full else StoreError, "check whether it is full"
+                kind, advice = SeemsFull if stays_full else StoreError, "check whether it is full"
             raise kind(f"Cannot {verb} {path} in {self._location}: {reason}; {advice}.") from None
         except BaseException as error:
             if type(error).__name__ != "PanicException":  # Rust's panic is no `Exception`, and cannot be imported.
@@ -207,6 +222,13 @@ class S3Store:
             raise StoreError(f"Cannot make a request to {self._location}: check the AWS_* variables.") from None
         if verb == "write":
             self._vague_refusals.accepted(size)
+        if size >= self._late_size and time.monotonic() - began < timeout / 4:
+            self._patience = max(patience // 2, 1)
+
+    def _check_owner(self) -> None:
+        assert self._owner
+        with self._request("find", self._owner.record):
+            self._owner.check(self._read_start(self._owner.record), self._location)
 
     def _read_start(self, path: str) -> bytes | None:
         """Precedes most requests, so the server is asked to send the bytes only if they have changed."""
@@ -233,6 +255,12 @@ class S3Store:
         except (BaseError, OSError) as error:
             return _code(error) == "NoSuchKey"
         return True
+
+
+def _silences(path: str, size: int) -> int:
+    """An upload's timeout, in units of `_SILENCE_SECONDS`. It is a power of two, so that we keep few clients."""
+    by_size = 1 << (size // _BYTES_PER_SILENCE).bit_length()
+    return max(by_size, _SHARD_SILENCES) if path.endswith(".safetensors") else by_size
 
 
 def _check_variables() -> None:

@@ -10,13 +10,16 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from typing import NoReturn, TypeVar
 
-from unbroken.checkpoint.store.base import Data, Store, StoreError
+from unbroken.checkpoint.store.base import Data, Denied, NoHardLinks, Store, StoreError
 from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.comm.timings import silence_limit
 from unbroken.errors import UnbrokenError
+from unbroken.retrying import keep_trying
 
 T = TypeVar("T")
 
+START_DEADLINES = 12
+"""How many deadlines a starting host waits for the store, or for etcd."""
 MAX_READS = 32
 _SPARSE_SECONDS = 30.0
 """The time between two further requests, once `MAX_READS` in a row have hung. It grows with their number."""
@@ -257,6 +260,25 @@ class CancellableStore(RepeatingStore):
         self._check_cancelled()
         if self._silence:
             raise self._silence
+
+
+class PatientStore(RepeatingStore):
+    """Also repeats a request that fails, for up to `seconds`. It is for a command that has nothing else to do."""
+
+    def __init__(self, store: Store, seconds: float, warn: Callable[[str], None]) -> None:
+        super().__init__(store, 2 * request_seconds(0))
+        self._retry_seconds, self._warn = seconds, warn
+
+    def ask(self, verb: str, path: str, request: Callable[[], T], size: int = 0) -> tuple[T, bool]:
+        errors: list[Exception] = []
+
+        def may_pass(error: Exception) -> bool:
+            errors[:] = [error]
+            return isinstance(error, StoreError) and not isinstance(error, Denied | NoHardLinks)
+
+        once = partial(super().ask, verb, path, request, size)
+        answer, repeated = keep_trying(once, may_pass, self._retry_seconds, self._warn)
+        return answer, repeated or bool(errors)
 
 
 def for_host(store: Store, deadline: float = 0.0) -> RepeatingStore:
