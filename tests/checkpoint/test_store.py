@@ -34,6 +34,7 @@ from unbroken.checkpoint.store.base import Owner
 from unbroken.checkpoint.store.directory import DirectoryStore
 from unbroken.checkpoint.store.probe import require_exclusive_create
 from unbroken.checkpoint.store.refusals import Refusals
+from unbroken.checkpoint.store.base import SeemsFull
 from unbroken.checkpoint.store.s3 import S3Store
 from unbroken.errors import Damaged, Refused
 from unbroken.events import Restored
@@ -361,7 +362,7 @@ def test_a_server_that_answers_only_reads_is_called_full_and_not_silent(
             with pytest.raises(StoreError, match=r"answers reads, but did not take this write.*it is full") as error:
                 store.put("shard", b"x")
             kinds.append(error.type)
-        assert (kinds[0], kinds[-1]) == (StoreError, NoRoom), "it is full only if writes keep failing"
+        assert (kinds[0], kinds[-1]) == (StoreError, SeemsFull), "it is full only if writes keep failing"
         listener.shutdown(socket.SHUT_RDWR)
     with pytest.raises(StoreError, match="does not answer"):
         S3Store(s3).put("shard", b"x")

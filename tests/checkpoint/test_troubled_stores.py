@@ -1,4 +1,7 @@
-"""A store that is slow, away or full costs only time. `make stores` runs every combination, which takes hours."""
+"""A store that is slow, away or full costs only time. 
+
+For every combination, which takes hours, run this file with EVERY_STORE=1 and `--timeout 0`.
+"""
 
 import os
 import signal

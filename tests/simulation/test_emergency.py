@@ -237,7 +237,7 @@ def _stop_as_processes_do(script: Script, seconds: float) -> list[int]:
 def test_no_worker_exits_in_the_middle_of_a_commit_to_a_slow_store(seed: int, stages: int) -> None:
     _lose_it_once_step_5_is_decided(script := _training(seed, (1, 1), stages))
     Ledger(script.run.storage.files).append()  # As a real launch does.
-    script.run.storage.delays = dict.fromkeys(script.run.workers, 1.0)
+    script.run.storage.delays = dict.fromkeys(script.run.workers, 2.0)
     assert _stop_as_processes_do(script, 59) == [5]
 
 

@@ -141,9 +141,7 @@ def clean_up(
     The attempts that are `given_up`, each a step and a sequence number, go too.
     """
     files = ledger.store.list("saves")  # Before the ledger is read, so that it knows the timelines of all these files.
-    earlier = sorted(
-        {attempt for attempt in map(attempt_of, files) if attempt and attempt[1] < current}.union(given_up)
-    )
+    earlier = sorted({one for one in map(attempt_of, files) if one and one[1] < current}.union(given_up))
 
     def decide(state: LedgerState) -> list[c.Change]:
         aborts = [c.Abort(step, seq) for step, seq in earlier if may_be_committed(state, step, seq)]
@@ -168,12 +166,18 @@ def _append_to_a_full_store(ledger: Ledger, decide: Decide, files: list[str]) ->
         pruned = [step for change in decide(state) if isinstance(change, c.Prune) for step in change.steps]
         if not (saves := [save for save in state.checkpoints if save.step in pruned]):
             raise
-    ledger.deleted.add(saves[0].manifest)
-    for path in (path for path in files if step_of(path) == saves[0].step and is_own_file(path)):
+    victim = max(saves, key=lambda save: save.manifest in ledger.deleted)  # Never a second before the entry.
+    ledger.deleted.add(victim.manifest)
+    for path in (path for path in files if step_of(path) == victim.step and is_own_file(path)):
         FencedStore(ledger).delete(path)
         with suppress(NoRoom):
             return ledger.update(decide)
     return ledger.update(decide)
+
+
+def retention_for_a_worker(state: LedgerState) -> Retention:
+    """A worker knows no open spot checks, so it keeps the oldest checkpoint."""
+    return Retention(open_checks=[step + DOUBT_STEPS for step in prunable_steps(state)[:1]])
 
 
 def may_be_committed(state: LedgerState, step: int, seq: SequenceNumber) -> bool:

@@ -27,7 +27,7 @@ from unbroken.checkpoint.retention import fewer_for_a_stop
 from unbroken.checkpoint.store import Store
 from unbroken.checkpoint.store.side_by_side import begin, side_by_side
 from unbroken.comm import messages as m
-from unbroken.comm.settings import DOUBT_STEPS, KEPT
+from unbroken.comm.settings import KEPT
 from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.numerics.digests import whole_hash
 
@@ -159,9 +159,7 @@ class EmergencyCheckpoints:
         attempts.clean_up(self.ledger, m.SequenceNumber(0, 0), self._retention(state, at_most), obstacles)
 
     def _retention(self, state: LedgerState, at_most: int = 0) -> attempts.Retention:
-        """A worker knows no open spot checks, so it keeps the oldest checkpoint."""
-        steps = attempts.prunable_steps(state)
-        return attempts.Retention(KEPT, [step + DOUBT_STEPS for step in steps[:1]], read_reserve(self._store), at_most)
+        return attempts.retention_for_a_worker(state)._replace(reserve=read_reserve(self._store), at_most=at_most)
 
 
 def new_prefix(state: LedgerState, step: int, seq: m.SequenceNumber) -> str:
