@@ -10,6 +10,10 @@ The README lists [all open bugs](../../README.md#known-issues).
 | bug | status |
 |---|---|
 | [A stop saves nothing if one optimizer update outlasts --stop-timeout](stop-in-a-long-update-saves-nothing.md) | **open** |
+| [A second `run` displaced a live run on a slow store, or one that was electing](second-run-displaces-a-live-one.md) | fixed |
+| [A stop could not save 10 kB in a minute, at 2 s a request](stop-makes-too-many-requests.md) | fixed |
+| [A stop saved nothing in a store that was full of older checkpoints](stop-in-a-full-store-saves-nothing.md) | fixed |
+| [An S3 server that needs over 10 s for a small shard never gets a checkpoint](slow-s3-never-saves.md) | fixed |
 | [Going back deleted checkpoints that were kept for good](going-back-deletes-permanent-checkpoints.md) | fixed |
 | [A finding after going back deleted the sound checkpoints that were set aside](finding-deletes-another-timeline.md) | fixed |
 | [`--retract` to a damaged checkpoint discarded the intact ones](retract-to-a-damaged-checkpoint.md) | fixed |
@@ -338,6 +342,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [`run` did not wait for S3 at its start, and one brief error ended a `reference`](start-and-reference-do-not-wait-for-the-store.md) | fixed |
+| [A store that was over its quota never got room again](store-over-its-quota-never-makes-room.md) | fixed |
+| [An outage of the server of `TokenShards` failed the run, or cost its unsaved steps](outage-of-the-data-s-store-fails-the-run.md) | fixed |
 | [Runs that started side by side pinned each other's records as data](runs-of-a-sweep-pin-each-other.md) | fixed |
 | [A `Mixture` was refused for its weights at positions that the run never has](mixture-asks-beyond-the-run.md) | fixed |
 | [In a lasting cut, a larger side that cannot train keeps deposing the side that can](run-never-settles-after-two-wrong-sums.md) | **open** |

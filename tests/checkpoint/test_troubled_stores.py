@@ -1,4 +1,4 @@
-"""A store that is slow, away or full costs only time. 
+"""A store that is slow, away or full costs only time.
 
 For every combination, which takes hours, run this file with EVERY_STORE=1 and `--timeout 0`.
 """

@@ -37,6 +37,7 @@ from unbroken.checkpoint.records.results import unbound
 from unbroken.checkpoint.records.run import open_registered, record_job_file, register_run, update_run_record
 from unbroken.checkpoint.shards import read_layer_states, serialise, write_shard
 from unbroken.checkpoint.store import Store, StoreError, open_store
+from unbroken.checkpoint.store.timeouts import START_DEADLINES, PatientStore
 from unbroken.comm.messages import SequenceNumber, StateHashes, first_generation, first_term
 from unbroken.comm.settings import InitFrom
 from unbroken.data.lone_watch import LoneWatch
@@ -57,12 +58,20 @@ def reference(
     file: JobFile, directory: str, show: Callable[[events.Event], None], fork_of: InitFrom | None = None
 ) -> None:
     """Always starts from step 0, or from a fork's first checkpoint, since resumed runs are checked against it."""
+
+    def warn(message: str) -> None:
+        show(events.Warned(time.time(), message))
+
+    def patient(store: Store, seconds: float) -> Store:
+        return PatientStore(store, seconds, lambda error: warn(f"Waiting for the store. {error}"))
+
     store = open_store(directory)
     with ExitStack() as stack:
         with suppress(StoreError):  # `claim_directory` reports that.
             init_from.expected_step(fork_of, store, directory, stack, refuses=True)
         preflight = preflight_in_child(file)
-        claim_directory(store, directory, stack, alone=True)
+        claim_directory(store, directory, stack, alone=True, deadline=_STORE_DEADLINE, warn=warn)
+        store = patient(store, START_DEADLINES * _STORE_DEADLINE)
         _refuse_a_run_s_directory(store, directory)
         preflight = older_runs.guarded(preflight, store, directory)
         data = LoneWatch(directory)
@@ -71,7 +80,8 @@ def reference(
         copy = partial(copy_checkpoint, job, preflight, directory, _STORE_DEADLINE)
         register = partial(register_run, store, preflight, True, None)
         run = init_from.open_or_begin(fork_of, store, directory, preflight, copy, register)
-        store, job = open_registered(directory, run.id), as_forked(job, for_run(preflight, run, directory))
+        store = patient(open_registered(directory, run.id), math.inf)
+        job = as_forked(job, for_run(preflight, run, directory))
         if catalog.newest_step(store) > job.steps:
             raise Refused(f"{directory} holds a checkpoint beyond the job's {job.steps} steps. Use another --dir.")
         update_run_record(store, preflight, is_first=True)

@@ -40,7 +40,7 @@ from unbroken.checkpoint.retention import indispensable, to_keep
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.checkpoint.store.base import SeemsFull
 from unbroken.comm.messages import SequenceNumber, timeline_of
-from unbroken.comm.settings import FEWEST_KEPT, KEPT
+from unbroken.comm.settings import DOUBT_STEPS, FEWEST_KEPT, KEPT
 from unbroken.errors import Damaged
 from unbroken.numerics.digests import digest
 
