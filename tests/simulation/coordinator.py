@@ -164,6 +164,7 @@ class Leader(Process):
         if self._ticks % 4 == 0 and self.home.timeline < self.run.checks.timelines.current:
             self.storage_thread.write_status()
         self.lease.weak, self.lease.yields_to = self.machine.weak, self.machine.mandate.yields_to()
+        self.lease.halted = self.machine.halted
         if self.world.now >= self._renew_at:
             self._renew_at = self.world.now + 0.99 * self.lease.renewal_seconds
             if term := self.lease.rival():

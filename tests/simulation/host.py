@@ -16,7 +16,7 @@ from unbroken.checkpoint.store import StoreError
 from unbroken.comm import messages as m
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.timings import doubt_seconds
-from unbroken.coordinator.election import Leadership, lease_seconds
+from unbroken.coordinator.election import Claim, Leadership, lease_seconds
 
 if TYPE_CHECKING:
     from tests.simulation.run import Run
@@ -254,17 +254,20 @@ class Host(Process):
         claim, line = leadership.claim, self._line
         if line is None or claim.address != line.name or self._silence < _DOUBT:
             return False
-        if claim.weak and not claim.doubted and self.awake - self._heard > 0.7 * DEADLINE:
+        if self._may_challenge(claim) and not claim.doubted and self.awake - self._heard > 0.7 * DEADLINE:
             return False
         return self._doubt_stands(leadership, self._heard)
 
     def _doubt_stands(self, leadership: Leadership, earliest: float) -> bool:
         if not (claim := leadership.claim).doubted:
             self.world.paths["claim doubted"] += 1
-            self._ballot.doubt(claim, leadership.revision, self.watcher.side)
+            self._ballot.doubt(claim, leadership.revision, 0 if self.watcher.defers_to(claim) else self.watcher.side)
         if not claim.doubted or leadership.revision != self._doubt[0] or self._doubt[1] < earliest:
             self._doubt = leadership.revision if claim.doubted else 0, self.awake
         return self.awake - self._doubt[1] > _DOUBT
+
+    def _may_challenge(self, claim: Claim) -> bool:
+        return (claim.weak or claim.halted) and not self.watcher.defers_to(claim)
 
     def _consider(self, leadership: Leadership) -> None:
         claim, silence = leadership.claim, self.awake - self._heard
@@ -282,7 +285,7 @@ class Host(Process):
         self.watcher.board.read_claim(leadership, is_vacant=claim is None or dead or frozen)
         if claim is None or dead or frozen:
             self._stand_soon(leadership.revision)
-        elif claim.weak and silence > DEADLINE and self.awake >= self._challenge_at:
+        elif self._may_challenge(claim) and silence > DEADLINE and self.awake >= self._challenge_at:
             calm = self.awake - self._challenge_at > 12 * DEADLINE
             self._back_off = min(max(0.0 if calm else 2 * self._back_off, DEADLINE), 4 * DEADLINE)
             self._challenge_at = self.awake + self._back_off

@@ -1,7 +1,4 @@
-"""In a lasting cut, the side that can train keeps the leadership, even if the other has more workers and reaches etcd.
-
-Only `_expect_steady_training` may fail in a known issue. Any other failure means that the scenario did not come about.
-"""
+"""In a lasting cut, the side that can train keeps the leadership, even if the other is larger and reaches etcd."""
 
 from functools import partial
 
@@ -16,7 +13,6 @@ from unbroken.comm import messages as m
 from unbroken.plan.layout import LayoutConfig
 
 jitters = pytest.mark.parametrize("seed", JITTERS)
-known_issue = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It is a known issue.")
 
 
 def _training(hosts: tuple[int, ...], stages: int, seed: int) -> Script:
@@ -37,7 +33,6 @@ def _expect_steady_training(script: Script, side: list[str]) -> None:
     assert len(script.events(events.Saved)) > saves
 
 
-@known_issue
 @jitters
 def test_a_paused_side_does_not_challenge_a_coordinator_that_trains(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
     """Under `--checks all` a pipeline needs two machines, so the three workers of h2 cannot train by themselves."""
@@ -47,7 +42,6 @@ def test_a_paused_side_does_not_challenge_a_coordinator_that_trains(seed: int, m
     _expect_steady_training(script, ["h0", "h1"])
 
 
-@known_issue
 @jitters
 def test_a_side_that_lacks_a_stage_and_the_store_gives_up_the_leadership(seed: int) -> None:
     script = _training((1,) * 5, 2, seed)
@@ -57,9 +51,6 @@ def test_a_side_that_lacks_a_stage_and_the_store_gives_up_the_leadership(seed: i
     _expect_steady_training(script, sound)
 
 
-@known_issue
 @pytest.mark.parametrize("seed", [61791, 90157])
 def test_a_coordinator_that_trains_does_not_yield_to_a_paused_side(seed: int) -> None:
-    if (result := simulate(seed)).check == "liveness":
-        pytest.fail(str(result))
-    assert not result.check
+    assert not (result := simulate(seed)).check, str(result)

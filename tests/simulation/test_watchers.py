@@ -326,7 +326,7 @@ def test_a_death_is_shown_once_although_the_next_winner_has_only_a_layout_from_b
 def test_a_new_watcher_gives_the_hosts_time_to_learn_of_it(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
     """Seed 31000000067. The first coordinator dies before it has appointed any."""
     with monkeypatch.context() as patch:
-        patch.setattr(Watchers, "review", lambda _: None)
+        patch.setattr(Watchers, "review", lambda *_: None)
         script = training(seed, (3, 1))
     script.declare("kill_coordinator", "etcd_away")
     for host, deadlines in (("h0", 2), ("h1", 2.1)):

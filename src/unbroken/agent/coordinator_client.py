@@ -2,7 +2,8 @@
 
 A coordinator's *claim* is its entry in etcd. A host that hears nothing marks the claim as *doubted*, and a live
 coordinator clears the mark. A coordinator marks its own claim as *weak* if it is paused or has lost most workers.
-standing.py says when a host replaces a live coordinator whose claim is not weak.
+standing.py says when a host replaces a live coordinator whose claim is not weak. Before all of these comes whether a
+side can train: a *halted* one gives way to one that can, and does not take the leadership back.
 
 In a failover, `tend` notices the loss, and `_poll_etcd` reads the claim and asks `_is_dead`. `_consider` then connects
 to a new coordinator, or calls `_stand`. A *challenge* is a candidacy against a coordinator that is still alive.
@@ -47,7 +48,7 @@ from unbroken.events import Event, LaidOut, Paused, workers_of
 _HEARTBEAT = 0.1
 _WEAK_DOUBT_LIMIT = 0.7
 """After this much silence a weak claim is not doubted, since the coming challenge needs the entry unchanged."""
-_EARLY_CHALLENGE = 0.8  # The silence before a challenge, for a host that `Standing.goes_first`.
+_EARLY_CHALLENGE = 0.8  # The silence before a challenge, for a host that should go first.
 _LOCAL_SILENCE_LIMIT = 0.6  # After this much silence, a coordinator on this same host is replaced.
 _WATCH_INTERVAL = 0.01  # Between two looks for a rival. Training goes on meanwhile, so they must cost little.
 _BACKOFF_RESET = 12  # After this long without challenging a live coordinator, the challenge backoff resets.
@@ -376,7 +377,7 @@ class CoordinatorClient:
     def _doubt_stands(self, claim: Claim, revision: int, earliest: float) -> bool:
         """Doubts the claim. True if the doubt has stood for its whole timeout, counted from `earliest` or later."""
         if not claim.doubted:
-            self._election.doubt(claim, revision, self._side)
+            self._election.doubt(claim, revision, 0 if self._watcher.defers_to(claim) else self._side)
         # A wiped etcd restarts its revisions, so the doubt that this host recorded may be an earlier one.
         if not claim.doubted or revision != self._doubted_revision or self._doubted_since < earliest:
             self._doubted_revision = revision if claim.doubted else 0
@@ -386,11 +387,13 @@ class CoordinatorClient:
     def _may_challenge(self, claim: Claim) -> bool:
         """A host with no workers, and no memory of a run, challenges a weak coordinator only if that has none."""
         brings_nothing = not (self.standing.workers or self._candidacy.settings.workers)
-        return (claim.weak and not (brings_nothing and claim.workers)) or self.standing.outranks(claim)
+        is_open = (claim.weak or claim.halted) and not (brings_nothing and claim.workers)
+        return (is_open or self.standing.outranks(claim)) and not self._watcher.defers_to(claim)
 
     def _patience_with(self, claim: Claim) -> float:
-        """Seconds of silence before a challenge."""
-        return self._deadline * (_EARLY_CHALLENGE if self.standing.goes_first(claim) else 1)
+        """Seconds of silence before a challenge. Hosts that lack the store elect one another once per deadline."""
+        could_train = claim.halted and self.standing.workers and not self._watcher.is_halted
+        return self._deadline * (_EARLY_CHALLENGE if could_train or self.standing.goes_first(claim) else 1)
 
     def _consider(self, leadership: Leadership, dead: bool) -> None:
         """Connects to the coordinator that etcd names, or stands for election against it."""

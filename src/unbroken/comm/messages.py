@@ -870,6 +870,8 @@ class Watch(msgspec.Struct, frozen=True):
     """Whether the coordinator would not notice that another has been elected. Its hosts then look for it."""
     is_whole: bool = True
     """False if `sightings` has only the host's own workers."""
+    is_halted: bool = False
+    """As `Claim.halted`. A host remembers this once the coordinator is gone."""
 
 
 class Pulse(msgspec.Struct, frozen=True, array_like=True):

@@ -145,6 +145,11 @@ class Coordinator:
         return self.commit.paused is not None or self.membership.outnumbered()
 
     @property
+    def halted(self) -> bool:
+        """For `Claim.halted`."""
+        return self.commit.paused is not None or self.recovery.restore.lacks_store or self.recovery.evidence.lacks_store
+
+    @property
     def _idle(self) -> bool:
         return isinstance(self.command, m.Work) and not self.command.compute
 
@@ -236,7 +241,7 @@ class Coordinator:
         self.commit.evict(membership.keeping_others_out(is_paused=self.commit.paused is not None))
         self.commit.evict_awaited()
         membership.review_charges()
-        self.watchers.review()
+        self.watchers.review(self.halted)
         if self.mandate.should_ask_the_store():
             self.out.request(FindRival(membership.now))
         if self.mandate.is_muted:

@@ -72,6 +72,8 @@ class Claim(msgspec.Struct, frozen=True):
     """How many workers the coordinator leads. None while those of its predecessor are still arriving."""
     predecessor: int = 0
     """The last generation of an earlier coordinator that any of its workers has taken part in."""
+    halted: bool = False
+    """The coordinator cannot train: it is paused, or needs a store that fails. This counts before any side's size."""
 
 
 class Elected(msgspec.Struct, frozen=True, tag=True):

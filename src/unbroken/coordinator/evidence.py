@@ -55,6 +55,10 @@ class Evidence:
     def holds_up_training(self) -> bool:
         return bool(self._pending) or self._must_read
 
+    @property
+    def lacks_store(self) -> bool:
+        return self.holds_up_training and self._failing_since < math.inf
+
     # Writing.
 
     def record(self) -> None:

@@ -21,8 +21,8 @@ _YIELDING_DEADLINES = 2
 
 class Lease:
     def __init__(self, election: Election, claim: Claim, deadline: float) -> None:
-        # The server and its dispatcher set these four, and each renewal publishes them. `Claim` describes them.
-        self.weak, self.hosts = False, 0
+        # The server and its dispatcher set these five, and each renewal publishes them. `Claim` describes them.
+        self.weak, self.halted, self.hosts = False, False, 0
         self.workers: int | None = 0
         self.predecessor = 0
         self.yields_to = math.inf
@@ -111,7 +111,8 @@ class Lease:
 
     def _current_claim(self) -> Claim:
         hosts = self.hosts - self.hosts % _HOSTS_ROUNDED_TO
-        return replace(self._claim, weak=self.weak, hosts=hosts, workers=self.workers, predecessor=self.predecessor)
+        claim = replace(self._claim, weak=self.weak, halted=self.halted)
+        return replace(claim, hosts=hosts, workers=self.workers, predecessor=self.predecessor)
 
     def _renew_lease(self) -> bool:
         """False if it had to take a new lease instead, with which the claim must then be written."""

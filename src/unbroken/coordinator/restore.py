@@ -37,6 +37,10 @@ class Restore:
     def is_asking_again(self) -> bool:
         return self._loaded_at is not None and self._found is None
 
+    @property
+    def lacks_store(self) -> bool:
+        return self.needed and self._found is None and self._failing_since < math.inf
+
     def request(self, needed: bool = False) -> None:
         self.needed |= needed
         if not self._requested:

@@ -220,7 +220,7 @@ class _Server:
             if now >= lease_due:
                 lease_due = now + _LEASE_UPDATE * deadline
                 self._lease.weak, self._lease.yields_to = coordinator.weak, coordinator.mandate.yields_to()
-                self._lease.hosts = self._subscribers.size
+                self._lease.halted, self._lease.hosts = coordinator.halted, self._subscribers.size
             if (
                 not has_message(listener.router)
                 and (timeout_scale := timings.timeout_scale(coordinator.membership.world_size)) > 1
