@@ -15,7 +15,7 @@ from torch import Tensor
 
 from unbroken.comm.all_reduce import AllReduce
 from unbroken.comm.backend import Backend
-from unbroken.comm.distributed.group import Group
+from unbroken.comm.distributed.group import Group, GroupFailed
 from unbroken.comm.distributed.p2p import PointToPoint
 from unbroken.comm.transport import Abandoned, Key, Transport
 from unbroken.numerics.accumulator import Bucket
@@ -57,6 +57,9 @@ class TorchBackend(Backend):
         self._p2p.send(generation, peer, key, tensors)
 
     def failure(self) -> str:
+        for group in list(self._groups.each):
+            with suppress(GroupFailed):  # Its collective raises that too, on the training thread.
+                group.check_connections()
         return self._p2p.tick()
 
     def close(self) -> None:

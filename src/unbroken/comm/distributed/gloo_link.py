@@ -4,6 +4,7 @@ A link is a group of two. A worker's links share one endpoint, which has Gloo's 
 link costs one descriptor and no thread. journal/activations-on-gloo.md has the reasons.
 """
 
+import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from datetime import timedelta
@@ -17,6 +18,7 @@ from unbroken.comm.distributed.group import Gloo, Group, GroupFailed, Rendezvous
 
 _TAG = 1
 """The tag of every transfer. `Group` ends a connection with a receive on tag 0, which nothing may match."""
+_PROBE_TAG = 2  # Nothing matches this either.
 
 
 class Endpoint:
@@ -52,6 +54,7 @@ class Link(Group):
         super().__init__(rank, 2, endpoint.address, publish, timeout)
 
     def send(self, blocks: Sequence[Tensor]) -> None:
+        self._checked_at = time.monotonic()
         self._sends.append([self._backend.send([block], 1 - self._rank, _TAG) for block in (*blocks, _trailer())])
 
     def receive(self, blocks: Sequence[Tensor]) -> None:
@@ -79,6 +82,14 @@ class Link(Group):
             return GroupFailed(str(error))
         self._receives.popleft()
         return None
+
+    @property
+    def _is_sending(self) -> bool:
+        return bool(self._sends)
+
+    def _probe(self) -> None:
+        """Nothing waits for a send, so only the next one shows a reset that the receiver did not get."""
+        self._backend.send([_trailer()], 1 - self._rank, _PROBE_TAG)
 
     def _connect(self) -> None:
         endpoint, self._endpoint = self._endpoint, None

@@ -10,8 +10,9 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 # Linux's numbers, which Python lacks.
-_SO_ATTACH_FILTER, _SO_DETACH_FILTER, _SO_PEERNAME, _TCP_SYN_SENT = 26, 27, 28, 2
+_SO_ATTACH_FILTER, _SO_DETACH_FILTER, _SO_PEERNAME, _TCP_ESTABLISHED, _TCP_SYN_SENT = 26, 27, 28, 1, 2
 _DROP_EVERY_PACKET = struct.pack("HBBI", 0x06, 0, 0, 0)  # One BPF instruction: return 0.
+_TCP_INFO = struct.Struct("BxB5xI")  # Its state, its retransmissions in a row, and their timeout in microseconds.
 
 
 @dataclass(frozen=True)
@@ -58,6 +59,22 @@ def hang_up_dialling(ports: list[GlooPort]) -> None:
             dialling = found.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == _TCP_SYN_SENT
             if dialling and _address(found.getsockopt(socket.SOL_SOCKET, _SO_PEERNAME, 16)) in addresses:
                 found.shutdown(socket.SHUT_RDWR)
+
+
+def is_stalled(ports: list[GlooPort], seconds: float) -> bool:
+    """Whether a connection from or to one of `ports` has been sending one packet again for about so long.
+
+    TCP doubles its timeout at each try, so that is about the time spent. A slow link or a frozen peer is no stall.
+    """
+    addresses = {port.address for port in ports}
+    for found in _sockets():
+        with suppress(OSError):
+            info = found.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+            state, tries, timeout = _TCP_INFO.unpack(info)
+            is_unanswered = state == _TCP_ESTABLISHED and tries > 1 and timeout > seconds * 1e6
+            if is_unanswered and addresses & {found.getsockname(), found.getpeername()}:
+                return True
+    return False
 
 
 def _address(sockaddr: bytes) -> tuple[str, int]:

@@ -20,10 +20,12 @@ from torch import Tensor
 from torch.distributed import ProcessGroupGloo, Store  # type: ignore[attr-defined]
 
 from unbroken import torch_private
-from unbroken.comm.distributed.gloo_port import GlooPort, hang_up_dialling
+from unbroken.comm.distributed.gloo_port import GlooPort, hang_up_dialling, is_stalled
 from unbroken.comm.system import REAL_SYSTEM
 
 Gloo: Any = ProcessGroupGloo  # PyTorch's type stubs lack most of its methods.
+_STALL, _MIN_STALL_SECONDS = 1 / 24, 3.0
+"""The share of a group's timeout for which a packet may go unanswered. That is half a deadline."""
 
 
 class GroupFailed(Exception):
@@ -68,6 +70,8 @@ class Group:
         self._options: Any = None
         self._backend: Any = None
         self._store = RendezvousStore(self._put, self._fetch)  # The backend does not keep its Python half alive.
+        self._checked_at = 0.0
+        """Or when the latest transfer began, if that is later."""
         self._formed = self._begin()
         self._began = time.monotonic()
         REAL_SYSTEM.start("group-forming", self._form)
@@ -86,6 +90,24 @@ class Group:
         if not self._formed.done() and time.monotonic() - self._began > self._timeout:
             self._end(f"the other members took more than {self._timeout:g} s")
 
+    def check_connections(self) -> None:
+        """Call it regularly. Ends the group, and raises, if a transfer waits for a connection that moves nothing."""
+        now, seconds = time.monotonic(), max(_STALL * self._timeout, _MIN_STALL_SECONDS)
+        if self._ended or not self._is_sending or now - self._checked_at < seconds / 2:
+            return
+        self._checked_at = now
+        if is_stalled([GlooPort.parse(value) for value in list(self._known.values())], seconds):
+            self._end("its packets get no answer. Does the network drop large ones?")
+            raise self._failure()
+        self._probe()
+
+    @property
+    def _is_sending(self) -> bool:
+        return self._formed.done() and bool(self._unfinished)
+
+    def _probe(self) -> None:
+        """Raises if a connection has ended. A collective notices that by itself."""
+
     def all_to_all(self, taken: Tensor, takes: list[int], given: Tensor, gives: list[int]) -> Future[None]:
         """Send each member its slice of `given`, and fill `taken` with theirs. The lists are the slices' lengths."""
         if (done := self._begin()) in self._unfinished:
@@ -100,6 +122,7 @@ class Group:
     def _begin(self) -> Future[None]:
         done: Future[None] = Future()
         done.set_running_or_notify_cancel()
+        self._checked_at = time.monotonic()
         with self._changed:
             if self._ended:
                 done.set_exception(self._failure())

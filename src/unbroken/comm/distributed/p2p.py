@@ -158,6 +158,8 @@ class _Links:
                 self._fail(peer.name, f"no connection after {self._timeout:g} s. Does a firewall block Gloo's ports?")
             if now > peer.acknowledge_by:
                 self._send_header(peer)
+            with self._reporting(peer.name):
+                peer.link.check_connections()
         return self._failure
 
     def close(self) -> None:
