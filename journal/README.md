@@ -50,6 +50,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [retries.md](retries.md) | Telling a transient error in the user's code from a bad host and from a bug. |
 | [rendezvous.md](rendezvous.md) | Electing a coordinator through etcd, without making any step wait for etcd. |
 | [launches.md](launches.md) | A host joins the live cluster by a proof that it shares the store, or else launches anew and fences the last. |
+| [which-side-leads.md](which-side-leads.md) | In a lasting cut, being able to train counts before size. |
 | [failover.md](failover.md) | Replacing the coordinator within the deadline, even when etcd's leader fails with it. |
 | [deadline.md](deadline.md) | A worker's deadline survives a failover, and a coordinator suspects itself first. |
 | [watchers.md](watchers.md) | A failure detector that outlives the coordinator. |

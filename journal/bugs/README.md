@@ -347,9 +347,11 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An outage of the server of `TokenShards` failed the run, or cost its unsaved steps](outage-of-the-data-s-store-fails-the-run.md) | fixed |
 | [Runs that started side by side pinned each other's records as data](runs-of-a-sweep-pin-each-other.md) | fixed |
 | [A `Mixture` was refused for its weights at positions that the run never has](mixture-asks-beyond-the-run.md) | fixed |
-| [In a lasting cut, a larger side that cannot train keeps deposing the side that can](run-never-settles-after-two-wrong-sums.md) | **open** |
-| [A paused side challenges a smaller side that trains, again and again](paused-side-deposes-the-training-side.md) | **open** |
-| [A side that lacks a stage and the store keeps the leadership from a side that could train](side-without-the-store-keeps-the-leadership.md) | **open** |
+| [In a lasting cut, a larger side that cannot train keeps deposing the side that can](run-never-settles-after-two-wrong-sums.md) | fixed |
+| [With `--exchange torch`, a link that dropped large packets stopped the run for minutes](stalled-link-stops-a-run-on-gloo.md) | fixed |
+| [With `--exchange torch`, a reset that only the sender got stopped the run for a minute](one-reset-stops-a-run-on-gloo.md) | fixed |
+| [A paused side challenges a smaller side that trains, again and again](paused-side-deposes-the-training-side.md) | fixed |
+| [A side that lacks a stage and the store keeps the leadership from a side that could train](side-without-the-store-keeps-the-leadership.md) | fixed |
 | [--from-save waited for ever if reading a newer manifest gave an I/O error](unreadable-manifest-blocks-from-save.md) | fixed |
 | [A MemoryError, or an exception with a huge or non-UTF-8 message, was blamed on Unbroken or paused the run](odd-exceptions-are-misreported.md) | fixed |
 | [A NaN from one faulty host ends the run](nan-of-one-host-ends-the-run.md) | fixed |
