@@ -134,6 +134,16 @@ def test_a_coordinator_of_format_1_that_wakes_deletes_no_checkpoint(goes_back: b
     assert kept == ([2, 4, 5, 6] if goes_back else [2, 4, 6, 8])
 
 
+def test_a_coordinator_of_format_2_that_wakes_within_a_clean_up_deletes_no_checkpoint(tmp_path: Path) -> None:
+    stop_coordinators(store := opened("2-gone-back", tmp_path), 2)
+    store.delete("run.json")  # The checkpoint that `save` makes up is of another model.
+    save(store, ledger.read(store).timeline, 8, 10)
+    clean(store)
+    clean_up_like_format_1(store)  # Format 2 deletes no more than that.
+    state = ledger.read(store)
+    assert state.newest_step == 10 and all(catalog.read_checkpoint(store, save) for save in state.checkpoints)
+
+
 @pytest.mark.parametrize("name", ["1-gone-back", "2-killed-returning", "2-late-finding-stands"])
 def test_a_host_that_stalls_anywhere_in_a_conversion_changes_no_state(name: str, tmp_path: Path) -> None:
     def convert(store: Store) -> int:

@@ -39,10 +39,10 @@ def claim_directory(
         store = PatientStore(store, START_DEADLINES * deadline, lambda error: warn(f"Waiting to start. {error}"))
         if directory.startswith("s3://") and "\\" in directory and read_run(store) is None:
             raise Refused("Choose an S3 prefix without a backslash, since some servers cannot list one.")
-        _refuse_to_overwrite(store, directory)
         if alone:
             _lock(directory, stack)
             _refuse_if_live(store, directory)
+        _refuse_to_overwrite(store, directory)
     except StoreError as error:
         raise Refused(str(error)) from None
 

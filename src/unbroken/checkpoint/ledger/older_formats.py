@@ -58,7 +58,8 @@ def read(store: Store, with_history: bool) -> LedgerState:
     paths = [path for path in store.list("history") if re.fullmatch(r"history/\d{20}-\d+\.jsonl", path)]
     logs = {int(name[8:]): list(group) for name, group in groupby(paths, lambda path: path.rpartition("-")[0])}
     state = LedgerState(timelines=tuple(_timelines(store, logs)))
-    files = store.list("saves")
+    listed = store.list("saves")
+    files = [path for path in listed if path != older_hosts.FORMAT_2_BARRIER]
     state = replace(state, checkpoints=_checkpoints(store, state, files, logs))
     state = replace(state, set_aside=_set_aside(store, state, files), trusted=_trusted_step(store, state))
     for doubt in _doubts(store, state.timeline):

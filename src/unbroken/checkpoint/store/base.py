@@ -86,7 +86,8 @@ class Store(Protocol):
 def path_parts(path: str, location: str) -> list[str]:
     """Splits a path into names, and rejects one that leaves the store. Paths come from manifests, so are untrusted."""
     names = path.split("/")
-    is_printable = path.replace("\N{NO-BREAK SPACE}", " ").isprintable()  # ledger/older_hosts.py needs that space.
+    # ledger/older_hosts.py needs these two spaces.
+    is_printable = path.replace("\N{NO-BREAK SPACE}", " ").replace("\N{NARROW NO-BREAK SPACE}", " ").isprintable()
     if not is_printable or any(name in ("", ".", "..") for name in names):
         raise Damaged(f"{path!r} is not a path inside {location}. Restore the file that names it.")
     return names
