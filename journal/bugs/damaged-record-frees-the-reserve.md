@@ -8,7 +8,7 @@ Severity: lost work. Status: fixed.
 
 **Cause.** A damaged `reserve.json` or `open-checks.json` was read as empty, and a failed write of either was dropped.
 
-**Fix.** A damaged file keeps the oldest checkpoint. The coordinator spares its reserve whether or not it could record it, and any error but a lack of room ends that clean-up.
+**Fix.** A damaged file keeps the oldest checkpoint. The coordinator spares its reserve whether or not it could record it, and tries again at each clean-up.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@ from contextlib import suppress
 import msgspec
 
 from unbroken.checkpoint.retention import reserve_for
-from unbroken.checkpoint.store import NoRoom, Store
+from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm.messages import OpenChecks
 from unbroken.errors import Damaged
 
@@ -30,8 +30,8 @@ def read_open_checks(store: Store) -> tuple[OpenChecks, ...]:
 
 
 def write_open_checks(store: Store, entries: tuple[OpenChecks, ...]) -> bool:
-    """False if there is no room. A full store must be cleaned up all the same."""
-    with suppress(NoRoom):
+    """False on failure. A full store must be cleaned up all the same, by what the coordinator remembers."""
+    with suppress(StoreError):
         store.put(_PATH, msgspec.json.encode(entries))
         return True
     return False
@@ -46,7 +46,7 @@ def read_reserve(store: Store, saved: Sequence[int] = (), given_up: Collection[i
 
 def choose_reserve(store: Store, saved: Sequence[int], given_up: Collection[int]) -> None:
     if (reserve := read_reserve(store, saved, given_up)) != _stored_reserve(store):
-        with suppress(NoRoom):
+        with suppress(StoreError):
             store.put(_RESERVE, msgspec.json.encode(reserve))
 
 
