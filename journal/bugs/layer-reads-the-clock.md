@@ -18,6 +18,7 @@ An independent reader has checked this argument.
 An independent audit agrees that no check can find every such layer, since one that acts at a single instant computes what a sound layer does at all others.
 One part is now found: a layer that keeps a reading of `time.time`, `time.monotonic` or `time.perf_counter` as a float. The preflight moves it back by a minute, an hour, a day
 and a year, and refuses the layer if a result changes (the cases "a start time" of `test_each_is_refused_with_the_layer_and_the_reason`).
+A start also compares [the variables that a layer reads, and the files of its first pass](changed-environment-is-accepted.md). A file that only a later pass reads could be pinned like data. That has not been tried.
 
 **Test.** `tests/preflight/test_hidden_state.py::test_a_layer_that_will_act_on_the_clock_is_refused`, which is expected to fail.
 

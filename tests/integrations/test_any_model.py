@@ -154,6 +154,10 @@ def _shifting(logits: Any, labels: Any) -> Any:
     return token_loss(logits[:, :-1], labels[:, 1:])
 
 
+def _own_cross_entropy(logits: torch.Tensor, labels: torch.Tensor) -> tuple[torch.Tensor, int]:
+    return torch.nn.functional.cross_entropy(logits.mT, labels, reduction="sum"), labels.numel()
+
+
 _SAME = [(row, row) for row in TOKENS]
 _NEXT = [(row[:-1], row[1:]) for row in TOKENS]
 
@@ -164,6 +168,9 @@ _NEXT = [(row[:-1], row[1:]) for row in TOKENS]
         (_SAME, token_loss, "Use `loss=model.loss`"),
         (examples("padded"), lambda *both: token_loss(*both), "Use `loss=model.loss`"),
         (_NEXT, None, "Use `loss=token_loss`"),
+        (_SAME, _own_cross_entropy, "learn to copy its input"),
+        (_NEXT, _own_cross_entropy, None),
+        (_SAME, lambda logits, labels: _own_cross_entropy(logits[:, :-1], labels[:, 1:]), None),
         (_NEXT, token_loss, None),
         (_SAME, None, None),
         (examples("packed"), None, None),

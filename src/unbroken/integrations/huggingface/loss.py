@@ -7,6 +7,7 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch.overrides import TorchFunctionMode
 
 from unbroken.errors import Refused
 
@@ -17,7 +18,7 @@ _IGNORED = -100
 _FEWEST_TARGETS, _SHARE = 16, 0.9
 """A mistake must show in this many targets, and in this share of those in which it can show at all."""
 _UNSHIFTED = (
-    "The targets are the input tokens themselves, so the model would only learn to copy its input: `token_loss` does "
+    "The targets are the input tokens themselves, so the model would only learn to copy its input: the loss does "
     "not shift them. Use `loss=model.loss`, which shifts the labels as transformers does, or make each example "
     "`(tokens[:-1], tokens[1:])`."
 )
@@ -29,6 +30,16 @@ _SHIFTED_TWICE = (
 
 class _Seen(BaseException):
     """Carries the logits, the target and whether it was shifted here out of the job's loss, which may wrap ours."""
+
+
+class _SeeingCrossEntropy(TorchFunctionMode):
+    """For a loss of the job's own, which calls PyTorch's cross-entropy and not ours."""
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if func is nn.functional.cross_entropy:
+            logits, target = args
+            raise _Seen(logits, target.masked_fill(target == kwargs["ignore_index"], _IGNORED), False)
+        return func(*args, **kwargs or {})
 
 
 _is_checking = ContextVar("is_checking", default=False)
@@ -85,7 +96,7 @@ def _targets_by_position(loss: Any, tokens: Tensor, labels: Any, adds_loss: bool
     positions = torch.arange(tokens.numel(), dtype=torch.float64).view(*tokens.shape, 1)
     token = _is_checking.set(True)
     try:
-        with suppress(Exception):  # A loss of the user's own may need real logits.
+        with suppress(Exception), _SeeingCrossEntropy():  # A loss of the user's own may need real logits.
             loss((positions, torch.zeros(())) if adds_loss else positions, labels)
         return None
     except _Seen as seen:
