@@ -1,5 +1,6 @@
 """`verify`, `replay`, `status` and `export` tell the truth about sound runs, and about damaged ones."""
 
+import re
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
@@ -163,3 +164,12 @@ def test_a_hook_keeps_the_parent_s_weights_after_a_resume(command: Commands, tmp
     expected = command.reference(tmp_path / "whole", *flags, steps=3, **job).bits()
     command.reference(tmp_path / "fork", *flags, steps=2, **job)
     assert run(tmp_path / "fork", steps=3, **job).bits() == {3: expected[3]}
+
+
+def test_a_changed_digit_in_the_history_binds_no_resume_and_no_replay(command: Commands, tmp_path: Path) -> None:
+    expected = command.reference(tmp_path).bits()
+    (log,) = tmp_path.glob("history/*")
+    log.write_text(re.sub(r'"step":3,"loss":\d', '"step":3,"loss":77', log.read_text()))
+    resumed = run(tmp_path, "--from-save", 0)
+    assert resumed.bits() == expected and any(log.name in event["message"] for event in resumed.all("warning"))
+    assert "does not match its checksum" in unbroken("replay", tmp_path, "--step", 3, "--job", JOB, status=1).errors

@@ -175,7 +175,7 @@ def _results_backwards(store: Store) -> Iterator[Stepped | Evaluated]:
     If that going back was refused, its checkpoints count again, and so do the steps up to them.
     """
     went_back_to = None
-    for event in read_backwards(store):
+    for event in read_backwards(store, skip=lambda _: None):
         if isinstance(event, Started) and event.from_save and went_back_to is None:
             went_back_to = max([event.from_step, *saved_steps(store)])
         elif isinstance(event, Stepped | Evaluated) and (went_back_to is None or event.step <= went_back_to):

@@ -8,12 +8,13 @@ import math
 import re
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from itertools import chain, groupby
+from itertools import chain, filterfalse, groupby
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
+from unbroken import strict_json
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger.state import LedgerState, Retraction
 from unbroken.checkpoint.records.results import RecordedResults, binding_results, computed_in
@@ -63,7 +64,7 @@ class Log:
         self._write_failed = False
 
     def append(self, entry: msgspec.Struct) -> None:
-        line = msgspec.json.encode(entry)
+        line = strict_json.encode(entry)
         if isinstance(entry, Stepped | Evaluated):
             line = b'%s,"sum":"%s"}' % (line[:-1], _checksum(line[:-1]))
         self._pending.append(line + b"\n")
@@ -122,6 +123,10 @@ class _History:
         """All that the segment has."""
         return [self._starts[path]] if path in self._starts else _read_events(self._store, path, skip)
 
+    def read_unchecked(self, path: str) -> list[Event]:
+        """Also the lines that `changed_results` reports, so that `verify` can say what differs in them."""
+        return self.read(path) if path in self._starts else _read(self._store, path, Event)
+
     def unretracted(self, path: str, events: Iterable[Event]) -> list[Event]:
         """The `events` of the segment at `path`, without those about steps that were retracted since."""
         first = _first_retracted(self._retractions, _generation_of_log(path))
@@ -145,7 +150,9 @@ def _first_retracted(retractions: Iterable[Retraction], generation: int) -> floa
 def read_terms(store: Store) -> list[list[Event]]:
     """The history, with a list for each coordinator, and without the steps that were retracted."""
     history = _History(store)
-    return [[e for path in log for e in history.unretracted(path, history.read(path))] for log in history.logs()]
+    return [
+        [e for path in log for e in history.unretracted(path, history.read_unchecked(path))] for log in history.logs()
+    ]
 
 
 def coordinators(store: Store) -> list[int]:
@@ -205,14 +212,19 @@ def _read_since(history: _History, paths: list[str], step: int, skip: Skip) -> I
 
 def _read_events(store: Store, path: str, skip: Skip | None) -> list[Event]:
     """With `skip`, a damaged segment gives the lines that are still sound, instead of an error."""
+    data = store.get(path, _LARGEST_SEGMENT) or b""
     try:
-        return _read(store, path, Event)
+        with decoding(path):
+            events: list[Event] = msgspec.json.Decoder(Event).decode_lines(data)
+        if any(map(_is_changed, data.splitlines())):
+            raise Damaged(f"The run's record is damaged: {_describe_change(path)}.")
+        return events
     except Damaged as error:
         if skip is None:
             raise
         skip(str(error))
-    events: list[Event] = []
-    for line in (store.get(path, _LARGEST_SEGMENT) or b"").splitlines():
+    events = []
+    for line in filterfalse(_is_changed, data.splitlines()):
         with suppress(Damaged), decoding(path):
             events.append(msgspec.json.decode(line, type=Event))
     return events
@@ -284,7 +296,7 @@ def last_evidence_segments(store: Store, workers: Sequence[str]) -> list[bytes |
 def read_steps(store: Store, steps: range) -> list[Stepped]:
     """The events of those `steps` that are in the history, in order. It reads backwards, so suits recent steps."""
     found: dict[int, Stepped] = {}
-    for events in _segments_backwards(store):
+    for events in _segments_backwards(store, skip=lambda _: None):
         found = {e.step: e for e in events if isinstance(e, Stepped) and e.step in steps} | found
         if len(found) == len(steps):
             break
@@ -339,9 +351,17 @@ def _read(store: Store, path: str, kind: Any) -> list[Any]:
 def changed_results(store: Store) -> Iterator[str]:
     """Names the segments of the history in which a line does not match its checksum. Those of old runs have none."""
     for path in _list(store, "history"):
-        lines = (line.rpartition(b',"sum":"') for line in (store.get(path, _LARGEST_SEGMENT) or b"").splitlines())
-        if any(found and rest != _checksum(content) + b'"}' for content, found, rest in lines):
-            yield f"a result in {path} does not match its checksum"
+        if any(map(_is_changed, (store.get(path, _LARGEST_SEGMENT) or b"").splitlines())):
+            yield _describe_change(path)
+
+
+def _is_changed(line: bytes) -> bool:
+    content, found, rest = line.rpartition(b',"sum":"')
+    return bool(found) and rest != _checksum(content) + b'"}'
+
+
+def _describe_change(path: str) -> str:
+    return f"a result in {path} does not match its checksum"
 
 
 def _checksum(content: bytes) -> bytes:
