@@ -127,7 +127,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [An injected loss or a clipping hook that acts only for a short while is accepted](gradient-that-is-added-between-the-trials.md) | **open** |
 | [Some forks into or out of a `Mixture` repeat a source's examples](fork-loses-a-source-s-place.md) | **open** |
+| [A fork kept the weight decay and the momentum that its parent's scheduler had set](fork-keeps-a-scheduled-decay.md) | fixed |
 | [A gradient hook of a fork with --weights-only changed at a resume](hook-of-a-fork-forgets-the-parent.md) | fixed |
 | [A loss that overflowed in the division by its count was recorded as null](loss-overflows-in-the-division.md) | fixed |
 | [A metric that counted no items was reported as 0](metric-without-items-is-zero.md) | fixed |
@@ -452,6 +454,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [The job's own optimizer is refused if its groups come from a configuration](own-optimizer-with-configured-groups.md) | **open** |
 | [A host that keeps stalling for less than the deadline holds the whole run back](stuttering-host-holds-the-run-back.md) | **open** |
 | [Sound uint16 shards are refused if every other id is below 8](pairs-look-like-wider-tokens.md) | **open** |
 | [A resume was refused for changes that the manual allows](allowed-changes-are-refused.md) | fixed |

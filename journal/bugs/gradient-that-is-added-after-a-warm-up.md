@@ -8,7 +8,7 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** Both checks tried only step 1.
 
-**Fix.** If the code asks for `current_step()`, they also try the last step, half of that, a quarter, and so on. Code that acts only between two of those steps still passes.
+**Fix.** If the code asks for `current_step()`, they also try the last step, half of that, a quarter, and so on. Code that acts only between two of those steps [still passes](gradient-that-is-added-between-the-trials.md).
 
 **Cost.** For such a layer, one more pass in the preflight for each doubling of `steps`.
 

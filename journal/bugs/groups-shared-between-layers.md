@@ -8,7 +8,7 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** PyTorch keeps the dictionaries that it is given, so every layer's optimizer had the parameters of the layer that was built last.
 
-**Fix.** A stock optimizer gets copies of its groups, and the job's dictionaries lose the defaults that PyTorch added. The job's own optimizers keep their dictionaries, since their code may hold them too. The check of shared objects covers those.
+**Fix.** A stock optimizer gets copies of its groups, and the job's dictionaries lose the defaults that PyTorch added. The job's own optimizers keep their dictionaries, since their code may hold them too. Such a job [is refused](own-optimizer-with-configured-groups.md).
 
 **Cost.** None that shows.
 

@@ -6,9 +6,9 @@ from pathlib import Path
 import pytest
 from torch import nn
 
-from tests.forks.forking import Forks
+from tests.forks.forking import Forks, after_the_fork
 from tests.jobs import scheduled
-from tests.support.harness import JOBS, sets
+from tests.support.harness import JOBS, Bits, sets
 from unbroken import Job
 
 
@@ -41,3 +41,15 @@ def test_a_fork_has_the_rates_of_a_plain_loop(forks: Forks, tmp_path: Path, opti
         found = rates(str(number), "--init-from", tmp_path / "parent", steps=last + 6, **change)
         wanted = plain_rates(scheduled.job(optimizer, schedule, last + 6, **change))
         assert found == {step: rate for step, rate in wanted.items() if step > last}, change
+
+
+@pytest.mark.parametrize("optimizer", ["SGD", "own"])
+def test_a_fork_drops_the_other_settings_of_its_parent_s_schedule(forks: Forks, tmp_path: Path, optimizer: str) -> None:
+    def forked(parent: str, fork: str) -> Bits:
+        start = forks.parent(tmp_path / parent, optimizer=optimizer, schedule=parent)
+        directory = tmp_path / f"after {parent}"
+        return forks.reference(directory, "--init-from", start, optimizer=optimizer, schedule=fork).bits()
+
+    assert forked("more decay", "") == after_the_fork(forks.control(optimizer=optimizer))
+    cycled = forks.control(optimizer=optimizer, schedule="cycle")
+    assert forked("cycle", "deep cycle")[6][0] != cycled[6][0], "the first update has the other momentum"

@@ -118,6 +118,8 @@ def job(
         "switch": lambda made: Switch(made, until, rate, decay),
         "lambda": lambda made: lr_scheduler.LambdaLR(made, lambda step: 1 if step < until else rate / RATE),
         "halving": lambda made: lr_scheduler.StepLR(made, 2, 0.5),
+        "more decay": lambda made: Switch(made, until, rate, 5 * decay),
+        "deep cycle": lambda made: lr_scheduler.OneCycleLR(made, rate, total_steps=8, base_momentum=0.3),
         "cycle": lambda made: lr_scheduler.OneCycleLR(made, rate, total_steps=8),
     }
     batch = (lambda step: batches[min(step, len(batches) - 1)]) if batches else BATCH

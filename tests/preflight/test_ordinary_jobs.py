@@ -39,8 +39,18 @@ def job_with(**fields: Any) -> Job:
     return replace(job, **fields)
 
 
+class OwnAdamW(torch.optim.AdamW):
+    """It counts as the job's own code."""
+
+
+OWN = pytest.param(
+    OwnAdamW, marks=pytest.mark.xfail(strict=True, reason="journal/bugs/own-optimizer-with-configured-groups.md")
+)
+
+
+@pytest.mark.parametrize("kind", [torch.optim.AdamW, OWN])
 @pytest.mark.parametrize("per_layer", [False, True])
-def test_groups_may_come_from_a_configuration(per_layer: bool) -> None:
+def test_groups_may_come_from_a_configuration(kind: Any, per_layer: bool) -> None:
     def trained(copies: bool) -> object:
         configured = [{"match": "weight", "weight_decay": 0.1}, {"match": "bias"}]
 
@@ -48,7 +58,7 @@ def test_groups_may_come_from_a_configuration(per_layer: bool) -> None:
             groups: list[dict] = [dict(group) for group in configured] if copies else configured
             for group in groups:
                 group["params"] = [p for name, p in named if group["match"] in name]
-            return torch.optim.AdamW(groups, lr=0.01 * (1 + per_layer * int(named[0][0][0])))
+            return kind(groups, lr=0.01 * (1 + per_layer * int(named[0][0][0])))
 
         halving = functools.partial(torch.optim.lr_scheduler.ExponentialLR, gamma=0.5)
         return inprocess.train(job_with(optimizer=optimizer, lr_scheduler=halving, per_layer=per_layer))[0]
@@ -90,6 +100,12 @@ def test_a_gradient_that_is_changed_only_after_a_warm_up_is_refused(build: Any, 
             inprocess.probe(job)
             build_whole(model := empty_model(job))
             check_hooks(model)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/gradient-that-is-added-between-the-trials.md")
+def test_a_gradient_that_is_added_for_a_short_while_is_refused() -> None:
+    with pytest.raises(Refused, match="adds a gradient"):
+        inprocess.probe(job_with(layers=[linear, functools.partial(Balanced, range(600, 700))], steps=1000))
 
 
 def scheduled_by(form: str, steps: int) -> Job:

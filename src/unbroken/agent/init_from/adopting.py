@@ -4,6 +4,7 @@ A checkpoint holds the optimizer's settings and the scheduler's state, and a pla
 A fork instead gets those that its own job has after that many steps, as if it had had its schedule from the start.
 """
 
+import inspect
 from dataclasses import dataclass
 from typing import Any
 from warnings import catch_warnings
@@ -18,11 +19,14 @@ from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.names import describe_state
 from unbroken.numerics.state import EXTRA, State, read_json, write_json
 from unbroken.numerics.update import audited
+from unbroken.numerics.update.code_names import keys_assigned_in
 from unbroken.numerics.update.sealed import SealedUpdate
 from unbroken.preflight.definitions import first_values
 
 _CYCLED = ("lr", "momentum", "betas")
 """The settings that PyTorch's schedulers set."""
+_MOMENTUM_BOUNDS = {"base_momentum", "max_momentum"}
+"""What those that cycle the momentum keep in each group, and not in their own attributes."""
 _Settings = dict[str, Any]
 
 
@@ -98,12 +102,22 @@ class _Merge:
     def _is_replaced(self, key: str, saved: _Settings, built: _Settings, replayed: object) -> bool:
         if self._is_scheduled(key) or not _is_same(built.get(key), replayed):
             return self._has_another_schedule(key, saved[key])
+        if self.change.parent.scheduler and not self.change.has_same_schedule and self._is_only_read(key):
+            return True
         if not self.change.may_have_changed(key):
             return False
         is_described = not all(parameter.is_meta for parameter in saved["params"])  # If not, it is another layer's.
         if is_described and str(saved[key]) not in self.change.parent.values.get(key, ()):
             raise self._unclear(key, saved[key], "Begin with the parent's value, or set the rate with learning_rate.")
         return True
+
+    def _is_only_read(self, key: str) -> bool:
+        """Whether it is an argument of the optimizer, such as `weight_decay`, that no code of an update assigns."""
+        classes = {base for one in self.update.built.all_optimizers() for base in type(one).__mro__}
+        constructors = filter(inspect.isfunction, (vars(base).get("__init__") for base in classes))
+        reached = filter(inspect.isfunction, self.update.reach.things.values() if self.update.graph else ())
+        is_argument = any(key in inspect.signature(constructor).parameters for constructor in constructors)
+        return is_argument and not any(key in keys_assigned_in(function.__code__) for function in reached)
 
     def _is_scheduled(self, key: str) -> bool:
         parent, fork = self.change.parent, self.change.fork
@@ -117,6 +131,8 @@ class _Merge:
         Fingerprints that are equal do not settle it, since the job's code may first differ at the fork's step.
         """
         if not self.change.has_same_schedule or self.change.may_have_changed(key):
+            return True
+        if key != "lr" and any(map(self.change.may_have_changed, _MOMENTUM_BOUNDS & self.change.fork.values.keys())):
             return True
         schedulers = self.update.built.all_schedulers()
         if all(map(audited.is_stock_scheduler, schedulers)):

@@ -3,6 +3,7 @@
 import dis
 from collections.abc import Iterable
 from functools import cache
+from itertools import pairwise
 from types import CodeType
 from typing import NamedTuple
 
@@ -45,6 +46,13 @@ def names_in(code: CodeType) -> CodeNames:
         frozenset().union(*(part.texts for part in parts)),
         any(part.computes_names for part in parts),
     )
+
+
+@cache
+def keys_assigned_in(code: CodeType) -> frozenset[object]:
+    """The constant keys in statements such as `group["k"] = 0` and `group["k"] += 1`."""
+    pairs = pairwise(dis.get_instructions(code))
+    return frozenset(a.argval for a, b in pairs if a.opname == "LOAD_CONST" and b.opname in ("STORE_SUBSCR", "COPY"))
 
 
 def _constants(values: Iterable[object]) -> list[object]:
