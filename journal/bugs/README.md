@@ -27,6 +27,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A damaged record of the open spot checks freed their checkpoint](damaged-record-frees-the-reserve.md) | fixed |
 | [An old copy resumed after a new token, an emptied etcd or a going back](old-copy-resumes.md) | fixed |
 | [A `--forget-run` that stayed on the line after a restore began a new run](forget-run-outlives-a-restore.md) | fixed |
+| [A host of 0.2 that woke within a clean-up pruned the converted run](woken-host-of-format-2-prunes.md) | fixed |
 | [--from-save was obeyed again at each restart, also after the run had finished](from-save-obeyed-again.md) | fixed |
 | [A --forget-run that was left on the line acted again](spent-forget-run-acts-again.md) | fixed |
 | [A `qint8` or `complex32` buffer crashed every worker at the first checkpoint](quantised-buffer-crashes-the-first-checkpoint.md) | fixed |
