@@ -352,6 +352,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Runs that started side by side pinned each other's records as data](runs-of-a-sweep-pin-each-other.md) | fixed |
 | [A `Mixture` was refused for its weights at positions that the run never has](mixture-asks-beyond-the-run.md) | fixed |
 | [In a lasting cut, a larger side that cannot train keeps deposing the side that can](run-never-settles-after-two-wrong-sums.md) | fixed |
+| [`--retract` ended every host of a live run](retract-ends-every-host.md) | fixed |
 | [With `--exchange torch`, a link that dropped large packets stopped the run for minutes](stalled-link-stops-a-run-on-gloo.md) | fixed |
 | [With `--exchange torch`, a reset that only the sender got stopped the run for a minute](one-reset-stops-a-run-on-gloo.md) | fixed |
 | [A paused side challenges a smaller side that trains, again and again](paused-side-deposes-the-training-side.md) | fixed |

@@ -237,6 +237,16 @@ def test_a_flag_that_an_older_version_obeyed_is_spent() -> None:
     assert not obeys(files, 10) and obeys(files, 20)
 
 
+def test_a_host_follows_a_retract_unless_a_finding_came_before_it() -> None:
+    save(files := Files(), 0, 10)
+    assert obeys(files, 10, retract=True)
+    going_back.refuse_to_follow_after_a_finding(files, 0)
+    save(files := Files(), 0, 10)
+    assert obeys(files, advice(files, 20, 30), retract=True)
+    with pytest.raises(JobFailed, match="retracted as wrong"):
+        going_back.refuse_to_follow_after_a_finding(files, 0)
+
+
 def test_a_host_that_missed_a_finding_does_not_rejoin_by_itself() -> None:
     save(files := Files(), 0, 10)
     assert obeys(files, 10)

@@ -126,7 +126,9 @@ def refuse_to_follow_after_a_finding(store: Store, timeline: int) -> None:
     state = ledger.read(store)
     if bar := in_doubt.describe_bar(state, machine_name(socket.gethostname())):
         raise JobFailed(bar)
-    if found := [later.start for later in state.timelines[timeline:] if later.start.retracts_from and not later.barred]:
+    # A pending `--retract` with no finding behind it is the user's own, and was given while this host was running.
+    missed = [later for later in state.timelines[timeline:] if later.retracted or not later.is_pending]
+    if found := [later.start for later in missed if later.start.retracts_from and not later.barred]:
         cause = "some steps were retracted as wrong" if found[-1].retract else "a spot check failed"
         raise JobFailed(
             f"While this host was away, {cause}, and the run went back to step {found[-1].from_step}. "
