@@ -6,7 +6,7 @@ import pytest
 
 from tests.simulation.arithmetic import Shape
 from tests.simulation.script import JITTERS, Script, scenario
-from tests.simulation.test_bad_hosts import make_the_same_mistake
+from tests.simulation.test_bad_hosts import make_the_same_mistake, until_two_machines_pause
 from tests.simulation.test_disputes import (
     allow_failure,
     go_wrong_in_step_9,
@@ -228,20 +228,30 @@ def test_a_new_start_gets_an_attempt_at_a_step_that_has_tied_again_and_again(
         monkeypatch.undo()
         script.finish()
     else:
-        allow_failure(script)
-        script.until(lambda: script.events(events.Failed))
+        until_two_machines_pause(script)
+        assert len(script.events(events.Restored)) > 3
 
 
-def test_a_tie_that_ends_the_run_after_a_restore_names_its_own_step(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("cause", ["the job", "a machine"])
+def test_a_tie_that_ends_the_run_after_a_restore_names_its_own_step(
+    cause: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Only results that nobody repeats end the run."""
     script = Script(scenario((0, 2, 1), _SHAPE, LayoutConfig(2, 2), cadence=Cadence(5), steps=14), 0)
     script.run.spot_checks.enabled = True
     script.until_event(events.Stepped, step=8)
     script.declare("miscompute", "kill_host", "kill_coordinator")
-    go_wrong_in_step_9("h1", monkeypatch)
+    if cause == "the job":
+        spoil(script, lambda _, step: (step == 9) * (1 + script.world.random.getrandbits(30)), monkeypatch)
+    else:
+        go_wrong_in_step_9("h1", monkeypatch)
     until_restored(script, 3)
     script.run.hosts[1].kill()
     script.run.add_host(2, machine="h1")
     script.leader.kill()
+    if cause == "a machine":
+        until_two_machines_pause(script)
+        return
     allow_failure(script)
     script.until(lambda: script.events(events.Failed))
     assert script.events(events.Failed)[0].message.startswith("The job failed at step 9:")
