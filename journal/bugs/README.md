@@ -16,6 +16,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An S3 server that needs over 10 s for a small shard never gets a checkpoint](slow-s3-never-saves.md) | fixed |
 | [Going back deleted checkpoints that were kept for good](going-back-deletes-permanent-checkpoints.md) | fixed |
 | [A finding after going back deleted the sound checkpoints that were set aside](finding-deletes-another-timeline.md) | fixed |
+| [The doubt about one machine's lone steps also takes in another's](doubt-takes-in-a-sound-machine.md) | fixed |
 | [`--retract` to a damaged checkpoint discarded the intact ones](retract-to-a-damaged-checkpoint.md) | fixed |
 | [The advice for a damaged entry of the ledger destroyed the run](advice-for-the-ledger-destroys-the-run.md) | fixed |
 | [Brief errors of S3 passed for a full store](brief-errors-pass-for-a-full-store.md) | fixed |
@@ -346,6 +347,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [The preflight of a layer with thousands of parameters seems to hang](preflight-is-quadratic-in-a-layer-s-parameters.md) | fixed |
 | [`run` did not wait for S3 at its start, and one brief error ended a `reference`](start-and-reference-do-not-wait-for-the-store.md) | fixed |
 | [A store that was over its quota never got room again](store-over-its-quota-never-makes-room.md) | fixed |
 | [An outage of the server of `TokenShards` failed the run, or cost its unsaved steps](outage-of-the-data-s-store-fails-the-run.md) | fixed |
