@@ -8,8 +8,8 @@ Severity: hang. Status: fixed.
 
 **Cause.** A delete needs an entry in the ledger first, and the store refused that too.
 
-**Fix.** If the store names lack of room as its reason for refusing the entry, the files of one checkpoint that the entry prunes go first. The entry is tried again after each. A reserve file would not do, since any number of writers may cross the quota together. Nor would deleting the unfinished attempt, which a successor may be committing.
+**Fix.** The ledger's snapshot is deleted, which is enough on a disk. If the store still refuses the entry, and names a quota, the files of one checkpoint that the entry prunes go first. The entry is tried again after each. A reserve file would not do, since any number of writers may cross the quota together. Nor would deleting the unfinished attempt, which a successor may be committing. A first version did the same on a full disk, and an independent tester showed that one which stays full then fails `verify`.
 
 **Test.** `tests/checkpoint/test_full_stores.py::test_a_store_that_refuses_even_the_entry_gets_room_first`.
 
-**Cost.** Until the entry is taken, `verify` finds that old checkpoint damaged. If the process dies just then, that lasts until the checkpoint is pruned.
+**Cost.** Until the entry is taken, `verify` finds that old checkpoint damaged. If the quota stays exceeded until the run stops, that lasts until the checkpoint is pruned.

@@ -6,7 +6,7 @@ from tests.checkpoint.test_timelines import save, seq
 from tests.simulation.store import Files
 from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.ledger import Ledger
-from unbroken.checkpoint.store.base import NoRoom, SeemsFull
+from unbroken.checkpoint.store.base import NoRoom, OverQuota
 from unbroken.coordinator.room import RoomForAStop
 
 
@@ -38,20 +38,34 @@ def test_a_stop_spares_the_newest_the_safe_and_the_permanent_checkpoints(at_most
 
 
 def test_a_store_that_refuses_even_the_entry_gets_room_first() -> None:
-    _refuse_writes(files := _saved(10, 20, 30), NoRoom, len(files.list("saves")) - 1)
+    _refuse_writes(files := _saved(10, 20, 30), OverQuota, len(files.list("saves")) - 1)
     attempts.clean_up(Ledger(files), seq(0, 31), attempts.Retention(at_most=2))
     assert _whole_steps(files) == [20, 30] and not files.list("saves/step-000000010")
 
 
-def test_nothing_goes_before_its_entry_if_the_store_names_no_cause() -> None:
-    _refuse_writes(files := _saved(10, 20, 30), SeemsFull, 0)
-    with pytest.raises(SeemsFull):
+def test_a_disk_without_a_free_block_takes_the_entry_in_place_of_the_snapshot() -> None:
+    files = _saved(10, 20, 30)
+    capacity = len(files.data)
+
+    def put(path: str, data: bytes) -> None:
+        if len(files.data) >= capacity:
+            raise NoRoom("The disk is full.")
+        Files.put(files, path, data)
+
+    files.put = put
+    attempts.clean_up(Ledger(files), seq(0, 31), attempts.Retention(at_most=2))
+    assert _whole_steps(files) == [20, 30]
+
+
+def test_a_disk_that_stays_full_keeps_every_listed_checkpoint_whole() -> None:
+    _refuse_writes(files := _saved(10, 20, 30), NoRoom, 0)
+    with pytest.raises(NoRoom):
         attempts.clean_up(Ledger(files), seq(0, 31), attempts.Retention(at_most=2))
     assert _whole_steps(files) == [10, 20, 30]
 
 
-def test_a_store_that_stays_full_loses_one_checkpoint_and_the_ledger_learns_of_it_later() -> None:
-    _refuse_writes(files := _saved(10, 20, 30), NoRoom, 0)
+def test_a_store_that_stays_over_its_quota_loses_one_checkpoint_and_the_ledger_learns_of_it_later() -> None:
+    _refuse_writes(files := _saved(10, 20, 30), OverQuota, 0)
     ledger = Ledger(files)
     for _ in range(3):
         with pytest.raises(NoRoom):

@@ -30,7 +30,7 @@ from tests.support.servers import S3Server
 from unbroken.checkpoint.records.logs import history_log, read_terms
 from unbroken.checkpoint.records.run import open_registered
 from unbroken.checkpoint.store import NoRoom, Store, StoreError, open_store, temp_files
-from unbroken.checkpoint.store.base import Owner, SeemsFull
+from unbroken.checkpoint.store.base import Owner
 from unbroken.checkpoint.store.directory import DirectoryStore
 from unbroken.checkpoint.store.probe import require_exclusive_create
 from unbroken.checkpoint.store.refusals import Refusals
@@ -357,11 +357,11 @@ def test_a_server_that_answers_only_reads_is_called_full_and_not_silent(
         threading.Thread(target=serve, daemon=True).start()
         monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{listener.getsockname()[1]}")
         store, kinds = S3Store(s3, silence_seconds=3), list[type]()
-        while SeemsFull not in kinds and len(kinds) < 8:
+        while NoRoom not in kinds and len(kinds) < 8:
             with pytest.raises(StoreError, match=r"answers reads, but did not take this write.*it is full") as error:
                 store.put("shard", b"x")
             kinds.append(error.type)
-        assert (kinds[0], kinds[-1]) == (StoreError, SeemsFull), "it is full only if writes keep failing"
+        assert (kinds[0], kinds[-1]) == (StoreError, NoRoom), "it is full only if writes keep failing"
         listener.shutdown(socket.SHUT_RDWR)
     with pytest.raises(StoreError, match="does not answer"):
         S3Store(s3).put("shard", b"x")

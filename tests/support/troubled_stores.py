@@ -18,7 +18,8 @@ from tests.support.servers import S3Server
 _IN_EVERY_PROCESS = """
 import json, os, time
 from contextlib import suppress
-from unbroken.checkpoint.store import DirectoryStore, NoRoom, StoreError
+from unbroken.checkpoint.store import DirectoryStore, StoreError
+from unbroken.checkpoint.store.base import OverQuota
 
 def used():
     total = 0
@@ -36,7 +37,7 @@ def troubled(method, writes):
             if trouble["is_away"]:
                 raise StoreError("The mount is away.")
             if writes and trouble["quota"] and used() + size * (not trouble["quota_lags"]) > trouble["quota"]:
-                raise NoRoom("The quota is used up.")
+                raise OverQuota("The quota is used up.")
         return method(store, path, *rest)
     return request
 

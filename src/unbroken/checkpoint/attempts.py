@@ -25,6 +25,7 @@ from msgspec.structs import replace
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
 from unbroken.checkpoint.ledger import changes as c
+from unbroken.checkpoint.ledger.entries import SNAPSHOT
 from unbroken.checkpoint.ledger.state import apply
 from unbroken.checkpoint.ledger.writer import Decide
 from unbroken.checkpoint.manifest import (
@@ -38,7 +39,7 @@ from unbroken.checkpoint.manifest import (
 )
 from unbroken.checkpoint.retention import indispensable, to_keep
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
-from unbroken.checkpoint.store.base import SeemsFull
+from unbroken.checkpoint.store.base import OverQuota
 from unbroken.comm.messages import SequenceNumber, timeline_of
 from unbroken.comm.settings import DOUBT_STEPS, FEWEST_KEPT, KEPT
 from unbroken.errors import Damaged
@@ -156,12 +157,16 @@ def clean_up(
 
 
 def _append_to_a_full_store(ledger: Ledger, decide: Decide, files: list[str]) -> LedgerState:
-    """A store that is over its quota refuses even the entry that prunes. Only then are files deleted before it."""
+    """A full store refuses even the entry that prunes. The snapshot then goes, since the entries stand in for it.
+
+    Only under a quota may that be too little, and only then are a checkpoint's files deleted before the entry.
+    """
+    with suppress(NoRoom):
+        return ledger.update(decide)
+    FencedStore(ledger).delete(SNAPSHOT)
     try:
         return ledger.update(decide)
-    except SeemsFull:
-        raise
-    except NoRoom:
+    except OverQuota:
         state = ledger.read()
         pruned = [step for change in decide(state) if isinstance(change, c.Prune) for step in change.steps]
         if not (saves := [save for save in state.checkpoints if save.step in pruned]):

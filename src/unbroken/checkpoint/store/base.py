@@ -29,8 +29,8 @@ class Denied(StoreError):
     """The store has answered that the keys, the bucket or the object are wrong."""
 
 
-class SeemsFull(NoRoom):
-    """The store keeps refusing writes, and names no cause."""
+class OverQuota(NoRoom):
+    """A quota is used up. Unlike a disk, it may be exceeded by far, so that deleting a small file makes no room."""
 
 
 class NoHardLinks(StoreError):

@@ -16,6 +16,7 @@ from unbroken.checkpoint.store.base import (
     Data,
     NoHardLinks,
     NoRoom,
+    OverQuota,
     Owner,
     StoreError,
     check_exact_size,
@@ -138,7 +139,7 @@ class DirectoryStore:
         except OSError as error:
             if error.errno in (errno.ELOOP, errno.ENOTDIR, errno.EISDIR, errno.ENAMETOOLONG):
                 raise self._not_a_file(path) from error
-            kind = NoRoom if error.errno in (errno.ENOSPC, errno.EDQUOT) else StoreError
+            kind = {errno.ENOSPC: NoRoom, errno.EDQUOT: OverQuota}.get(error.errno or 0, StoreError)
             raise kind(f"Cannot {verb} {path} in {self._root}: {error.strerror}.") from error
 
     def _open_root(self, stack: ExitStack) -> int:

@@ -17,8 +17,8 @@ from unbroken.checkpoint.store.base import (
     Data,
     Denied,
     NoRoom,
+    OverQuota,
     Owner,
-    SeemsFull,
     StoreError,
     check_exact_size,
     check_size,
@@ -208,13 +208,13 @@ class S3Store:
                 self._patience, self._late_size = min(2 * patience, _MAX_PATIENCE), size
             # Not chained: a server's refusal can quote the request, with its key and token.
             reason, advice = _reason(error), _general_advice()
-            kind = NoRoom if re.search("Full|Quota", _code(error) or "") else StoreError
+            kind = OverQuota if re.search("Full|Quota", _code(error) or "") else StoreError
             kind = Denied if _code(error) in _DENIALS else kind
             # A full server may hold a write until it times out, or answer it with an error that names no cause.
             if verb == "write" and _is_vague(error) and self._answers_reads():
                 reason = f"the server answers reads, but did not take this write ({_code(error) or 'no reply'})"
                 stays_full = self._vague_refusals.refused(size, time.monotonic() - began)
-                kind, advice = SeemsFull if stays_full else StoreError, "check whether it is full"
+                kind, advice = NoRoom if stays_full else StoreError, "check whether it is full"
             raise kind(f"Cannot {verb} {path} in {self._location}: {reason}; {advice}.") from None
         except BaseException as error:
             if type(error).__name__ != "PanicException":  # Rust's panic is no `Exception`, and cannot be imported.
