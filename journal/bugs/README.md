@@ -462,6 +462,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [The job's own optimizer is refused if its groups come from a configuration](own-optimizer-with-configured-groups.md) | **open** |
 | [A host that keeps stalling for less than the deadline holds the whole run back](stuttering-host-holds-the-run-back.md) | **open** |
 | [Sound uint16 shards are refused if every other id is below 8](pairs-look-like-wider-tokens.md) | **open** |
+| [`status` called a run dead that had stopped in order on a slow store](stopped-run-on-a-slow-store-is-called-dead.md) | fixed |
 | [A resume was refused for changes that the manual allows](allowed-changes-are-refused.md) | fixed |
 | [A configuration of pydantic turned off the spot checks](pydantic-turns-off-the-spot-checks.md) | fixed |
 | [A fork would not replace the export of its first checkpoint](fork-refuses-its-own-export.md) | fixed |
