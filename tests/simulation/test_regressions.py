@@ -328,7 +328,7 @@ def test_a_seed_with_wrong_hosts_and_witnesses_finishes(seed: int) -> None:
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/seeds-with-late-evictions.md")
-@pytest.mark.parametrize("seed", [26924, 36318, 6000002030, 6000002784, 6000002898])
+@pytest.mark.parametrize("seed", [26924, 36318, 57517, 63673, 6000002784])
 def test_a_seed_with_overlapping_faults_has_its_evictions_in_time(seed: int) -> None:
     """A seed that passes has probably drawn other faults. Find another that fails before you drop it."""
     assert not (result := simulate(seed)).check, str(result)
