@@ -33,6 +33,8 @@ from unbroken.coordinator.election import Claim, Election
 from unbroken.coordinator.proofs import ProofReader
 
 TOKEN, RUN, STEPS = "the secret of a test", "run", 9
+_registered = SimpleNamespace(job=None)
+"""Every host has the job of the run that was registered last."""
 
 
 def host_of(directory: Path, etcd: str, *words: object, token: str = TOKEN) -> Host:
@@ -49,8 +51,7 @@ def memory_of(host: Host) -> Memory:
 
 
 def enter(host: Host, steps: int = STEPS) -> Membership:
-    job = SimpleNamespace(rates={}, format=0, order=SimpleNamespace(ramp=()))
-    preflight: Any = SimpleNamespace(profile=SimpleNamespace(steps=steps), job=job, file=None)
+    preflight: Any = SimpleNamespace(profile=SimpleNamespace(steps=steps), job=_registered.job, file=None)
     announcer = Announcer(host, steps, None, None)
     entered = Entrance(host, memory_of(host), RUN, preflight, announcer, Glimpse(), time.time()).enter()
     assert isinstance(entered, Membership)
@@ -59,6 +60,7 @@ def enter(host: Host, steps: int = STEPS) -> Membership:
 
 def register(store: Store, record: RunRecord, run: str = RUN) -> Store:
     """Makes the store that of a run with this id."""
+    _registered.job = record.job
     store.put("run.json", checked_json.encode(replace(record, id=run)))
     return store
 
