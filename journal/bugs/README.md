@@ -132,6 +132,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An injected loss or a clipping hook that acts only for a short while is accepted](gradient-that-is-added-between-the-trials.md) | **open** |
 | [Some forks into or out of a `Mixture` repeat a source's examples](fork-loses-a-source-s-place.md) | **open** |
 | [A changed digit in the history blocked a resume](changed-digit-blocks-a-resume.md) | fixed |
+| [A failed start without `--retract` brought retracted steps back](later-start-takes-back-a-retraction.md) | fixed |
 | [A fork kept the weight decay and the momentum that its parent's scheduler had set](fork-keeps-a-scheduled-decay.md) | fixed |
 | [A gradient hook of a fork with --weights-only changed at a resume](hook-of-a-fork-forgets-the-parent.md) | fixed |
 | [A loss that overflowed in the division by its count was recorded as null](loss-overflows-in-the-division.md) | fixed |

@@ -16,6 +16,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.simulation.store import Files
+from tests.support import checkpoint_runs
 from tests.support.checkpoint_runs import assert_exact, last, start
 from tests.support.fault_trial import Trial, boss, pids, settled
 from tests.support.harness import Command
@@ -236,14 +237,19 @@ def test_four_are_enough_on_a_slow_store_whose_writers_and_coordinators_die(
 
 
 def test_checkpoints_go_on_in_a_store_that_refuses_deletes(tmp_path: Path) -> None:
-    """Not even root can delete a file whose name the store does not take."""
-    directory = tmp_path / "run"
-    with start(directory, "--save-every", 2, "--deadline", 2) as command:
+    """A dead attempt's shard is in a read-only folder. Root must give up its right to delete that."""
+    directory, env = tmp_path / "run", checkpoint_runs.UNHURRIED | {"UNBROKEN_TOKEN": "the secret of a test"}
+    prefix = () if os.geteuid() else ("setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override")
+    flags = "--dir", directory, "--json", "--save-every", 2, "--deadline", 2
+    with Command("run", checkpoint_runs.JOB, *flags, env=env, prefix=prefix) as command:
         command.wait_for("saved")
-        (stuck := directory / folder(1) / "\n").parent.mkdir()
-        stuck.touch()
+        (draft := directory / "saves/draft").mkdir()
+        (draft / "1-1-worker-0.safetensors").touch()
+        draft.chmod(0o555)
+        stuck = draft.rename(directory / folder(1))
         command.wait_for("warning", lambda event: "cannot be removed" in event["message"])
         reached = last(command, "step")
         command.wait_for("saved", lambda event: event["step"] > reached)
-        stuck.unlink()
+        stuck.chmod(0o755)
+        eventually(lambda: not stuck.exists(), "the shard to be deleted")
         eventually(lambda: len(folders(open_store(str(directory)))) <= KEPT + 1, "the store to be tidied")

@@ -63,6 +63,7 @@ class StorageThread:
         coordinator: Coordinator,
         post: Callable[[Callable[[], None]], None],
         launch: str | None = None,
+        has_retract_flag: bool = False,
     ) -> None:
         """`post` schedules a call on the coordinator's own thread."""
         self.status: Status | None = None
@@ -75,6 +76,7 @@ class StorageThread:
         self._clean_up_ledger = self._ledger.through(RepeatingStore(store, seconds))
         """Gives up on a request that keeps hanging, since checkpoints can go on without a clean-up."""
         self._coordinator, self._post = coordinator, post
+        self._after_failure = partial(resumes.after_failure, has_retract_flag=has_retract_flag)
         self._log = history_log(self._store, coordinator.config.generation)
         self._pins = PinLog(self._store, coordinator.config.generation, self._found_pins)
         self._status_writer = StatusWriter(self._ledger)
@@ -118,7 +120,7 @@ class StorageThread:
             elif isinstance(event, Failed) and not event.in_doubt:
                 was_refused = event.status == Refused.status
                 if was_refused or not self._has_resumed:
-                    self._verdicts.append(partial(resumes.after_failure, was_refused=was_refused))
+                    self._verdicts.append(partial(self._after_failure, was_refused=was_refused))
             if not isinstance(event, Stepped):
                 self._urgent = True
                 self._changed.notify()
