@@ -88,6 +88,8 @@ We first left the environment to the trials, since it is how hosts rightly diffe
 | Watch which files libraries open in C while the job is loaded | The folders are not known before, and inotify cannot tell the job from other processes. |
 | **Hash the tensors that the layers and the loss hold** | It works for any library and source. Plain tensors are left out if the job's code calls `empty` or the like, since those may differ at each start. |
 
+An independent reader found that the first rule refused an unchanged job whose log held a start time. So it now leaves out values that look like a time, a process id or a host's name.
+
 A file that the first forward pass reads is hashed too. All of this is compared as a host starts. A file that only a later pass reads, or that changes while a host trains, is not seen.
 
 ## Data that is edited before its first use

@@ -53,3 +53,10 @@ def test_a_fork_drops_the_other_settings_of_its_parent_s_schedule(forks: Forks, 
     assert forked("more decay", "") == after_the_fork(forks.control(optimizer=optimizer))
     cycled = forks.control(optimizer=optimizer, schedule="cycle")
     assert forked("cycle", "deep cycle")[6][0] != cycled[6][0], "the first update has the other momentum"
+
+
+def test_an_unchanged_fork_keeps_the_rate_that_its_optimizer_has_adapted(forks: Forks, tmp_path: Path) -> None:
+    words = "reference", JOBS / "scheduled.py", "--json", *sets(optimizer="adapting", schedule="relative", turn=0)
+    forks.command(*words, "--dir", tmp_path / "parent", *sets(steps=3))
+    fork = forks.command(*words, "--dir", tmp_path / "fork", "--init-from", tmp_path / "parent", *sets(steps=5))
+    assert fork.bits()[5] == forks.command(*words, "--dir", tmp_path / "whole", *sets(steps=5)).bits()[5]

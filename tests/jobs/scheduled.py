@@ -14,6 +14,13 @@ class OwnAdam(torch.optim.Adam):
         super().step()
 
 
+class Adapting(torch.optim.SGD):
+    def step(self) -> None:
+        super().step()
+        for group in self.param_groups:
+            group["lr"] *= 0.5
+
+
 class Stairs(lr_scheduler.LRScheduler):
     """Keeps its plan in a private list, which it uses up."""
 
@@ -45,14 +52,15 @@ def job(optimizer: str, schedule: str, steps: int, turn: int, rate: float = 0.01
         matrices, others = ([p for name, p in named if (name == "1.weight") == wanted] for wanted in (True, False))
         return [kind(matrices, lr=4 * rate), torch.optim.AdamW(others, lr=rate)]
 
-    kind = OPTIMIZERS[optimizer]
+    kind = (OPTIMIZERS | {"adapting": Adapting})[optimizer]
+    relative = partial(lr_scheduler.MultiplicativeLR, lr_lambda=lambda _: 0.9)
     inputs = torch.randn(4, 4, generator=torch.Generator().manual_seed(0), dtype=torch.float64)
     return Job(
         layers=[partial(nn.Linear, 4, 4, dtype=torch.float64)] * 2,
         dataset=torch.utils.data.TensorDataset(inputs, inputs.sin()),
         loss=lambda output, target: ((output - target).square().sum(), len(target)),
         optimizer=optimizers,
-        lr_scheduler=partial(SCHEDULES[schedule], turn=turn),
+        lr_scheduler=relative if schedule == "relative" else partial(SCHEDULES[schedule], turn=turn),
         global_batch=4,
         micro_batch=4,
         steps=steps,

@@ -10,10 +10,11 @@ from safetensors.torch import save_file
 from tests.support.harness import sets, unbroken
 
 JOB = """
-import os, pathlib, torch, unbroken
+import os, pathlib, shutil, time, torch, unbroken
 from safetensors.torch import load_file
 
 SCALE = float(os.environ.get("SCALE_AT_IMPORT", 1))
+BEGAN = time.time(), time.monotonic(), os.getpid(), time.strftime('%H%M%S')
 
 class Block(torch.nn.Linear):
     def __init__(self, folder):
@@ -21,7 +22,7 @@ class Block(torch.nn.Linear):
         self.folder, self.table = folder, load_file(f"{folder}/table.safetensors")["weight"]
 
     def forward(self, x):
-        os.environ.get("SLURM_JOB_ID"), os.environ.get("MY_NODE_NAME")
+        os.environ.get("SLURM_JOB_ID"), os.environ.get("MY_NODE_NAME"), BEGAN, shutil.get_terminal_size()
         late = float(os.getenv("COMPUTED_" + str(self.in_features), 0)) + self.table.sum()
         late += float(pathlib.Path(self.folder, "shift.txt").read_text())
         late += load_file(f"{self.folder}/each.safetensors")["bias"].sum()
@@ -81,4 +82,11 @@ def test_a_file_that_acts_after_step_1_is_refused(resume: Resume, tmp_path: Path
 
 
 def test_another_host_launch_or_folder_is_accepted(resume: Resume, tmp_path: Path) -> None:
-    resume(0, FOLDER=write_files(tmp_path / "copy", 0.125), SLURM_JOB_ID="7", MY_NODE_NAME="b", GREETING="hello")
+    resume(
+        0,
+        FOLDER=write_files(tmp_path / "copy", 0.125),
+        SLURM_JOB_ID="7",
+        MY_NODE_NAME="b",
+        GREETING="hello",
+        COLUMNS="77",
+    )

@@ -1,5 +1,6 @@
 """A run pins its job's code, arguments and files of settings. Only `steps` and the place of the data may change."""
 
+import ast
 import sys
 from collections.abc import Callable
 from itertools import count
@@ -19,6 +20,7 @@ from unbroken.preflight.texts.changes import Changes, JobTexts, Text, compare
 from unbroken.preflight.texts.collect import collect
 from unbroken.preflight.texts.formatting import without_formatting
 from unbroken.preflight.texts.libraries import library_texts
+from unbroken.preflight.texts.slicing import idle_nodes
 
 FILES = {
     "job.py": '''
@@ -163,6 +165,11 @@ def test_any_other_change_is_refused_by_name(edit: Edit, change: tuple[str, ...]
 )
 def test_only_the_formatting_of_settings_is_left_out(name: str, before: str, after: str, is_same: bool) -> None:
     assert (without_formatting(name, before) == without_formatting(name, after)) == is_same
+
+
+def test_a_term_that_is_both_a_metric_and_part_of_the_loss_is_pinned() -> None:
+    text = "def loss(y, t):\n terms = {}\n terms['l1'] = y\n return sum(terms.values()), 1, terms\nJob(loss=loss)"
+    assert [ast.unparse(node) for node in idle_nodes(ast.parse(text), (), is_job_file=False)] == ["terms"]
 
 
 def test_a_file_of_settings_is_compared_under_its_new_name(edit: Edit, tmp_path: Path) -> None:

@@ -8,6 +8,8 @@ import dis
 import inspect
 import os
 import re
+import socket
+import time
 from collections import deque
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
@@ -43,6 +45,7 @@ _BACKWARD_HOOKS = ("_backward_hooks", "_backward_pre_hooks")
 _NOT_IN_A_PASS = {f"__{name}__" for name in ("init", "post_init", "repr", "eq", "hash", "setattr", "delattr")}
 _NOT_IN_A_PASS |= {"extra_repr", "reset_parameters"}
 _MOST_OBJECTS, _DEEPEST, _FEW_NUMBERS = 5000, 20, 16
+_DAY, _DECIMAL = 86_400, re.compile(r"-?\d{0,3}\.\d+")
 _PLACE = re.compile(r"\[\d[^\]]*\]")
 """A position or a parameter's name within a label of `Reach`."""
 
@@ -212,7 +215,8 @@ class Holdings(_IndirectText):
         """Tensors and NumPy's arrays, by `id`."""
         self.words: set[str] = set()
         self.reads_variables = False
-        self.hash()
+        self.settings = self.hash()
+        """Without the arrays, and without what seems to name this host or this start."""
 
     def _text(self, value: Any, depth: int) -> str:
         if isinstance(value, Tensor | numpy.ndarray):
@@ -222,13 +226,24 @@ class Holdings(_IndirectText):
             self.arrays |= {id(one): one for one in (*value.parameters(recurse=False), *value.buffers(recurse=False))}
         elif isinstance(value, str | PurePath):
             self.words.add(str(value))
-        return "" if value is os.environ else super()._text(value, depth)
+        return "" if value is os.environ or _names_a_start(value) else super()._text(value, depth)
 
     def _function_parts(self, function: FunctionType) -> Iterator[Any]:
         found = names_in(function.__code__)
         self.words |= found.texts
         self.reads_variables |= not {"environ", "getenv"}.isdisjoint(found.attributes | found.globals)
         return super()._function_parts(function)
+
+
+def _names_a_start(value: object) -> bool:
+    """Whether it looks like a time, the id of the process that has loaded the job, or a name with one of those."""
+    if isinstance(value, str):
+        return socket.gethostname() in value or (sum(map(str.isdigit, value)) > 2 and not _DECIMAL.fullmatch(value))
+    if isinstance(value, bool) or not isinstance(value, int | float):
+        return False
+    is_a_date = any((time.time() - _DAY) * unit < value <= time.time() * unit for unit in (1, 1e3, 1e6, 1e9))
+    is_an_uptime = len(repr(value)) > 10 and max(time.monotonic() - _DAY, 1) < value <= time.monotonic()
+    return is_a_date or is_an_uptime or (isinstance(value, int) and value in (os.getpid(), os.getppid()))
 
 
 @cache

@@ -136,7 +136,7 @@ class _Merge:
             return True
         schedulers = self.update.built.all_schedulers()
         if all(map(audited.is_stock_scheduler, schedulers)):
-            return bool(audited.functions_of(schedulers))
+            return bool(audited.functions_of(schedulers)) and not self.change.is_same_job
         if self.resumes_scheduler:
             raise self._unclear(key, saved, "To change the schedule, change an attribute of the scheduler.")
         return True

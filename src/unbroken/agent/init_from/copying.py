@@ -6,7 +6,7 @@ import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
 from typing import Any
 
 import msgspec
@@ -20,11 +20,13 @@ from unbroken.checkpoint import catalog
 from unbroken.checkpoint.manifest import damaged, folder
 from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records.run import read_run
+from unbroken.checkpoint.records.texts import TextPin
 from unbroken.checkpoint.shards import LayerStates, cut, encode, join, read_layer_states, write_shard
 from unbroken.checkpoint.store import Store, open_store
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.comm.messages import Shard
 from unbroken.comm.settings import InitFrom
+from unbroken.errors import Damaged
 from unbroken.job import Job
 from unbroken.numerics import extra_state
 from unbroken.numerics.digests import Digests, digest
@@ -32,6 +34,7 @@ from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.names import describe_state, layer_name
 from unbroken.numerics.state import State
 from unbroken.preflight.fingerprint import PreflightResult
+from unbroken.preflight.texts.changes import Changes, compare
 
 _NOT_COMPARED = (
     "An earlier version of Unbroken trained the parent, so the code of its layers and the first values in its "
@@ -174,6 +177,13 @@ class _Copy:
     def _record_part(self, path: str, hashes: dict[str, Digests], shards: list[Future[Shard]]) -> None:
         parts.record_part(self.store, path, parts.Part(hashes, tuple(shard.result() for shard in shards)))
 
+    @cached_property
+    def _is_same_job(self) -> bool:
+        pinned = None
+        with suppress(Damaged):  # A fork is the way out for a run whose pins are damaged.
+            pinned = TextPin(self.parent.store).job
+        return pinned is not None and compare(pinned, self.preflight.texts) == Changes([])
+
     def _adopt(self, name: str, saved: State) -> tuple[State, Digests]:
         parent, layer = self.parent, int(name.partition(".")[0])  # A tied weight has the name of its first use.
         self.model.keep(())
@@ -184,6 +194,7 @@ class _Copy:
             recipe.OptimizerSettings.of(self.preflight.job, layer),
             begins_alike=parent.layers.get(known_as) == self.preflight.bits.layers[known_as],
             new_first_values=recipe.new_first_values(parent.definitions, self.preflight.definitions, layer, name),
+            is_same_job=self._is_same_job,
         )
         layer_state = self.model.layer_states[name]
         saved = saved_record.converted(self.model, layer_state, saved, recipe.has_one_group(parent.run.job))

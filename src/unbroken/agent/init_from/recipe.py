@@ -55,6 +55,8 @@ class RecipeChange:
     """Whether the layer has the same fingerprint in both, which covers settings of any type."""
     new_first_values: set[str]
     """The labels of the `first_values` that differ."""
+    is_same_job: bool = False
+    """Whether the fork has the very code, arguments and variables that the parent has pinned."""
 
     @property
     def has_same_schedule(self) -> bool:

@@ -65,7 +65,7 @@ def typical_seconds(surveys: Sequence[LayerSurvey]) -> float:
 
 
 def late_texts(surveys: Sequence[LayerSurvey]) -> LateTexts:
-    merged = LateTexts({}, {}, PassInputs({}, {}, {}))
+    merged = LateTexts({}, {}, PassInputs({}, {}, {}, {}))
     for index, survey in enumerate(surveys):
         has_new_files = not survey.late.sources.keys() <= merged.sources.keys()
         for name, text in survey.late.texts.items():
@@ -75,6 +75,7 @@ def late_texts(surveys: Sequence[LayerSurvey]) -> LateTexts:
                 merged.texts[f"layer {index}'s {name}"] = text
         merged.sources.update(survey.late.sources)
         merged.passes.constants.update(survey.late.passes.constants)
+        merged.passes.settings.update(survey.late.passes.settings)
         merged.passes.tensors.update(survey.late.passes.tensors)
         for name, in_a_step in survey.late.passes.variables.items():
             merged.passes.variables[name] = in_a_step or merged.passes.variables.get(name, False)

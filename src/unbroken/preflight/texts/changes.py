@@ -35,6 +35,8 @@ class Inputs(msgspec.Struct, frozen=True):
     variables_of_steps: dict[str, str]
     """The same for those that the job's code reads in a pass or an update, which leave no such trace."""
     constants: Constants
+    settings: dict[str, str] = {}
+    """Like `JobTexts.parts`, but without a start time or a process id that a log may hold."""
 
 
 class JobTexts(msgspec.Struct, frozen=True):
@@ -101,8 +103,11 @@ def compare(run: JobTexts, here: JobTexts) -> Changes:
         return Changes([pair.describe() for pair in refused])
     if other_inputs:
         return Changes(other_inputs)
-    for part, hashed in run.parts.items():
-        if here.parts.get(part, hashed) != hashed:
+    was, now = run.parts, here.parts
+    if run.inputs and here.inputs and not (edited or has_other_files):
+        was, now = run.inputs.settings, here.inputs.settings
+    for part, hashed in was.items():
+        if now.get(part, hashed) != hashed:
             cause = edited[0].describe() if edited else moved or "job() reads other files"
             return Changes([f"{part} has other settings, and {cause}"])
     return Changes([], may_reach_the_data=True)

@@ -51,6 +51,7 @@ class Collected(NamedTuple):
             variables=hash_variables({*loaded, *passes.variables}, environment),
             variables_of_steps=hash_variables(of_steps, environment),
             constants=passes.constants if self.leaves_memory_unset else passes.constants | passes.tensors,
+            settings=passes.settings,
         )
 
     def added_to(self, result: PreflightResult) -> PreflightResult:

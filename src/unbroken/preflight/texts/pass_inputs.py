@@ -44,12 +44,14 @@ class PassInputs(NamedTuple):
     """The files, and the weights of modules that are no part of the model."""
     tensors: Constants
     """All other tensors and arrays. Such a one may be a buffer that nothing has filled yet."""
+    settings: dict[str, str]
+    """`Holdings.settings`, by the name of the holder."""
 
 
 @contextmanager
 def noting_pass_inputs(model: Model, index: int) -> Iterator[PassInputs]:
     """Goes around the first passes of a layer that has just been built. The result is whole on exit."""
-    layer, found, words = model.layers[index], PassInputs({}, {}, {}), set[str]()
+    layer, found, words = model.layers[index], PassInputs({}, {}, {}, {}), set[str]()
     holders: dict[str, object] = {f"layer {index}": layer}
     if index == len(model.job.layers) - 1:
         holders |= {"the loss": model.job.loss, "`optimizer`": optimizer_function(model.job)}
@@ -57,6 +59,7 @@ def noting_pass_inputs(model: Model, index: int) -> Iterator[PassInputs]:
     for name, holder in holders.items():
         held = Holdings(holder)
         words |= held.words
+        found.settings[name] = held.settings
         if held.reads_variables:
             found.variables.update(dict.fromkeys(held.words & os.environ.keys(), True))
         for array in (array for key, array in held.arrays.items() if key not in saved):

@@ -82,13 +82,14 @@ def _metrics_in(body: list[ast.stmt]) -> Iterator[ast.AST]:
     outlives = ast.Global | ast.Nonlocal | ast.Lambda | ast.FunctionDef  # Then a variable may be read after the call.
     if any(isinstance(node, outlives) for statement in body for node in ast.walk(statement)):
         return
+    # A total that is computed in the `return` may be the sum of that very dictionary.
+    is_summed = isinstance(total, ast.Name)
+    table = metrics.id if is_summed and isinstance(metrics, ast.Name) and metrics.id not in needed else ""
     for statement in reversed(body[:-1]):
         match statement:
             case ast.Assign([ast.Name(name)], value) if name not in needed and not _writes(value):
                 yield statement
-            case ast.Assign([ast.Subscript(owner)], value) if ast.dump(owner) == ast.dump(metrics) and not _writes(
-                value
-            ):
+            case ast.Assign([ast.Subscript(ast.Name(name))], value) if name == table and not _writes(value):
                 yield statement
             case _:
                 return
