@@ -18,6 +18,7 @@ from unbroken import Job, current_step
 from unbroken.errors import Refused
 from unbroken.numerics.model import empty_model
 from unbroken.numerics.reference import build_whole
+from unbroken.numerics.update import building
 from unbroken.preflight.checks.hooks import check_hooks
 from unbroken.preflight.spot_checks.side_effects import SharedState
 
@@ -64,6 +65,17 @@ def test_groups_may_come_from_a_configuration(kind: Any, per_layer: bool) -> Non
         return inprocess.train(job_with(optimizer=optimizer, lr_scheduler=halving, per_layer=per_layer))[0]
 
     assert trained(copies=False) == trained(copies=True)
+
+
+def test_a_group_that_the_job_keeps_is_still_the_optimizer_s() -> None:
+    def optimizer(named: list[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
+        made = torch.optim.SGD([group := {"params": [p for _, p in named]}])
+        vars(made)["kept"] = group
+        return made
+
+    model = empty_model(job_with(optimizer=optimizer))
+    [made] = building.build(model.job, model.calls, "0", list(linear().named_parameters())).optimizers
+    assert vars(made)["kept"] is made.param_groups[0]
 
 
 class AddLoss(torch.autograd.Function):

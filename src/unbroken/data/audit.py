@@ -88,7 +88,11 @@ def _readlink(path: Any, *, dir_fd: int | None = None) -> Any:
 def _install_hook() -> None:
     def hook(event: str, arguments: tuple[Any, ...]) -> None:
         if event in _EVENTS and not _is_muted.get():
-            for listener in tuple(_listeners):
-                listener(event, arguments)
+            token = _is_muted.set(True)  # A listener may look at files itself.
+            try:
+                for listener in tuple(_listeners):
+                    listener(event, arguments)
+            finally:
+                _is_muted.reset(token)
 
     sys.addaudithook(hook)

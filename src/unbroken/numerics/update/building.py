@@ -1,7 +1,7 @@
 """Calls the job's `optimizer` and `lr_scheduler`, and checks what they return."""
 
 import copy
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from typing import Any, NamedTuple, TypeVar
 
@@ -14,9 +14,10 @@ from unbroken.errors import Refused
 from unbroken.job import Job
 from unbroken.numerics.calls import Calls
 from unbroken.numerics.names import BUILDING, describe_state
+from unbroken.numerics.planned_optimizer import optimizer_function
 from unbroken.numerics.update.audited import is_stock
 from unbroken.numerics.update.guard import Guard, guarded
-from unbroken.numerics.update.reach import Unsealed
+from unbroken.numerics.update.reach import Reach, Unsealed
 from unbroken.torch_private import hook_numbers, memory_id
 
 Named = list[tuple[str, nn.Parameter]]
@@ -79,7 +80,8 @@ def build(job: Job, calls: Calls, name: str, named: Named) -> Built:
     optimizers, schedulers = _checked_optimizers(made), []
     has_stock_optimizers = all(map(is_stock, optimizers))
     for optimizer in optimizers if has_stock_optimizers else ():
-        optimizer.param_groups[:] = [_own_copy(group, given) for group in optimizer.param_groups]
+        shared = _may_be_shared(job, optimizer, named)
+        optimizer.param_groups[:] = [_own_copy(g, given) if id(g) in shared else g for g in optimizer.param_groups]
     if job.lr_scheduler:
         for group in (group for optimizer in optimizers for group in optimizer.param_groups):
             if isinstance(group.get("lr"), Tensor):  # A scheduler changes it in place, and other layers may share it.
@@ -119,6 +121,15 @@ def _noting_groups() -> Iterator[dict[int, _Group]]:
         yield given
     finally:
         Optimizer.add_param_group = add  # type: ignore[method-assign]
+
+
+def _may_be_shared(job: Job, optimizer: Optimizer, named: Named) -> Container[int]:
+    """The `id`s of the groups to copy. One that the job may keep in an attribute stays, unless it outlives the call."""
+    added = [name for name in vars(optimizer) if not name.startswith(("_", "defaults", "state", "param_groups"))]
+    marks = [mark for _, parameter in named for mark in vars(parameter).values()]
+    if added or any(isinstance(mark, dict) for mark in marks):
+        return Reach({"job": optimizer_function(job)}, with_constructors=True).things
+    return set(map(id, optimizer.param_groups))
 
 
 def _own_copy(group: _Group, given: dict[int, _Group]) -> _Group:
