@@ -349,6 +349,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | bug | status |
 |---|---|
 | [The preflight of a layer with thousands of parameters seems to hang](preflight-is-quadratic-in-a-layer-s-parameters.md) | fixed |
+| [`compile=True` with an empty cache ended in a RecursionError](listener-hears-itself.md) | fixed |
 | [`run` did not wait for S3 at its start, and one brief error ended a `reference`](start-and-reference-do-not-wait-for-the-store.md) | fixed |
 | [A store that was over its quota never got room again](store-over-its-quota-never-makes-room.md) | fixed |
 | [An outage of the server of `TokenShards` failed the run, or cost its unsaved steps](outage-of-the-data-s-store-fails-the-run.md) | fixed |
@@ -460,6 +461,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A compiled layer makes a float64 of a mask times a number from `random`](compiled-mask-times-a-random-float.md) | **open** |
 | [The job's own optimizer is refused if its groups come from a configuration](own-optimizer-with-configured-groups.md) | **open** |
 | [A host that keeps stalling for less than the deadline holds the whole run back](stuttering-host-holds-the-run-back.md) | **open** |
 | [Sound uint16 shards are refused if every other id is below 8](pairs-look-like-wider-tokens.md) | **open** |

@@ -142,6 +142,17 @@ def test_a_compiled_layer_draws_what_an_eager_one_does() -> None:
         torch.testing.assert_close(call(Jittered(), x), expected)
 
 
+class Masked(nn.Module):
+    def forward(self, x: Tensor) -> Tensor:
+        return (x > 0) * random.uniform(0.5, 1)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/compiled-mask-times-a-random-float.md")
+def test_a_compiled_mask_times_a_random_float_is_a_float32() -> None:
+    correct_compiler()
+    assert CompiledCall()(Masked(), torch.ones(3)).dtype == torch.float32
+
+
 def test_metrics_are_summed_exactly_in_any_order() -> None:
     sums = [{"a": (1e16, 1.0)}, {"a": (3.0, 1.0), "none": (2.0, 0.0)}, {"a": (-1e16, 1.0), "nan": (torch.inf, 1.0)}]
     assert combine_metrics(sums) == combine_metrics(reversed(sums)) == {"a": 1.0, "nan": None, "none": None}
