@@ -1515,3 +1515,26 @@ By a reader who wrote none of them. Judged by reading, unless a row says that it
 | `test_security.py`, the audit's `attacks.py` and `chaos/fleet.py` use the token or the secret path | As strict. The attacks still reach the guards behind the secret, and `reached >= 6` stays with one port fewer. |
 | `test_dashboard.py` skips a process that has just died | As strict. |
 | `checkpoint/test_emergency.py`, `test_findings.py`, `spoil`, `borrowed_weights.py`, the simulation's other stand-ins and its GC, `chaos/faults.py` | As strict. No assertion or default changes. |
+
+## From b2e892d6 to cc5512d5
+
+By another such reader.
+
+| change | judgement |
+|---|---|
+| `test_known_issues.py`: "the sound one of two hosts goes on" (expected to fail) deleted | **Its replacement asks for less**: a pause, then a finish once a third machine joins. Accepted, since the old demand cannot be met safely: two machines that each repeat their own result look alike. |
+| `test_known_issues.py`: "two sound hosts go on" (expected to fail) deleted | Stricter. `test_bad_machines.py` demands a finish, in more placements. |
+| `test_bad_hosts.py` (1), `test_disputes.py` (2), `test_parties.py` (1): a pause instead of a failure | As strict. `allow_failure` is gone, and there must be no new attempt for 20 deadlines. The message need name only machines, where it named workers. |
+| `test_parties.py`: "names its own step" | As strict. The old fault must pause, and a new case keeps the old assertion. |
+| `test_faulty_machine.py`: a pause instead of exit 1 | Stricter: it stops at step 229, and finishes with the reference's bits. |
+| `test_recomputation.py`: a wrong recomputed update is retried | Stricter: exactly one rejection, and a finish with all checks. A new test keeps the ending, for a loss that always differs. |
+| `test_emergency.py`: the store's delay goes from 1 s to 2 s | Timing changed, to a harder one under the same 59 s. I ran the old value: 6 of 6 pass. Keeping both would follow step 5 to the letter. |
+| `test_store.py`: a server that answers only reads is full within 8 writes, not at the first | As strict for the new rule. The first write must now not count as full. |
+| `test_store.py`: real names of temporary files; `head` on a stand-in | As strict. |
+| `test_going_back.py`: `after_loading` before `reinstate` | **Narrower, as the product now is.** A retraction was final at once, and now only after a load. That is the intended fix, but it left room for [a bug](bugs/later-start-takes-back-a-retraction.md), which the test now covers. |
+| `test_execution.py`: a metric with the count 0 is None | As strict. It is still exact, and documented. |
+| `posix.environ` in `jobs/{edited,faulty_machine,files,keepsake,late}.py`, `test_replay.py` and `audit/jobs/`; `unpinned_files` in `tagger.py` | As strict. The faults and paces are the same. The new pin would otherwise stop them before the check under test. |
+| `simulation/{host,coordinator}.py`: `halted`, `defers_to` | They model the new election rule. No check or limit changed. |
+| `test_watchers.py`, `support/launches.py` | Only stand-ins' signatures. As strict. |
+| `test_deploy.py`: time limits with units, 1 to 0.5 s and 240 to 120 or 360 s | As strict: the same assertions, in more forms. |
+| All other modified files | Only added tests, cases or imports. |

@@ -9,6 +9,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A stop without a coordinator can fail for one wrong replica, and is reported wrongly](gaps-in-emergency-checkpoints.md) | **open** |
 | [A stop saves nothing if one optimizer update outlasts --stop-timeout](stop-in-a-long-update-saves-nothing.md) | **open** |
 | [A second `run` displaced a live run on a slow store, or one that was electing](second-run-displaces-a-live-one.md) | fixed |
 | [A stop could not save 10 kB in a minute, at 2 s a request](stop-makes-too-many-requests.md) | fixed |
@@ -129,6 +130,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A file that only later passes read is not pinned](file-of-a-later-pass-is-not-pinned.md) | **open** |
 | [An injected loss or a clipping hook that acts only for a short while is accepted](gradient-that-is-added-between-the-trials.md) | **open** |
 | [Some forks into or out of a `Mixture` repeat a source's examples](fork-loses-a-source-s-place.md) | **open** |
 | [A changed digit in the history blocked a resume](changed-digit-blocks-a-resume.md) | fixed |
@@ -333,6 +335,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [Strangers' connections can exhaust a host, or block its dashboard](floods-exhaust-a-host.md) | **open** |
 | [Another user of the machine could hang a run through its etcd, and read its dashboard](other-users-reach-etcd-and-the-dashboard.md) | fixed |
 | [On etcd's machine, `join` listened on whichever interface came first](join-listens-on-an-unrelated-interface.md) | fixed |
 | [`export` ignored the umask](export-ignores-the-umask.md) | fixed |
@@ -461,6 +464,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A coordinator whose link flaps reports the other hosts' workers as evicted](flapping-coordinator-evicts-the-healthy.md) | **open** |
+| [In a cut, a larger side that trains but cannot save keeps the leadership](side-that-cannot-save-keeps-leading.md) | **open** |
+| [A quota that stays exceeded leaves a listed checkpoint without its files](exceeded-quota-leaves-a-checkpoint-without-files.md) | **open** |
 | [A compiled layer makes a float64 of a mask times a number from `random`](compiled-mask-times-a-random-float.md) | **open** |
 | [The job's own optimizer is refused if its groups come from a configuration](own-optimizer-with-configured-groups.md) | **open** |
 | [A host that keeps stalling for less than the deadline holds the whole run back](stuttering-host-holds-the-run-back.md) | **open** |

@@ -19,4 +19,4 @@ The last three rows are what the transcripts show. They were not traced through 
 
 **Fix.** None was built.
 
-**Test.** `tests/simulation/test_regressions.py::test_a_seed_with_overlapping_faults_has_its_evictions_in_time` is expected to fail. It has the first five seeds.
+**Test.** `tests/simulation/test_regressions.py::test_a_seed_with_overlapping_faults_has_its_evictions_in_time` is expected to fail. Seeds 6000002030 and 6000002898 now draw other timings and pass, so their cause has no test, although it is not fixed.
