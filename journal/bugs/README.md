@@ -639,6 +639,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [`verify` failed a sound run that had restored one of its retracted steps](retracted-restore-fails-verify.md) | fixed |
 | [`verify` misses a changed digit in the records of the job](job-records-have-no-checksum.md) | fixed |
 | [`verify` reported a lost checkpoint if the run went back while it read](verify-during-a-going-back.md) | fixed |
+| [A test of joins fails when pids wrap around](join-test-and-wrapped-pids.md) | fixed |
 | [--forget-run uses up the timeline that --timeline names](backup-uses-up-the-named-timeline.md) | not a bug |
 | [--retract refuses other learning rates in the steps that it discards](retract-still-checks-rates.md) | not a bug |
 | [After --from-save, a JSON reader that has only doubles rounds a layout's generation](generation-beyond-a-double.md) | not a bug |

@@ -70,11 +70,13 @@ def test_a_fault_during_a_join(tmp_path: Path, faults: list[tuple[str, str]]) ->
 def test_a_fault_while_the_others_wait_for_a_learner_that_failed(tmp_path: Path) -> None:
     with Trial(tmp_path, "--max-stages", 1, job=VARIED, micro_batches=4) as trial:
         run = trial.run(4)
+        # Pids wrap around, so the lowest may be a replacement's. The run leaves out a slot that keeps failing.
+        original = pids(settled(run, 4))
         for action in ("kill", "corrupt weights"):
             with trial.before_a_step(run, 4) as (_, layout):
                 trial.arm("keeping-up", "corrupt weights")
                 trap = trial.arm("giving-in-a-quiesce", action)
-                os.kill(first := min(pids(layout)), signal.SIGKILL)
+                os.kill(first := min(pids(layout) & original), signal.SIGKILL)
             sender = trap.fired().pid
             eventually(lambda: sender in evictions(run), "the sender's fault to be found")  # noqa: B023
             settled(run, 4, without=[first, sender] if action == "kill" else [first])
