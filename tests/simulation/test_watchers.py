@@ -179,6 +179,7 @@ def test_a_death_is_shown_once_although_an_outdated_coordinator_reports_it_first
     heal()
     script.until(lambda: "h2-0-0" in evictions_in_the_history(script))
     late.kill()
+    script.wait(0.01)  # Until its last roll call has arrived, and so can be dropped with the others.
     for process in sleepers:
         process.held = [held for held in process.held if "roll_call" not in held[0].__name__]
         process.thaw()
