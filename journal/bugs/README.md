@@ -130,6 +130,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [An evaluation sees values that the next step has left](evaluation-sees-the-next-step.md) | **open** |
 | [A file that only later passes read is not pinned](file-of-a-later-pass-is-not-pinned.md) | **open** |
 | [An injected loss or a clipping hook that acts only for a short while is accepted](gradient-that-is-added-between-the-trials.md) | **open** |
 | [Some forks into or out of a `Mixture` repeat a source's examples](fork-loses-a-source-s-place.md) | **open** |
@@ -140,7 +141,6 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A loss that overflowed in the division by its count was recorded as null](loss-overflows-in-the-division.md) | fixed |
 | [A metric that counted no items was reported as 0](metric-without-items-is-zero.md) | fixed |
 | [A superseded coordinator's late write can fail `verify`](late-write-of-a-superseded-coordinator.md) | **open** |
-| [An evaluation saw values that the next step had left](evaluation-sees-the-next-step.md) | fixed |
 | [The first resume of a run of 0.2 accepted a wrong argument, or refused the right job](older-run-takes-a-changed-argument.md) | fixed |
 | [A resume accepted another variable of the environment, or another teacher, that acts after step 1](changed-environment-is-accepted.md) | fixed |
 | [A fork kept its parent's rates under a new schedule, or was refused a lower rate](fork-keeps-its-parent-s-rates.md) | fixed |

@@ -1,13 +1,10 @@
 """Forward passes over the held-out set, for the layers that a process holds. The reference and the workers share this.
 
 The seeds leave out the step, so every evaluation sees the same examples and the same random draws.
-
-In a plain loop the evaluation of a step follows that step's training passes. A worker's latest passes are those of the
-next step, or it has had none. So an evaluation first repeats a load and a pass of its step, and discards the results.
 """
 
 from collections.abc import Iterator, Sequence, Set
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import torch
@@ -15,8 +12,7 @@ from torch import Tensor, nn
 
 from unbroken.errors import CallRaised
 from unbroken.numerics import new_memory, split_backward
-from unbroken.numerics.batches import Batch, load_batch, load_held_out
-from unbroken.numerics.fork_start import ForkStart, fork_start_of
+from unbroken.numerics.batches import Batch, load_held_out
 from unbroken.numerics.metrics import MetricSums
 from unbroken.numerics.model import Model
 from unbroken.numerics.outputs import checked_loss, checked_metrics, checked_outputs
@@ -63,10 +59,10 @@ class Evaluation:
         arguments: Sequence[Any] = [t if t is None else t.clone() for t in inputs]
         if batch and index == 0:
             arguments, relations = batch.inputs, batch.relations
-        if model.evaluated_at.get(index, 0) != self._step:
-            # The first layer or the loss may change an object in its batch, which cannot be copied.
-            spare = self._load(micro_batch) if index in (0, last) else None
-            _training_pass(model, index, spare.inputs if spare and index == 0 else arguments, spare, where)
+        if model.evaluated_at.get(index, self._step) != self._step:
+            # The first layer may change an object in its batch, which `drop_caches` cannot copy.
+            spare = arguments if index else self._load(micro_batch).inputs
+            drop_caches(model, index, spare, where)
         model.evaluated_at[index] = self._step
         watch = Watch(RelatedInputs(arguments, relations), inputs) if guard and relations else None
         with model.calls(f"the forward pass of {name}", where, "evaluate", index, micro_batch), eval_mode(module):
@@ -89,42 +85,26 @@ class Evaluation:
         return tuple(t if t is None else dense(t) for t in passed)
 
     def _load(self, micro_batch: int) -> Batch:
-        if not self.batch_hashes:
-            _training_load(self._model, self._step)
         with new_memory.filled_with(0):  # Uninitialised padding must have the same hash in every evaluation.
             batch = load_held_out(self._model, micro_batch, f"in the evaluation of step {self._step}")
         self.batch_hashes.add((micro_batch, batch.hash))
         return batch
 
 
-def _training_load(model: Model, step: int) -> None:
-    """The data set or `collate` may leave a value that it has computed from `current_step()`."""
-    order, number = model.order, max(step, 1)
-    may_lack_examples = step == 0 or fork_start_of(model.job) != ForkStart()
-    if order.position_after(number - 1) >= 0:
-        with suppress(CallRaised) if may_lack_examples else nullcontext():
-            load_batch(model, order, number, order.micro_batches_of(number) - 1)
+def drop_caches(model: Model, index: int, arguments: Sequence[Any], where: str) -> None:
+    """Runs a training pass, and discards its results.
 
-
-def _training_pass(model: Model, index: int, arguments: Sequence[Any], batch: Batch | None, where: str) -> None:
-    """A layer may drop a cache of its weights in training, or keep a value that it computes from `current_step()`.
-
-    The pass is eager, since a graph that was compiled for held-out shapes could later serve real training passes.
+    A layer may cache its weights in eval mode until its next training pass. A plain loop has one between any two
+    evaluations. A worker may have had none, since it evaluates step N-1 after the passes of step N.
     """
     layer, name = model.layers[index], f"the forward pass of {model.name(index)}"
 
     def copy(tensor: Tensor) -> Tensor:
         return tensor.detach().requires_grad_(tensor.is_floating_point() if index else tensor.requires_grad).clone()
 
-    with (
-        suppress(CallRaised),
-        torch.compiler.set_stance("force_eager"),
-        model.calls(name, where, "between evaluations", index),
-    ):
-        output = model.forward(index)(*tree_map_only(Tensor, copy, tuple(arguments)))
-        if batch and index == len(model.job.layers) - 1:
-            output = model.loss(output, batch.target)[0]
-        roots = [t for t in tree_leaves(output) if isinstance(t, Tensor) and t.requires_grad]
+    with suppress(CallRaised), model.calls(name, where, "between evaluations", index):
+        leaves = tree_leaves(model.forward(index)(*tree_map_only(Tensor, copy, tuple(arguments))))
+        roots = [t for t in leaves if isinstance(t, Tensor) and t.requires_grad]
         split_backward.backward(roots, [torch.zeros_like(t) for t in roots])
     layer.zero_grad()
 
