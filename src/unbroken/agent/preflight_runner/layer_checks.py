@@ -66,8 +66,9 @@ def check_layers(
     except JobFailed as error:
         if found and not isinstance(error, NoAnswer):  # The layer may depend on an earlier one.
             pool.close()
-            *others, final = layer_groups(job, layers.surveys[: len(found)], room)
-            loop_check.compare([*others, [*final, len(found)]])
+            *others, final = layer_groups(job, layers.surveys[: len(found)], room) or [[]]
+            if final:
+                loop_check.compare([*others, [*final, len(found)]])
         raise
     probes = [probed.probe for probed in found]
 

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 import numpy
 from torch import Tensor, nn
+from torch.utils.dlpack import from_dlpack
 
 from unbroken.data.accesses import FileAccesses
 from unbroken.data.audit import listening, path_in
@@ -144,12 +145,13 @@ def _saved_tensors(layer: nn.Module) -> Iterator[Tensor]:
 
 def _hash_array(array: Any) -> str:
     """Empty for one without plain memory, such as a sparse tensor."""
-    with suppress(RuntimeError, TypeError, ValueError):
+    with suppress(BufferError, RuntimeError, TypeError, ValueError):
         if array.nbytes > _MOST_BYTES:
             array = array[: max(len(array) * _MOST_BYTES // array.nbytes, 1)]
         if isinstance(array, numpy.ndarray):
             return "" if array.dtype.hasobject else digest(array.tobytes())
-        return "" if array.is_meta else tensor_digest(array)
+        # Through a storage of its own, since one that NumPy has seen can never be resized.
+        return "" if array.is_meta else tensor_digest(from_dlpack(array.detach().resolve_conj().resolve_neg()))
     return ""
 
 
