@@ -1538,3 +1538,25 @@ By another such reader.
 | `test_watchers.py`, `support/launches.py` | Only stand-ins' signatures. As strict. |
 | `test_deploy.py`: time limits with units, 1 to 0.5 s and 240 to 120 or 360 s | As strict: the same assertions, in more forms. |
 | All other modified files | Only added tests, cases or imports. |
+
+## From cc5512d5 to 7df2ac21
+
+By a third such reader.
+
+| change | judgement |
+|---|---|
+| `test_going_back.py`: a retraction outlasts a failed start without the flag | Stricter. It only adds assertions. |
+| `test_capacity.py`: the file that cannot be deleted is a shard in a read-only folder | Stricter. A clean-up now skips files that are not the run's, so the old one refused nothing. Flags, waits and limit are the same, and the run must now delete the file itself. |
+| `test_full_stores.py`: two tests refuse with `OverQuota` for `NoRoom` | As strict, with the same assertions. A full disk has a new test, in which one file's room is enough. A disk that needs more than the snapshot's room no longer gets any: that is the fix's price. |
+| `test_full_stores.py`: "nothing goes before its entry" refuses with `NoRoom` for `SeemsFull` | Stricter. It now covers a full disk as well as a store that names no cause. |
+| `test_store.py`: `NoRoom` for `SeemsFull` | As strict. It compares the exact type, so `OverQuota` would fail it. |
+| `troubled_stores.py`: the quota raises `OverQuota` | As strict for quotas: the real store raises that for `EDQUOT`. These tests no longer stand for a full disk too. |
+| `test_what_survives.py`: the storage thread is told of `--retract` | As strict. It passes what the real server passes, and draws no other random number. |
+| `launches.py`: hosts have the registered run's job | As strict. A real record replaces a stub, and no assertion changed. |
+| `test_regressions.py`: expected failures 6000002030 and 6000002898 give way to 57517 and 63673 | As strict in form, and what the test's docstring asks for: five seeds, still `strict`. But not the same coverage: the new seeds are one-way cuts, and the old ones were a stall before a stop of all hosts. That cause is not fixed, and no test shows it now. It must stay listed as open, and needs a scripted scenario. The bug's file says so. I ran the new seeds, and both fail a check of evictions. |
+| `test_joins.py`: the victim is the lowest pid among the original workers | As strict. Unless pids wrap around it is the same worker, and faults, limits and assertions are unchanged. |
+| `test_watchers.py`: 0.01 s more before the held roll calls are dropped | As strict. It changes timing, but what failed was the check that the scenario came about, which is kept. That failed in 1 of 40 seeds, and now in none. With the check for repeats taken out, the test still fails. |
+| `test_evaluation.py`: an evaluation's own values are now an expected failure | Weaker, and openly so. The fix was undone, the bug is open again, and the mark is `strict`. The last release did not have the fix either. |
+| `test_pinned_inputs.py`: the job also reads its start time and the terminal's size | Stricter. A resume must accept more, and must refuse the same. |
+| `jobs/scheduled.py`: one more optimizer and schedule | As strict. The existing cases are unchanged. |
+| `test_schedules.py`, `test_execution.py`, `test_ordinary_jobs.py`, `test_texts.py` | They only gain tests. One is an expected failure, for a recorded bug. |

@@ -11,6 +11,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 |---|---|
 | [A stop without a coordinator can fail for one wrong replica, and is reported wrongly](gaps-in-emergency-checkpoints.md) | **open** |
 | [A stop saves nothing if one optimizer update outlasts --stop-timeout](stop-in-a-long-update-saves-nothing.md) | **open** |
+| [A full disk cost the snapshot that covered a damaged entry of the ledger](full-disk-deletes-a-needed-snapshot.md) | fixed |
 | [A second `run` displaced a live run on a slow store, or one that was electing](second-run-displaces-a-live-one.md) | fixed |
 | [A stop could not save 10 kB in a minute, at 2 s a request](stop-makes-too-many-requests.md) | fixed |
 | [A stop saved nothing in a store that was full of older checkpoints](stop-in-a-full-store-saves-nothing.md) | fixed |
@@ -351,6 +352,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [Expired keys for the data's S3 server hung the run](expired-keys-count-as-an-outage.md) | fixed |
 | [The preflight of a layer with thousands of parameters seems to hang](preflight-is-quadratic-in-a-layer-s-parameters.md) | fixed |
 | [`compile=True` with an empty cache ended in a RecursionError](listener-hears-itself.md) | fixed |
 | [`run` did not wait for S3 at its start, and one brief error ended a `reference`](start-and-reference-do-not-wait-for-the-store.md) | fixed |
@@ -464,6 +466,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [An outage of the data's S3 server holds up a stop, and silences `reference`](outage-of-the-data-holds-up-a-stop.md) | **open** |
 | [A coordinator whose link flaps reports the other hosts' workers as evicted](flapping-coordinator-evicts-the-healthy.md) | **open** |
 | [In a cut, a larger side that trains but cannot save keeps the leadership](side-that-cannot-save-keeps-leading.md) | **open** |
 | [A quota that stays exceeded leaves a listed checkpoint without its files](exceeded-quota-leaves-a-checkpoint-without-files.md) | **open** |

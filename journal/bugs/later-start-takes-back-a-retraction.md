@@ -8,7 +8,7 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** A retraction becomes final only once its checkpoint has loaded, and any failure before that took it back.
 
-**Fix.** Only a coordinator whose host has the flag takes it back. Otherwise the later checkpoints stay set aside.
+**Fix.** Only a coordinator whose host has the flag, for that very step, takes it back. Otherwise the later checkpoints stay set aside.
 
 **Cost.** None.
 

@@ -200,8 +200,8 @@ def test_retract_is_obeyed_once_even_after_a_plain_going_back_and_vouches_for_no
     save(files := Files(), 0, 10, 20, 30)
     assert obeys(files, 20) and obeys(files, 20, retract=True) and not obeys(files, 20, retract=True)
     assert ledger.read(files).timelines[-1].start.retracts_from == 21
-    for was_refused in (False, True):
-        Ledger(files).update(partial(resumes.after_failure, was_refused=was_refused, has_retract_flag=False))
+    for was_refused, retracts_to in ((False, None), (True, None), (False, 30), (True, 30)):
+        Ledger(files).update(partial(resumes.after_failure, was_refused=was_refused, retracts_to=retracts_to))
         assert catalog.saved_steps(files) == [10, 20]
     Ledger(files).update(resumes.after_loading)
     reinstate(files)

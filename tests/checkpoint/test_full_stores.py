@@ -6,6 +6,7 @@ from tests.checkpoint.test_timelines import save, seq
 from tests.simulation.store import Files
 from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.ledger import Ledger
+from unbroken.checkpoint.ledger.entries import entry_path
 from unbroken.checkpoint.store.base import NoRoom, OverQuota
 from unbroken.coordinator.room import RoomForAStop
 
@@ -55,6 +56,14 @@ def test_a_disk_without_a_free_block_takes_the_entry_in_place_of_the_snapshot() 
     files.put = put
     attempts.clean_up(Ledger(files), seq(0, 31), attempts.Retention(at_most=2))
     assert _whole_steps(files) == [20, 30]
+
+
+def test_a_full_disk_keeps_the_snapshot_that_covers_a_damaged_entry() -> None:
+    (files := _saved(10, 20, 30)).put(entry_path(1), b"damaged")
+    _refuse_writes(files, NoRoom, 0)
+    with pytest.raises(NoRoom):
+        attempts.clean_up(Ledger(files), seq(0, 31), attempts.Retention(at_most=2))
+    assert _whole_steps(files) == [10, 20, 30]
 
 
 def test_a_disk_that_stays_full_keeps_every_listed_checkpoint_whole() -> None:

@@ -128,7 +128,8 @@ class Life:
         retried(lambda: attempts.remember_keep(self.store, keep, every))
         status = chance.choice(statuses)
         coordinator = Coordinator(replace(config(), generation=self.next_seq().generation))
-        storage = StorageThread(self.files, coordinator, lambda _: None, None, bool(flags and flags.retract))
+        retracts_to = flags.step if flags and flags.retract else None
+        storage = StorageThread(self.files, coordinator, lambda _: None, None, retracts_to)
         storage.record(events.Failed(0, "", status) if status else events.Finished(0, 0, ""))
         storage.close(PATIENCE)
         if not status:

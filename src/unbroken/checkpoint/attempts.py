@@ -25,7 +25,7 @@ from msgspec.structs import replace
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
 from unbroken.checkpoint.ledger import changes as c
-from unbroken.checkpoint.ledger.entries import SNAPSHOT
+from unbroken.checkpoint.ledger.entries import SNAPSHOT, replay
 from unbroken.checkpoint.ledger.state import apply
 from unbroken.checkpoint.ledger.writer import Decide
 from unbroken.checkpoint.manifest import (
@@ -163,7 +163,9 @@ def _append_to_a_full_store(ledger: Ledger, decide: Decide, files: list[str]) ->
     """
     with suppress(NoRoom):
         return ledger.update(decide)
-    FencedStore(ledger).delete(SNAPSHOT)
+    with suppress(Damaged):  # Then the snapshot stands in for an entry.
+        replay(ledger.store, from_last_base=True)
+        FencedStore(ledger).delete(SNAPSHOT)
     try:
         return ledger.update(decide)
     except OverQuota:

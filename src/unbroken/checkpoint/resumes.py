@@ -9,13 +9,13 @@ def after_loading(state: LedgerState) -> list[c.Change]:
     return [c.ConfirmRetraction()] if any(timeline.is_pending for timeline in state.timelines) else []
 
 
-def after_failure(state: LedgerState, was_refused: bool, has_retract_flag: bool) -> list[c.Change]:
+def after_failure(state: LedgerState, was_refused: bool, retracts_to: int | None) -> list[c.Change]:
     """The resume was refused, or has failed before its first layout.
 
     Once a timeline has saved, its going back has succeeded. Only a refusal, as of a step that does not reproduce the
-    history, then shows that the run needs the checkpoints that were set aside. But a start without `--retract` never
-    brings back the steps that an earlier one has retracted.
+    history, then shows that the run needs the checkpoints that were set aside. But a retraction is taken back only by
+    a start whose own `--retract` names that step, which is `retracts_to`.
     """
-    stays_retracted = not has_retract_flag and any(last.is_pending for last in state.timelines[-1:])
+    stays_retracted = any(last.is_pending and last.start.from_step != retracts_to for last in state.timelines[-1:])
     reinstates = state.set_aside and (was_refused or not state.has_saved) and not stays_retracted
     return [*([c.Reinstate()] if reinstates else []), *([c.WithdrawKeep()] if state.earlier_keep else [])]

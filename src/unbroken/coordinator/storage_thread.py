@@ -63,7 +63,7 @@ class StorageThread:
         coordinator: Coordinator,
         post: Callable[[Callable[[], None]], None],
         launch: str | None = None,
-        has_retract_flag: bool = False,
+        retracts_to: int | None = None,
     ) -> None:
         """`post` schedules a call on the coordinator's own thread."""
         self.status: Status | None = None
@@ -76,7 +76,7 @@ class StorageThread:
         self._clean_up_ledger = self._ledger.through(RepeatingStore(store, seconds))
         """Gives up on a request that keeps hanging, since checkpoints can go on without a clean-up."""
         self._coordinator, self._post = coordinator, post
-        self._after_failure = partial(resumes.after_failure, has_retract_flag=has_retract_flag)
+        self._after_failure = partial(resumes.after_failure, retracts_to=retracts_to)
         self._log = history_log(self._store, coordinator.config.generation)
         self._pins = PinLog(self._store, coordinator.config.generation, self._found_pins)
         self._status_writer = StatusWriter(self._ledger)

@@ -41,7 +41,10 @@ _BYTES_PER_SILENCE = 8 << 20
 # A request that really hangs is repeated long before that, by timeouts.py.
 _SHARD_SILENCES = 16
 _MAX_PATIENCE = 16  # Timeouts double when one has struck, up to this factor.
-_DENIALS = "AccessDenied", "InvalidAccessKeyId", "SignatureDoesNotMatch", "NoSuchBucket", "NoSuchKey", "InvalidRange"
+_DENIALS = (
+    *("AccessDenied", "AllAccessDisabled", "InvalidAccessKeyId", "SignatureDoesNotMatch"),
+    *("ExpiredToken", "InvalidToken", "NoSuchBucket", "NoSuchKey", "InvalidObjectState", "InvalidRange"),
+)
 # S3 takes 5 GiB in one request. Smaller objects go in one, since a killed multipart upload leaves orphaned parts.
 _MULTIPART_ABOVE = 4 << 30
 _MIN_PART_BYTES, _MAX_PARTS = 5 << 20, 10_000  # The limits that S3 sets for a multipart upload.
