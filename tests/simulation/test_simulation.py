@@ -32,6 +32,7 @@ from tests.simulation.scenario import (
     scenario_for,
     workers_for,
 )
+from tests.simulation.test_aborted_uploads import BUG as SCRIPTED_BUG
 from unbroken.checkpoint import catalog, ledger
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.store import Store
@@ -248,7 +249,6 @@ def test_a_seed_gives_one_transcript_whatever_the_order_of_sets() -> None:
 
 
 _TRIED_FIRST = {
-    "uploads to an aborted checkpoint are not awaited": 108,
     "keepers of two generations mixed": 253,
     "a quiesce cuts an offload short": 4193,
     "no self-check between vote and update": 255,
@@ -260,7 +260,7 @@ _TRIED_FIRST = {
 """The seeds that caught the rarest bugs last time. If one no longer does, the search only takes longer."""
 
 
-@pytest.mark.parametrize("name", BUGS)
+@pytest.mark.parametrize("name", [name for name in BUGS if name != SCRIPTED_BUG])
 def test_a_planted_bug_is_caught(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
     bug = BUGS[name]
     bug.plant(monkeypatch.setattr)
