@@ -8,7 +8,7 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** The run waited for a stalled worker only if fewer than two other *workers* could check the update. Other rules counted hosts, and others machines.
 
-**Fix.** All of them now count *parties* (`coordinator/parties.py`): machines, or hosts among workers of one machine, or workers among those of one host. The run does without a stalled worker during an update only if two parties are left.
+**Fix.** All of them now count *parties* (`comm/parties.py`): machines, or hosts among workers of one machine, or workers among those of one host. The run does without a stalled worker during an update only if two parties are left.
 A witness that is evicted, or that is [lost with the coordinator](tie-dies-with-all-who-knew.md), still leaves the update unchecked.
 
 **Test.** `tests/simulation/test_parties.py::test_one_machine_neither_outvotes_another_nor_outwaits_its_hiccup`, `tests/simulation/test_parties.py::test_the_witness_that_is_waited_for_is_still_evicted_in_time`.

@@ -31,6 +31,7 @@ from unbroken import events
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records.results import Diverged
 from unbroken.comm import messages as m
+from unbroken.comm.parties import count_parties
 from unbroken.coordinator import inputs, lone_steps
 from unbroken.coordinator.admission import Admission
 from unbroken.coordinator.balancer import Balancer
@@ -46,7 +47,6 @@ from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.next_action import Action, Situation, next_action
 from unbroken.coordinator.open_checks import OpenCheckTracker
-from unbroken.coordinator.parties import count_parties
 from unbroken.coordinator.phases import Phase
 from unbroken.coordinator.recovery import Agreement, Recovery, agree
 from unbroken.coordinator.rendezvous import Rendezvous

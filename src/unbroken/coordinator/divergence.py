@@ -7,7 +7,7 @@ without one half of the suspects after another. If it differs whoever is left ou
 from collections.abc import Callable, Collection, Set
 
 from unbroken.comm.messages import host_of, machine_of
-from unbroken.coordinator.parties import Party
+from unbroken.comm.parties import Party
 
 
 class DivergenceSearch:

@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any, Literal, NamedTuple
 
 from unbroken.comm.messages import Disputed, Vote, host_of, slot_of
-from unbroken.coordinator.parties import count_parties, party_among
+from unbroken.comm.parties import count_parties, party_among
 from unbroken.data.pins import add_pins, changed_keys, describe_change, describe_key, is_written, new_pins
 from unbroken.events import Pins
 from unbroken.numerics.data_order import DataOrder

@@ -8,13 +8,14 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence, Set
 from functools import cache, cached_property, partial
 from itertools import chain, islice, product
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from unbroken import events
 from unbroken.checkpoint.records.results import Diverged
 from unbroken.comm import messages as m
+from unbroken.comm.parties import count_parties, majority, party_among
 from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.blame import Blame, attempts, by_scope, within
 from unbroken.coordinator.catch_up import up_to_date
@@ -26,7 +27,6 @@ from unbroken.coordinator.failure_counter import FailureCounter
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.loops import LoopDetector
 from unbroken.coordinator.membership import Membership
-from unbroken.coordinator.parties import count_parties, party_among
 from unbroken.coordinator.repair import RepairPlan, plan_repair
 from unbroken.coordinator.restore import Restore
 from unbroken.coordinator.round import Round
@@ -54,25 +54,12 @@ _TRUST_ONE_HOST = " To trust one host alone, resume with --from-save."
 _DIVERGED = "a recomputed step that matched the history only without it"
 _SYMPTOMS = {"hung": "a timeout in ", "crashed": "a crash in "}
 
-T = TypeVar("T")
-
 
 class Agreement(NamedTuple):
     state: m.StateHashes | None
     """The latest step of which every layer state is held by some worker."""
     dissenters: tuple[str, ...]
     """Workers whose copy of some layer state is not the majority's. Without a majority, that is all of its holders."""
-
-
-def _majority(votes: Mapping[str, T]) -> T | None:
-    """The result of most parties."""
-    if len(counts := Counter(votes.values())) == 1:
-        return next(iter(counts))
-    party = party_among(votes)
-    backers = Counter(value for _, value in {(party(worker), value) for worker, value in votes.items()})
-    first, second, *_ = sorted(counts, key=lambda value: (backers[value], counts[value]), reverse=True)
-    is_ahead = (backers[first], counts[first]) > (backers[second], counts[second])
-    return first if is_ahead and 2 * backers[first] > len(set(map(party, votes))) else None
 
 
 def agree(names: Sequence[str], reported: Mapping[str, m.StateHashes], known: m.StateHashes | None = None) -> Agreement:
@@ -84,7 +71,7 @@ def agree(names: Sequence[str], reported: Mapping[str, m.StateHashes], known: m.
     agreed: dict[int, dict[str, Digests]] = defaultdict(dict)
     dissenters: set[str] = set()
     for (step, name), votes in claims.items():
-        right = _majority(votes)
+        right = majority(votes)
         if known is not None and known.step == step:
             right = known.digests.get(name, right)
         dissenters.update(worker for worker, digests in votes.items() if digests != right)
@@ -103,7 +90,7 @@ def disputed(step: int, of: m.ResultKind, results: Results) -> dict[str, m.Dispu
     for worker, own in results.items():
         for name, value in own.items():
             votes[name][worker] = value
-    right = {name: _majority(own) for name, own in votes.items()}
+    right = {name: majority(own) for name, own in votes.items()}
     return {
         worker: m.DisputedResult(step, of, name, value)
         for worker, own in results.items()

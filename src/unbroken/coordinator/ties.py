@@ -19,8 +19,8 @@ from itertools import islice
 from typing import NamedTuple
 
 from unbroken.comm import messages as m
+from unbroken.comm.parties import Party, lone_holders, party_among
 from unbroken.coordinator.blame import Blame, attempts
-from unbroken.coordinator.parties import Party, lone_holders, party_among
 
 Results = Mapping[str, Mapping[str, str]]
 """By worker and layer state, the hash after an update or the norm of a summed gradient."""

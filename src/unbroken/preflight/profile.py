@@ -88,6 +88,7 @@ class JobProfile(msgspec.Struct, frozen=True):
     hashing_is_agreed: bool = False
     """Whether the run has chosen what it hashes of a batch, so that a hash may be compared with a later one."""
     skips_nonfinite: bool = False
+    updates_run_job_code: bool = False
 
     def layer_states(self, layers: tuple[int, ...] | None = None) -> list[str]:
         """The names of the layer states that these layers need (default: all): one per layer and one per tied weight.

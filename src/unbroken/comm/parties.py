@@ -6,9 +6,11 @@ its hosts the parties, and only among those of one host, the workers themselves.
 
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping
+from typing import TypeVar
 
 from unbroken.comm.messages import host_of, machine_of, slot_of
 
+T = TypeVar("T")
 Party = Callable[[str], str]
 """Names a worker's party."""
 
@@ -20,6 +22,17 @@ def party_among(workers: Collection[str]) -> Party:
 def count_parties(workers: Collection[str], among: Collection[str] = ()) -> int:
     """How many parties the `workers` are, when they are compared with each other and with those `among`."""
     return len(set(map(party_among([*workers, *among]), workers)))
+
+
+def majority(votes: Mapping[str, T]) -> T | None:
+    """The result of most parties."""
+    if len(counts := Counter(votes.values())) == 1:
+        return next(iter(counts))
+    party = party_among(votes)
+    backers = Counter(value for _, value in {(party(worker), value) for worker, value in votes.items()})
+    first, second, *_ = sorted(counts, key=lambda value: (backers[value], counts[value]), reverse=True)
+    is_ahead = (backers[first], counts[first]) > (backers[second], counts[second])
+    return first if is_ahead and 2 * backers[first] > len(set(map(party, votes))) else None
 
 
 def lone_holders(held: Mapping[str, Collection[str]], party: Party) -> set[str]:
