@@ -172,12 +172,21 @@ def test_the_names_in_a_folder_are_pinned_if_a_library_reads_its_files_in_c(tmp_
     assert worker.step(2).changed == f"{frames}/*"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bystander-beside-shards-read-in-c.md")
 def test_another_program_may_write_beside_shards_that_are_read_in_c(store: Store, tmp_path: Path) -> None:
     data = files.write_shards(tmp_path / "data")
     job = with_side_effect(data, lambda index: os.system(f"echo {index} >> {data}/metrics.bin"))
     worker = Worker(job, DataPlan(unseen={str(data): [".bin"]}))
     assert not any(worker.step(step).changed for step in (1, 2))
+
+
+def test_a_file_that_is_read_in_c_counts_although_another_program_writes_it(tmp_path: Path) -> None:
+    def write_and_read(index: int) -> None:
+        os.system(f"echo {index} > {data}/labels.bin")
+        read_in_c(bytes(data / "labels.bin"))
+
+    data = files.write_shards(tmp_path / "data")
+    worker = Worker(with_side_effect(data, write_and_read), DataPlan(unseen={str(data): [".bin"]}))
+    assert [worker.step(step).changed for step in (1, 2)] == ["", f"{data}/labels.bin"]
 
 
 @pytest.mark.parametrize("statement", ["select * from t", "insert into t values (random())"], ids=["data", "cache"])

@@ -28,7 +28,7 @@ class UnseenReads:
         self._suffixes, self._paths, self._accesses = suffixes, paths, None
         if suffixes:
             with suppress(OSError):  # Then every load counts all the files as read, which costs only time.
-                self._accesses = FolderAccesses(suffixes)
+                self._accesses = FolderAccesses(suffixes, with_writes=True)
 
     def during_a_load(self, found: dict[str, None]) -> AbstractContextManager[None]:
         """Adds the files to `found`. Reads at other times are other workers', or the hashing of the files."""
