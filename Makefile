@@ -7,7 +7,7 @@ SEEDS ?= 1
 # Five tests for every eight cores. Each starts up to a dozen processes, but mostly waits, and must pass on two cores.
 JOBS ?= $(shell echo $$(( ($$(nproc) * 5 + 3) / 8 )))
 
-.PHONY: setup audit rehearse demo bench report bench-setup cluster-bundle storm storm-scale simulate fuzz slurm test lint format
+.PHONY: setup audit rehearse demo bench report bench-setup cluster-bundle storm storm-scale simulate fuzz slurm test network-tools lint format
 
 setup: $(READY)
 
@@ -91,8 +91,12 @@ slurm: $(READY)
 	PATH="$(CURDIR)/$(BIN):$$PATH" unshare --net --uts --pid --fork --kill-child --mount-proc sh -c \
 		'hostname localhost && ip link set lo up && ip address add 127.0.0.2/8 dev lo && pytest tests/slurm.py; exit $$?'
 
-test: lint
+test: lint network-tools
 	$(BIN)/pytest -n $(JOBS) --dist worksteal
+
+# As root, the tests that cut the network must run, and they need iproute2.
+network-tools:
+	[ "$$(id -u)" != 0 ] || command -v ip >/dev/null || { apt-get update -qq && apt-get install -y -qq iproute2; }
 
 lint: $(READY)
 	$(BIN)/ruff check .

@@ -2,12 +2,26 @@
 
 import os
 import secrets
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 
 import pytest
 import torch
 
 torch.set_num_threads(1)
+
+_MAY_SKIP = ("support/browser.py", "test_deploy.py", "test_recipes.py")
+"""They need a browser, systemd or a model hub, and inject no fault."""
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport() -> Generator[None, pytest.TestReport, pytest.TestReport]:
+    """As root, a skipped test fails, so that CI cannot pass without its fault tests."""
+    report = yield
+    if report.skipped and isinstance(report.longrepr, tuple) and os.geteuid() == 0:
+        file, _, reason = report.longrepr
+        if not file.endswith(_MAY_SKIP):
+            report.outcome, report.longrepr = "failed", f"As root, this test must run. {reason}"
+    return report
 
 
 @pytest.fixture(scope="session", autouse=True)
