@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from tests.simulation.store import Files
 from tests.support import checkpoint_runs
 from tests.support.checkpoint_runs import assert_exact, last, start
-from tests.support.fault_trial import Trial, boss, pids, settled
+from tests.support.fault_trial import Trial, boss, oldest, settled
 from tests.support.harness import Command
 from tests.support.servers import S3Server, eventually
 from unbroken.checkpoint import attempts, catalog
@@ -224,9 +224,9 @@ def test_four_are_enough_on_a_slow_store_whose_writers_and_coordinators_die(
             command = start(place, "--workers", 4, "--max-stages", 1, "--save-every", 2, **job)
         with command:
             eventually(lambda: len(look()) > KEPT, "the store to fill")
-            for victim in (lambda layout: min(pids(layout)), boss):
+            for victim in (oldest, boss):
                 layout = settled(command, 4)
-                kill_during_a_checkpoint(victim(layout), writer=min(pids(layout)))
+                kill_during_a_checkpoint(victim(layout), writer=oldest(layout))
                 saved_anew(command)
                 saved_anew(command)
             command.process.terminate()

@@ -15,6 +15,7 @@ from tests.support.fault_trial import (
     dp_groups,
     evicted_in_time,
     evictions,
+    oldest,
     pids,
     settled,
 )
@@ -60,7 +61,7 @@ def test_a_worker_killed_in_each_phase_of_recovery_from_another_death(tmp_path: 
         run = trial.run(4)
         layout = settled(run, 4)
         for phase in IN_A_RECOVERY[exchange]:
-            since, trap, first = len(run.events), trial.arm(phase, "kill"), min(pids(layout))
+            since, trap, first = len(run.events), trial.arm(phase, "kill"), oldest(layout)
             os.kill(first, signal.SIGKILL)
             layout = replaced(run, layout, {first, trap.fired().pid}, since)
         trial.finish(run)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.fault_trial import VARIED, Trial, evictions, pids, settled
+from tests.support.fault_trial import VARIED, Trial, evictions, oldest, pids, settled
 from tests.support.servers import eventually
 
 STEPS = 7
@@ -51,7 +51,7 @@ def test_a_fault_during_a_join(tmp_path: Path, faults: list[tuple[str, str]]) ->
         run = trial.run(4)
         for phase, action in faults:
             with trial.before_a_step(run, 4) as (_, layout):
-                since, trap, first = len(run.events), trial.arm(phase, action), min(pids(layout))
+                since, trap, first = len(run.events), trial.arm(phase, action), oldest(layout)
                 os.kill(first, signal.SIGKILL)
             struck = trap.fired().pid
             if action == "freeze":

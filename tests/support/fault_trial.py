@@ -10,6 +10,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple, Self
 
+import psutil
+
 from tests.support.harness import JOBS, Bits, Command, Event, bits_of, sets, unbroken
 from tests.support.servers import eventually
 
@@ -29,6 +31,11 @@ def reference(job: Path, *arguments: str) -> Bits:
 
 def pids(layout: Event) -> set[int]:
     return {worker["pid"] for worker in layout["workers"]}
+
+
+def oldest(layout: Event) -> int:
+    """The pid of the worker that started first. It is not always the lowest, since pids wrap around."""
+    return min(pids(layout), key=lambda pid: (psutil.Process(pid).create_time(), pid))
 
 
 def dp_groups(layout: Event) -> list[list[int]]:
