@@ -134,7 +134,6 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An evaluation sees values that the next step has left](evaluation-sees-the-next-step.md) | **open** |
 | [A file that only later passes read is not pinned](file-of-a-later-pass-is-not-pinned.md) | **open** |
 | [An injected loss or a clipping hook that acts only for a short while is accepted](gradient-that-is-added-between-the-trials.md) | **open** |
-| [Some forks into or out of a `Mixture` repeat a source's examples](fork-loses-a-source-s-place.md) | **open** |
 | [A changed digit in the history blocked a resume](changed-digit-blocks-a-resume.md) | fixed |
 | [A failed start without `--retract` brought retracted steps back](later-start-takes-back-a-retraction.md) | fixed |
 | [A fork kept the weight decay and the momentum that its parent's scheduler had set](fork-keeps-a-scheduled-decay.md) | fixed |
@@ -142,6 +141,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A loss that overflowed in the division by its count was recorded as null](loss-overflows-in-the-division.md) | fixed |
 | [A metric that counted no items was reported as 0](metric-without-items-is-zero.md) | fixed |
 | [A superseded coordinator's late write can fail `verify`](late-write-of-a-superseded-coordinator.md) | **open** |
+| [Some forks into or out of a `Mixture` repeated a source's examples](fork-loses-a-source-s-place.md) | fixed |
 | [The first resume of a run of 0.2 accepted a wrong argument, or refused the right job](older-run-takes-a-changed-argument.md) | fixed |
 | [A resume accepted another variable of the environment, or another teacher, that acts after step 1](changed-environment-is-accepted.md) | fixed |
 | [A fork kept its parent's rates under a new schedule, or was refused a lower rate](fork-keeps-its-parent-s-rates.md) | fixed |
@@ -474,13 +474,14 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [The job's own optimizer is refused if its groups come from a configuration](own-optimizer-with-configured-groups.md) | **open** |
 | [A host that keeps stalling for less than the deadline holds the whole run back](stuttering-host-holds-the-run-back.md) | **open** |
 | [Sound uint16 shards are refused if every other id is below 8](pairs-look-like-wider-tokens.md) | **open** |
+| [A file that another program wrote beside shards that are read in C stopped the run](bystander-beside-shards-read-in-c.md) | fixed |
+| [CI passed although its fault tests were skipped](ci-passes-without-its-fault-tests.md) | fixed |
 | [`status` called a run dead that had stopped in order on a slow store](stopped-run-on-a-slow-store-is-called-dead.md) | fixed |
 | [A resume was refused for changes that the manual allows](allowed-changes-are-refused.md) | fixed |
 | [A configuration of pydantic turned off the spot checks](pydantic-turns-off-the-spot-checks.md) | fixed |
 | [A fork would not replace the export of its first checkpoint](fork-refuses-its-own-export.md) | fixed |
 | [If several faults overlap, an eviction can be late, missing or false](seeds-with-late-evictions.md) | **open** |
 | [Evictions are late if most hosts die just after the coordinator has made way for them](doubt-outlives-its-hosts.md) | **open** |
-| [A file that another program writes beside shards that are read in C stops the run](bystander-beside-shards-read-in-c.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
 | [An eviction is late if the coordinator fails just before it, and no election fits in the rest of the deadline](election-outlasts-the-rest-of-a-deadline.md) | **open** |
 | [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **open** |

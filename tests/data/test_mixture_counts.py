@@ -21,7 +21,7 @@ from unbroken.checkpoint.records.run import read_run
 from unbroken.checkpoint.store import open_store
 from unbroken.data import Mixture, TokenShards
 from unbroken.data.memory import DataInMemory
-from unbroken.data.sources import MixtureRecord, check_weights, inherited_orders, record_of
+from unbroken.data.sources import MixtureRecord, check_weights, inherit, record_of
 from unbroken.errors import Refused
 from unbroken.numerics.batches import load_batch, load_held_out
 from unbroken.numerics.digests import digest
@@ -93,8 +93,11 @@ def assert_whole_epochs(used: Sequence[int], sources: Sequence[range]) -> None:
 
 def forked(parent: Job, job: Job, step: int) -> Job:
     model = empty_model(parent)
-    record = record_of(model) or MixtureRecord.of_one_data_set(model.order)
-    return with_fork_start(job, ForkStart(sources=inherited_orders(empty_model(job), record, step * BATCH)))
+    record = record_of(model) or MixtureRecord.of_one_data_set(model.order, dict([next(sample_examples(model))]))
+    sources, dropped = inherit(empty_model(job), record, getattr(parent, "dropped", ()), step * BATCH)
+    fork = with_fork_start(job, ForkStart(sources=sources))
+    object.__setattr__(fork, "dropped", dropped)
+    return fork
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -42,6 +42,8 @@ def counting(dataset: Any, **fields: Any) -> Job:
     )
 
 
-def job(web: int = 6, steps: int = 6) -> Job:
+def job(web: int = 6, steps: int = 6, alone: bool = False) -> Job:
+    if alone:
+        return counting(Numbers(WEB), steps=steps)
     text = Mixture([Numbers(WEB), Numbers(BOOKS)], (web, 1))
     return counting(Mixture([text, Numbers(CODE)], lambda position: (200 - position, position)), steps=steps)

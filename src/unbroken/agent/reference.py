@@ -77,7 +77,7 @@ def reference(
         data = LoneWatch(directory)
         job = open_profiled(file, preflight, math.inf, memory_share(1), restarted=False, watch=data)
         forbid_eager_fallback(stop=True)
-        copy = partial(copy_checkpoint, job, preflight, directory, _STORE_DEADLINE)
+        copy = partial(copy_checkpoint, job, preflight, directory, _STORE_DEADLINE, loading=data.loading)
         register = partial(register_run, store, preflight, True, None)
         run = init_from.open_or_begin(fork_of, store, directory, preflight, copy, register)
         store = patient(open_registered(directory, run.id), math.inf)

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 import msgspec
 
-from unbroken.numerics.data_order import DataOrder
+from unbroken.numerics.data_order import DataOrder, Source
 
 
 class Origin(msgspec.Struct, frozen=True):
@@ -33,6 +33,8 @@ class Origin(msgspec.Struct, frozen=True):
     weights_only: bool = False
     sources: tuple[DataOrder, ...] = ()
     """`DataOrder.sources`."""
+    dropped: tuple[Source, ...] = ()
+    """The ancestors' sources that the fork lacks, for a later fork that takes one back. Each `offset` is its place."""
 
     def applied_to(self, order: DataOrder) -> DataOrder:
         return msgspec.structs.replace(order, offset=self.offset, sources=self.sources)

@@ -40,7 +40,10 @@ class DataOrder(msgspec.Struct, frozen=True, omit_defaults=True):
     offset: int = 0
     """What a fork adds to all positions, to go on from its parent's."""
     sources: tuple["DataOrder", ...] = ()
-    """For a fork's mixture: each source's order. Its `offset` is added to the turns that the fork's weights count."""
+    """For a fork: each source's order, whose `offset` is added to the turns that the fork's weights count.
+
+    A data set that is no mixture is one source, and has one here only if that differs from its own order.
+    """
 
     def unforked(self) -> "DataOrder":
         """The order of a run that begins with this job. A fork's own has no examples for its parent's steps."""
@@ -73,11 +76,19 @@ class DataOrder(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def example(self, position: int) -> int:
         """The data set's index at a position."""
-        epoch, offset = divmod(position, self.size)
-        return self._permute(offset, epoch) if self.shuffle else offset
+        epoch, offset = self.place_of(position)
+        return (self._inherited or self)._permute(offset, epoch) if self.shuffle else offset
+
+    def place_of(self, position: int) -> tuple[int, int]:
+        """The epoch, and how many of its examples come before this position."""
+        return divmod(position + (self._inherited.offset if self._inherited else 0), self.size)
 
     def examples(self, step: int) -> tuple[int, ...]:
         return tuple(map(self.example, self.positions_of(step)))
+
+    @property
+    def _inherited(self) -> "DataOrder | None":
+        return self.sources[0] if self.sources and self.size != ENDLESS else None
 
     def _permute(self, index: int, epoch: int) -> int:
         # A Feistel network permutes a power of four. Applied until the result is in range, it permutes the range.
@@ -90,6 +101,16 @@ class DataOrder(msgspec.Struct, frozen=True, omit_defaults=True):
             index = left << half | right
             if index < self.size:
                 return index
+
+
+class Source(msgspec.Struct, frozen=True):
+    """A data set that a run reads, alone or within a mixture, as a fork can know it again."""
+
+    order: DataOrder
+    first: str = ""
+    """The hash of one example, or the start of that. Empty if the example could not be loaded."""
+    index: int = 0
+    """Of that example."""
 
 
 def ramp_of(sizes: Iterable[tuple[int, int]]) -> tuple[Stretch, ...]:

@@ -90,8 +90,8 @@ def check_examples(steps: Mapping[int, Stepped], order: DataOrder) -> Iterator[F
         if examples != order.examples(step):
             yield Promise.EXACT, f"step {step} did not use the examples that the job's order gives it"
         for position, index in enumerate(examples, order.position_after(step - 1)):
-            if position // order.size != epoch:
-                epoch, used = position // order.size, set()
+            if (current := order.place_of(position)[0]) != epoch:
+                epoch, used = current, set()
             if index in used or not 0 <= index < order.size:
                 yield Promise.EXACT, f"example {index} of step {step} is repeated in epoch {epoch + 1} or out of range"
             used.add(index)

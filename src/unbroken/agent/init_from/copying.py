@@ -3,8 +3,9 @@
 import random
 import sys
 import time
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import dataclass
 from functools import cached_property, partial
 from typing import Any
@@ -47,11 +48,16 @@ _TRIES = 10
 
 
 def copy_checkpoint(
-    job: Job, preflight: PreflightResult, directory: str, deadline: float, flag: InitFrom
+    job: Job,
+    preflight: PreflightResult,
+    directory: str,
+    deadline: float,
+    flag: InitFrom,
+    loading: Callable[[], AbstractContextManager[None]] = nullcontext,
 ) -> Origin | None:
     """None if another host has begun the run meanwhile."""
     model = empty_model(job)
-    model.sparse_dims = preflight.profile.sparse_dims
+    model.sparse_dims, model.loading = preflight.profile.sparse_dims, loading
     store = for_host(open_store(directory), deadline)
 
     def copy_once() -> Origin | None:
@@ -75,7 +81,7 @@ class _Copy:
         parent, flag = self.parent, self.parent.flag
         self._refuse_another_job()
         position = 0 if flag.weights_only else parent.run.order.position_after(parent.step)
-        sources = sources_of_a_fork(parent, self.model, position)
+        sources, dropped = sources_of_a_fork(parent, self.model, position)
         work = self._parts()
         missing = [path for path in work if parts.read_part(self.store, path) is None]
         random.SystemRandom().shuffle(missing)  # Each host takes another order.
@@ -102,6 +108,7 @@ class _Copy:
             offset=position + flag.skip_examples - self.preflight.job.order.position_after(parent.fork_s_first_step),
             weights_only=flag.weights_only,
             sources=sources,
+            dropped=dropped,
         )
 
     def _refuse_another_job(self) -> None:

@@ -9,9 +9,8 @@ import msgspec
 from unbroken.agent.init_from.parent import Parent
 from unbroken.checkpoint.records import fingerprints
 from unbroken.checkpoint.store import Store
-from unbroken.data.mixture import Mixture
-from unbroken.data.sources import MixtureRecord, inherited_orders
-from unbroken.numerics.data_order import ENDLESS, DataOrder
+from unbroken.data.sources import Inherited, MixtureRecord, inherit
+from unbroken.numerics.data_order import ENDLESS
 from unbroken.numerics.model import Model
 
 _PATH = f"{fingerprints.FOLDER}/mixture.record"
@@ -29,16 +28,15 @@ def record_mixture(store: Store, record: MixtureRecord | None) -> None:
         store.put(_PATH, zlib.compress(msgspec.json.encode(record), 1))
 
 
-def sources_of_a_fork(parent: Parent, model: Model, position: int) -> tuple[DataOrder, ...]:
-    """`DataOrder.sources`."""
-    if not (position and isinstance(model.job.dataset, Mixture)):
-        return ()
-    order = parent.run.order
-    record = _read(parent.store) if order.size == ENDLESS else MixtureRecord.of_one_data_set(order)
+def sources_of_a_fork(parent: Parent, model: Model, position: int) -> Inherited:
+    if not position:
+        return Inherited()
+    order, dropped = parent.run.order, parent.run.origin.dropped if parent.run.origin else ()
+    record = _read(parent.store) if order.size == ENDLESS else MixtureRecord.of_one_data_set(order, parent.examples)
     if record and record.schedule.reaches(position):
-        return inherited_orders(model, record, position)
+        return inherit(model, record, dropped, position)
     print(_NOT_RECORDED, file=sys.stderr, flush=True)
-    return ()
+    return Inherited(dropped=dropped)
 
 
 def _read(store: Store) -> MixtureRecord | None:

@@ -31,7 +31,8 @@ class Parent:
     manifest: Manifest
     definitions: tuple[Definition, ...]
     layers: dict[str, str]
-    """As in `BitsIdentity`."""
+    examples: dict[int, str]
+    """Both as in `BitsIdentity`."""
 
     @property
     def step(self) -> int:
@@ -54,8 +55,8 @@ def find_parent(flag: InitFrom, deadline: float) -> Parent:
         store = for_host(open_registered(flag.directory, run.id), deadline)
         step = _choose_step(flag, store)
         with reading(flag, store, step):
-            layers = bits.layers if (bits := read_bits(store)) else {}
-            parent = Parent(flag, store, run, catalog.read_manifest(store, step), read_definitions(store), layers)
+            hashes = (bits.layers, bits.examples) if (bits := read_bits(store)) else ({}, {})
+            parent = Parent(flag, store, run, catalog.read_manifest(store, step), read_definitions(store), *hashes)
         refuse_if_in_doubt(parent)
         for objection in objections(run.origin, deadline) if run.origin else ():
             raise refusal(flag, f"that run is itself a fork, and {objection}.")

@@ -56,7 +56,8 @@ class BatchReader:
     def steps_to_see_all(self, last: int) -> int:
         """How many steps, going back from the `last`, are sure to have every example."""
         order = self._order
-        return -(-(order.position_after(last) % order.size * order.shuffle + order.size) // self._smallest_batch)
+        _, within_epoch = order.place_of(order.position_after(last))
+        return -(-(within_epoch * order.shuffle + order.size) // self._smallest_batch)
 
     def now(self) -> float:
         """A clock that stands while this thread waits for a core, so that a busy host checks what an idle one does."""
