@@ -6,7 +6,7 @@ import pytest
 
 from unbroken.checkpoint.records.logs import Evidence
 from unbroken.comm.messages import first_generation
-from unbroken.events import LaidOut, Stepped, Warned
+from unbroken.events import Evicted, LaidOut, Restored, Stepped, Warned
 from unbroken.numerics.digests import Digests, model_hash
 from unbroken.observe.evidence_checks import EvidenceCheck
 
@@ -43,3 +43,17 @@ def test_a_wrong_update_of_a_step_that_was_computed_again(update_was: str) -> No
         Evidence("b", 1, FIRST + 1, RIGHT, RIGHT, {}, {}),
     ]
     assert any(EvidenceCheck(run, events, steps).check(evidence)) == (update_was != "rejected")
+
+
+@pytest.mark.parametrize("first_attempt", ["tied", "reported", "interrupted"])
+def test_a_wrong_loss_of_an_attempt_that_a_tie_has_discarded(first_attempt: str) -> None:
+    run = Mock(layer_states=("0",), job=Mock(order=Mock(micro_batch=1, micro_batches_of=lambda _: 1)))
+    step = Stepped(0.0, 1, 0.0, 0.0, 1, model_hash(RIGHT), 0.0)
+    eviction = Mock(Evicted, worker="a", for_corruption=first_attempt != "interrupted", outvoted=False)
+    reported = [step] * (first_attempt == "reported")
+    events = [layout(FIRST), *reported, eviction, Mock(Restored, step=0), layout(FIRST + 1), step]
+    evidence = [
+        Evidence("a", 1, FIRST, RIGHT, RIGHT, {}, {0: (0.5, 1)}),
+        Evidence("b", 1, FIRST + 1, RIGHT, RIGHT, {}, {0: (0.0, 1)}),
+    ]
+    assert any(EvidenceCheck(run, events, {1: step}).check(evidence)) == (first_attempt != "tied")

@@ -24,13 +24,23 @@ def _rejected_updates(events: Sequence[Event]) -> Iterator[tuple[int, int]]:
 
 
 def _repeated_updates(events: Sequence[Event]) -> Iterator[tuple[int, int]]:
-    """The (generation, step) of each update that was rejected, and then computed again from a checkpoint."""
-    generation = 0
+    """The (generation, step) of each update that was rejected, and then computed again from a checkpoint.
+
+    Either it contradicted the history, or the replicas' hashes were tied before its step was reported.
+    """
+    generations, step, is_disputed = [0], 0, False
     for event in events:
         if isinstance(event, LaidOut):
-            generation = event.generation
+            generations.append(event.generation)
         elif isinstance(event, Warned) and event.rejected is not None:
-            yield generation, event.rejected
+            yield generations[-1], event.rejected
+        elif isinstance(event, Evicted):
+            is_disputed |= event.for_corruption
+        elif isinstance(event, Stepped | Restored):
+            if is_disputed and isinstance(event, Restored):
+                yield from ((generation, step + 1) for generation in generations)
+            generations = generations[-1:] if isinstance(event, Stepped) else [0]
+            step, is_disputed = event.step, False
 
 
 def _reported_updates(events: Sequence[Event]) -> Iterator[tuple[int, int]]:
