@@ -647,3 +647,10 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [--forget-run uses up the timeline that --timeline names](backup-uses-up-the-named-timeline.md) | not a bug |
 | [--retract refuses other learning rates in the steps that it discards](retract-still-checks-rates.md) | not a bug |
 | [After --from-save, a JSON reader that has only doubles rounds a layout's generation](generation-beyond-a-double.md) | not a bug |
+| [A joiner whose clock was ahead replaced a live run's learning rates](skewed-joiner-rewrites-the-rates.md) | fixed |
+| [A restarted host undid a later `--keep-saves`](restart-resets-what-is-kept.md) | fixed |
+| [A start deleted a whole checkpoint that neither the ledger nor the history named](start-deletes-an-unreported-checkpoint.md) | fixed |
+| [`--retract` let a machine that had been caught compute the retracted steps alone](retract-lifts-a-bar.md) | fixed |
+| [`verify` failed a sound run for the losses of an attempt that a tie had discarded](verify-counts-a-tied-attempt.md) | fixed |
+| [A cluster that was frozen for 10 s lost its unsaved steps to a starting host](frozen-cluster-loses-the-run.md) | fixed |
+| [A store that was full for 10 s cost the checkpoint that is kept for silent hosts](full-store-drops-the-reserve.md) | fixed |

@@ -21,6 +21,6 @@ Try a new host's flags and firewall with few workers first.
 **Fix.** A host with other flags, or one that reaches no member, gets into no election of a healthy [launch](../launches.md), so its size does not matter.
 An independent reader showed that a host behind the usual firewall, which can call out, still passed. Keeping it out of elections was not enough: its four workers got the two sound ones evicted as cut off, again and again.
 So the coordinator also connects back, and the host starts no worker until it has.
-Hosts that have no coordinator show that they are alive through the store. Two limits of the fault model remain. A cluster that is wholly frozen for 10 s looks dead, by the argument above. And a launch that is paused, or has no coordinator, for 10 s lets in a host with its flags that it cannot reach, as the other side of a partition.
+Hosts that have no coordinator show that they are alive through the store. Two limits of the fault model remain. A cluster that is wholly frozen for 10 s looks dead, by the argument above. And a launch that is paused, or has no coordinator, for 10 s lets in a host with its flags that it cannot reach, as the other side of a partition. [Both waits are now longer](frozen-cluster-loses-the-run.md) if there are unsaved steps.
 
 **Test.** `tests/agent/test_launch_search.py::test_a_host_that_can_only_call_out_stays_out_until_its_firewall_is_mended`, `tests/agent/test_launch_search.py::test_any_sign_of_life_refuses_other_flags_however_many_workers_they_bring`, `tests/agent/test_launch_search.py::test_a_host_that_cannot_reach_a_live_launch_never_replaces_it`, `tests/agent/test_newcomers.py::test_other_flags_are_refused_between_two_coordinators_and_accepted_once_all_hosts_are_gone`.

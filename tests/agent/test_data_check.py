@@ -19,6 +19,7 @@ from unbroken import events
 from unbroken.agent.preflight_runner import runner
 from unbroken.agent.preflight_runner.recorded_inputs import InputCheck
 from unbroken.checkpoint.records import logs
+from unbroken.checkpoint.records.run import agree_on_rates
 from unbroken.checkpoint.store import Store, open_store
 from unbroken.errors import Refused
 from unbroken.job import Job
@@ -84,25 +85,26 @@ def test_no_rate_that_was_used_may_change(store: Store, scheduler: bool) -> None
     rates = rates_of(decays(1010, scheduler, steps=1020))
     record(store, stepped(1020, rates=rates.after(1020)))
     check = InputCheck(store, 1020, pytest.fail)
-    check.record_rates(rates, live=False)
-    check.check_rates(rates_of(decays(1010, scheduler, steps=5000)), live=True)
+    agree_on_rates(store, rates, is_first=True)
+    check.check_rates(longer := rates_of(decays(1010, scheduler, steps=5000)))
+    agree_on_rates(store, longer, is_first=False)
     for other in (decays(1011, scheduler), decays(1050, scheduler), JOB):
         with pytest.raises(Refused, match="the learning rates up to step 1020"):
-            check.check_rates(rates_of(other), live=False)
+            check.check_rates(rates_of(other))
 
 
 def test_later_rates_may_change_only_while_no_other_host_trains(store: Store) -> None:
     record(store, stepped(1000, rates=rates_of(JOB).after(1000)))
     check, later = InputCheck(store, 1000, pytest.fail), rates_of(decays(1010, scheduler=False))
-    check.record_rates(rates_of(JOB), live=False)
-    check.check_rates(later, live=False)
+    agree_on_rates(store, rates_of(JOB), is_first=True)
+    check.check_rates(later)
     with pytest.raises(Refused, match="the learning rate of step 1011"):
-        check.check_rates(later, live=True)
+        agree_on_rates(store, later, is_first=False)
 
 
 def test_rates_that_an_older_version_did_not_record_get_a_warning(store: Store) -> None:
     record(store, stepped(1000))
-    InputCheck(store, 1000, (warnings := list[str]()).append).check_rates(rates_of(decays(5, False)), live=False)
+    InputCheck(store, 1000, (warnings := list[str]()).append).check_rates(rates_of(decays(5, False)))
     assert "Only samples of the learning rates" in warnings[0]
 
 
@@ -159,8 +161,8 @@ def test_rates_beyond_the_table_may_not_change(store: Store, monkeypatch: pytest
     job = decays(1010, scheduler)
     record(store, stepped(1020, rates=voted_rates(job, rates_of(job), range(1, 1021), held=True)[-1]))
     with pytest.raises(Refused):
-        InputCheck(store, 1020, print).check_rates(rates_at_resume(decays(1011, scheduler), 1020), live=False)
-    InputCheck(store, 1020, pytest.fail).check_rates(rates_at_resume(job, 1020), live=False)
+        InputCheck(store, 1020, print).check_rates(rates_at_resume(decays(1011, scheduler), 1020))
+    InputCheck(store, 1020, pytest.fail).check_rates(rates_at_resume(job, 1020))
 
 
 def test_rates_beyond_the_longest_table_may_not_change(store: Store, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -169,9 +171,9 @@ def test_rates_beyond_the_longest_table_may_not_change(store: Store, monkeypatch
     monkeypatch.setattr(all_rates, "_LONGEST", 100)
     same, other = rates_at_resume(job, 1020), rates_at_resume(decays(6, False), 1020)
     assert (same.skipped, same.first_difference(whole), other.first_difference(whole)) == (1000, None, 1001)
-    InputCheck(store, 1020, pytest.fail).check_rates(same, live=False)
+    InputCheck(store, 1020, pytest.fail).check_rates(same)
     with pytest.raises(Refused):
-        InputCheck(store, 1020, print).check_rates(other, live=False)
+        InputCheck(store, 1020, print).check_rates(other)
 
 
 def drawing(scheduler: bool, since: int, steps: int, low: float = 0.5) -> Job:
@@ -188,9 +190,9 @@ def drawing(scheduler: bool, since: int, steps: int, low: float = 0.5) -> Job:
 def test_random_rates_beyond_the_table_may_not_change(store: Store, scheduler: bool, since: int) -> None:
     job, table = drawing(scheduler, since, 300), rates_of(drawing(scheduler, since, 260))
     record(store, stepped(280, rates=voted_rates(job, table, range(1, 281), held=True)[-1]))
-    InputCheck(store, 280, pytest.fail).check_rates(rates_of(job), live=False)
+    InputCheck(store, 280, pytest.fail).check_rates(rates_of(job))
     with pytest.raises(Refused, match="the learning rates up to step 280"):
-        InputCheck(store, 280, print).check_rates(rates_of(drawing(scheduler, since, 300, low=0.6)), live=False)
+        InputCheck(store, 280, print).check_rates(rates_of(drawing(scheduler, since, 300, low=0.6)))
 
 
 @pytest.mark.parametrize("scheduler", [False, True])
@@ -199,10 +201,10 @@ def test_random_rates_that_an_older_version_hashed_with_other_seeds_get_a_warnin
 ) -> None:
     record(store, events.Stepped(0, 280, 1.0, 1.0, 1, "hash", 1.0, rates=2**32 + 1))
     check, job = InputCheck(store, 280, (warnings := list[str]()).append), drawing(scheduler, 0, 300)
-    check.check_rates(runner._hash_rates(empty_model(job), inprocess.probe(job), 1), live=False)
+    check.check_rates(runner._hash_rates(empty_model(job), inprocess.probe(job), 1))
     assert "Only samples of the learning rates" in warnings[0]
     with pytest.raises(Refused):
-        check.check_rates(rates_of(decays(5, scheduler)), live=False)
+        check.check_rates(rates_of(decays(5, scheduler)))
 
 
 def test_stages_with_different_schedulers_carry_the_hash_together() -> None:
@@ -332,7 +334,7 @@ def test_a_host_with_no_time_hashes_the_saved_steps_and_no_more(
     record(store, stepped(1020, rates=rates_of(decays(1010, scheduler)).after(1020)))
     monkeypatch.setattr(all_rates, "SECONDS", 0)
     check, same = InputCheck(store, 1020, pytest.fail), rates_at_resume(decays(1010, scheduler, steps=10**9), 1020)
-    check.check_rates(same, live=False)
+    check.check_rates(same)
     assert not same.after(2000)
     with pytest.raises(Refused, match="the learning rates up to step 1020"):
-        check.check_rates(rates_at_resume(decays(1011, scheduler, steps=10**9), 1020), live=False)
+        check.check_rates(rates_at_resume(decays(1011, scheduler, steps=10**9), 1020))

@@ -21,11 +21,12 @@ from unbroken.agent import going_back
 from unbroken.agent.resuming import _highest_term
 from unbroken.checkpoint import catalog, ledger, resumes
 from unbroken.checkpoint.ledger import Ledger
+from unbroken.checkpoint.ledger.changes import Bar
 from unbroken.checkpoint.ledger.entries import entry_path
 from unbroken.checkpoint.records import in_doubt, logs
 from unbroken.checkpoint.records.results import RecordedResults
 from unbroken.checkpoint.store import Store
-from unbroken.comm.messages import first_generation, first_term
+from unbroken.comm.messages import MACHINE, first_generation, first_term
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import FindCheckpoint
 from unbroken.coordinator.storage_thread import StorageThread
@@ -249,6 +250,14 @@ def test_a_host_follows_a_retract_unless_a_finding_came_before_it() -> None:
     assert obeys(files, advice(files, 20, 30), retract=True)
     with pytest.raises(JobFailed, match="retracted as wrong"):
         going_back.refuse_to_follow_after_a_finding(files, 0)
+
+
+@pytest.mark.parametrize("retract", [False, True])
+def test_a_retract_lifts_no_bar_of_a_machine_that_was_caught(retract: bool) -> None:
+    save(files := Files(), 0, 10)
+    Ledger(files).append(bar := Bar((MACHINE, "faulty"), 15, 0.0))
+    assert obeys(files, 10, retract=retract)
+    assert ledger.read(files).bars == (bar,) * retract
 
 
 def test_a_host_that_missed_a_finding_does_not_rejoin_by_itself() -> None:

@@ -391,6 +391,67 @@ def test_a_restart_waits_only_as_long_as_the_last_launch_may_be_alive(
         assert (watcher.look_for(30), watcher.now - PREFLIGHT_SECONDS) == (Outcome.LAUNCH, seconds)
 
 
+@pytest.mark.parametrize("was_seen_alive", [False, True])
+@pytest.mark.parametrize(("flags", "seconds"), [((), 60), (("--from-save", 0), 10)])
+def test_a_frozen_launch_gets_twelve_deadlines_if_its_unsaved_steps_are_wanted(
+    live: StandInCoordinator, watch: Watch, flags: tuple[object, ...], seconds: int, was_seen_alive: bool
+) -> None:
+    live.step = 5
+    freeze(live)
+    live.write_status()
+    watcher = watch(*flags)
+    if was_seen_alive:
+        watcher.look_for(1, live.write_status)
+    assert watcher.look_for(seconds - 1) is Outcome.WAIT
+    assert watcher.look_for(20) is Outcome.LAUNCH
+
+
+def test_so_does_a_paused_one_that_the_host_cannot_reach(live: StandInCoordinator, watch: Watch) -> None:
+    freeze(live)
+    live.address, live.step = "127.0.0.2:1", 5
+    live.write_status()
+    live.claim(weak=True)
+    watcher = watch("--workers", 64)
+    assert watcher.look_for(59, live.write_status) is Outcome.WAIT
+    assert watcher.look_for(3, live.write_status) is Outcome.JOIN
+
+
+def test_only_a_new_launch_brings_other_rates_whatever_the_clocks_say(
+    founder: Host, run_dir: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with StandInCoordinator(founder, enter(founder)) as last, monkeypatch.context() as ahead:
+        last.writes = False
+        ahead.setattr(time, "time", lambda: 1e10)
+        with pytest.raises(Refused, match="the learning rate of step 1 "):
+            enter(host_of(run_dir, founder.settings.etcd), rate=2)
+        assert enter(host_of(run_dir, founder.settings.etcd)).coordinator
+    last.lose_claim()
+    with StandInCoordinator(founder, enter(founder, rate=2)):
+        assert enter(host_of(run_dir, founder.settings.etcd), rate=2).coordinator
+
+
+@pytest.mark.parametrize("run_is", ["live", "killed", "stopped"])
+def test_a_restarted_host_does_not_undo_what_a_later_one_was_told_to_keep(
+    run_dir: Path, empty_etcd: Etcd, run_is: str
+) -> None:
+    def host(saves: int, every: int) -> Host:
+        return host_of(run_dir, empty_etcd.endpoints, "--keep-saves", saves, "--keep-every", every)
+
+    with ExitStack() as stack:
+        last = stack.enter_context(StandInCoordinator(first := host(4, 50), enter(first)))
+        enter(host(20, 10))
+        if run_is != "live":
+            stack.close()
+            last.lose_claim()
+            last.write_status("stopped" if run_is == "stopped" else "training")
+        enter(restarted := host(4, 50))
+    state, warnings = ledger.read(first.store), [warning.split()[0] for warning in restarted.held_warnings]
+    if run_is == "stopped":
+        assert (state.keep, state.keep_every, state.spent_flags, warnings) == (Keep(4), 50, (), [])
+    else:
+        assert (state.keep, state.keep_every, warnings) == (Keep(20), 10, ["--keep-saves", "--keep-every"])
+
+
 def test_a_stop_is_not_the_end_while_other_hosts_wait_for_etcd(live: StandInCoordinator, watch: Watch) -> None:
     freeze(live)
     live.write_status("stopped")

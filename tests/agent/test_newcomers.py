@@ -50,6 +50,23 @@ def test_other_flags_are_refused_between_two_coordinators_and_accepted_once_all_
         assert 210 in bits and bits.items() <= reference(JOB, *sets(seed=0, steps=210)).items()
 
 
+@pytest.mark.parametrize("command", ["join", "run"])
+def test_a_frozen_cluster_keeps_its_unsaved_steps_while_another_host_starts(tmp_path: Path, command: str) -> None:
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, Trial(tmp_path, "--save-every", "1h") as trial:
+        settled(host := trial.join(etcd.endpoints, 1), 1)
+        store = open_store(str(trial.directory))
+        eventually(lambda: (status := read_status(store)) and status.has_unsaved_steps, "the status")
+        host.signal_all(signal.SIGSTOP)
+        newcomer = trial.join(etcd.endpoints, 2) if command == "join" else trial.run(2)
+        warning = f"have {12 * DEADLINE:.0f} s to show life"
+        eventually(lambda: warning in f"{newcomer.events} {newcomer.errors}", "the wait")
+        host.signal_all(signal.SIGCONT)
+        if command == "run":
+            assert "A run is using" in newcomer.wait(2).errors
+        settled(host, 3 if command == "join" else 1)
+        assert len(host.all("started")) == 1 and host.all("restored") == []
+
+
 def await_worker_in_status(directory: Path) -> None:
     eventually(lambda: (status := read_status(open_store(str(directory)))) and status.addresses, "the status")
 

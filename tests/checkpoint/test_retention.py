@@ -1,5 +1,6 @@
 """Which checkpoints a run keeps, as it saves, loses hosts and waits for their spot checks."""
 
+import time
 from collections.abc import Callable
 from itertools import accumulate
 from pathlib import Path
@@ -19,6 +20,7 @@ from tests.support.harness import PATIENCE
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.attempts import remember_keep
 from unbroken.checkpoint.catalog import read_checkpoint, saved_steps
+from unbroken.checkpoint.records.open_checks import choose_reserve
 from unbroken.checkpoint.retention import reserve_for, safe_for, to_keep
 from unbroken.checkpoint.store import open_store
 from unbroken.comm.messages import HostChecks, OpenChecks
@@ -151,6 +153,21 @@ def test_a_store_that_stays_full_keeps_one_fewer_unless_the_run_was_told_how_man
     storage.thread.make_room()
     storage.thread.close(PATIENCE)
     assert saved_steps(files) == ([1, 2, 3, 4] if told else [2, 3, 4])
+
+
+@pytest.mark.parametrize("was_full_an_hour_ago", [False, True])
+def test_it_gives_up_the_reserve_only_if_it_is_full_again_after_the_hour(
+    was_full_an_hour_ago: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    save(files := Files(), 0, 100, 1000, 1100, 1110)
+    choose_reserve(files, saved_steps(files), given_up=[200])
+    (storage := Storage(files, None)).thread.clean_up(CleanUp(seq(0, 1111), 1111))
+    if was_full_an_hour_ago:
+        storage.thread._keeps_fewer_until = time.monotonic()
+    monkeypatch.setattr(storage_thread, "_FULL_SECONDS", -1.0)
+    storage.thread.make_room()
+    storage.thread.close(PATIENCE)
+    assert saved_steps(files) == ([1000, 1100, 1110] if was_full_an_hour_ago else [100, 1000, 1110])
 
 
 def test_keep_every_saves_each_nth_step_for_good_and_is_remembered(tmp_path: Path) -> None:

@@ -31,6 +31,7 @@ from unbroken.comm.system import Inbox
 from unbroken.coordinator.crowd import Crowd
 from unbroken.coordinator.election import Claim, Election
 from unbroken.coordinator.proofs import ProofReader
+from unbroken.numerics.rate_hashes import RateHashes
 
 TOKEN, RUN, STEPS = "the secret of a test", "run", 9
 _registered = SimpleNamespace(job=None)
@@ -50,8 +51,9 @@ def memory_of(host: Host) -> Memory:
     return Memory(host.etcd, host.token, host.settings.directory, host.settings.forget_run)
 
 
-def enter(host: Host, steps: int = STEPS) -> Membership:
+def enter(host: Host, steps: int = STEPS, rate: int = 1) -> Membership:
     preflight: Any = SimpleNamespace(profile=SimpleNamespace(steps=steps), job=_registered.job, file=None)
+    preflight.rates = RateHashes(constant=rate)
     announcer = Announcer(host, steps, None, None)
     entered = Entrance(host, memory_of(host), RUN, preflight, announcer, Glimpse(), time.time()).enter()
     assert isinstance(entered, Membership)
@@ -78,6 +80,7 @@ class StandInCoordinator:
         self._router, self.address = self._network.listen(zmq.ROUTER)
         self._ended, self._thread = threading.Event(), threading.Thread(target=self._run, daemon=True)
         self.addresses: tuple[str, ...] = ()
+        self.step = 0
 
     def __enter__(self) -> Self:
         self.write_status()
@@ -102,7 +105,7 @@ class StandInCoordinator:
 
     def write_status(self, state: RunState | None = None) -> None:
         where = "there", self.address, self._host.settings.etcd
-        status = Status(time.time(), state or self._state, "", 0, STEPS, None, 0, None, {}, {}, *where)
+        status = Status(time.time(), state or self._state, "", self.step, STEPS, None, 0, None, {}, {}, *where)
         write_status(self.store, replace(status, launch=self._launch, addresses=self.addresses))
 
     def _run(self) -> None:

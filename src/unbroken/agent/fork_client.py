@@ -64,7 +64,6 @@ class DataCheckRole(msgspec.Struct, frozen=True, tag="ub-data-check"):
     settings: Settings
     rates: RateHashes
     samples: Samples
-    live: bool  # Whether other hosts may be in the run.
     is_edited: bool = False  # See `Changes.may_reach_the_data`.
     is_brief: bool = False  # Whether to load only what the preflight has loaded, since other loads hung or crashed.
 

@@ -1,7 +1,6 @@
 """The stages of an agent's start that concern the job: the preflight, and the comparison with the run in --dir."""
 
 import dataclasses
-import time
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -30,9 +29,7 @@ from unbroken.checkpoint.records.fingerprints import has_old_hashes
 from unbroken.checkpoint.records.footprints import agree_on_footprint, like_footprint, read_footprints
 from unbroken.checkpoint.records.run import (
     RunRecord,
-    Status,
     has_run,
-    read_status,
     register_run,
 )
 from unbroken.checkpoint.records.verdicts import read_verdicts, share_verdict
@@ -42,8 +39,6 @@ from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.plan.planner import Planner
 from unbroken.preflight.fingerprint import PreflightResult, Samples
 from unbroken.preflight.profile import JobProfile
-
-_RECENT_SECONDS = 30.0
 
 
 @dataclass(frozen=True)
@@ -89,7 +84,7 @@ def recheck_job(host: Host, job: CheckedJob) -> CheckedJob:
 def match_run(host: Host, preflight: PreflightResult) -> RunRecord:
     """Records a new run in --dir, or refuses a job or data that differ from those of the run there."""
     samples = Samples(preflight.bits.examples, preflight.first_batch, preflight.written)
-    changed = partial(_changed_inputs, host, DataCheckRole(host.settings, preflight.rates, samples, not host.is_local))
+    changed = partial(_changed_inputs, host, DataCheckRole(host.settings, preflight.rates, samples))
     register = partial(register_run, host.store, preflight, host.settings.workers > 0, changed)
     copy = partial(_copy_parent_s_checkpoint, host, preflight)
     run = init_from.open_or_begin(
@@ -149,7 +144,7 @@ def preflight_job(
 
 def _changed_inputs(host: Host, role: DataCheckRole, is_edited: bool) -> str:
     """How this host's data or learning rates differ from the run's, or "". In that case it sets `host.data_plan`."""
-    role = replace(role, live=role.live and _is_recent(read_status(host.store)), is_edited=is_edited)
+    role = replace(role, is_edited=is_edited)
     host.store.read_anew()  # The check may take long, and change the store.
     findings = msgspec.json.Decoder(DataFinding).decode_lines(host.fork_client.run(role))
     host.held_warnings.extend(dict.fromkeys(finding.text for finding in findings if finding.kind == "warning"))
@@ -168,11 +163,6 @@ def _changed_inputs(host: Host, role: DataCheckRole, is_edited: bool) -> str:
         case DataFinding("passed", _, plan) if plan:
             host.data_plan = plan
     return findings[-1].text
-
-
-def _is_recent(status: Status | None) -> bool:
-    """Whether the status is so recent that its coordinator may still be running."""
-    return status is not None and status.live and time.time() - status.time <= _RECENT_SECONDS
 
 
 def _saved_step(store: Store) -> int:

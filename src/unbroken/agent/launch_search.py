@@ -10,7 +10,8 @@ store. How long they must be absent depends on the ports in the last status:
 | all refuse connections     | its processes were killed            | none beyond the preflight's seconds |
 | some do not answer         | its machines are gone, or cut off    | a deadline, up to 5 s               |
 | one accepts                | it is frozen, or holding an election | 10 s, or two deadlines              |
-| (it has no status yet)     | another host has just launched       | likewise                            |
+| (and it has unsaved steps) | likewise                             | twelve deadlines, if that is more   |
+| (it has no status yet)     | another host has just launched       | 10 s, or two deadlines              |
 
 On a slow store, each wait lasts at least as long as a live coordinator may need between two statuses.
 """
@@ -32,6 +33,7 @@ from unbroken.checkpoint.ledger.changes import Launch
 from unbroken.checkpoint.records.run import Status, has_run, read_status
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.probe import seconds_between_statuses
+from unbroken.checkpoint.store.timeouts import START_DEADLINES
 from unbroken.comm.knocking import Knock, any_shakes_hands, knock, knock_on_all
 from unbroken.comm.shared_flags import SharedFlags
 from unbroken.comm.sockets import Keys, Network
@@ -174,7 +176,7 @@ class LaunchSearch:
         if self._verdict is Verdict.SHARED and signs.coordinator and self._prover.was_called_back(_LONGEST_LOOK):
             self.coordinator = signs.coordinator
             return Outcome.JOIN
-        if self._needs_a_leader():
+        if self._needs_a_leader(signs):
             return Outcome.JOIN
         self._explain_the_wait(signs)
         last_contact = self._clocks.began if self._verdict is Verdict.SHARED else self._clocks.answered
@@ -188,6 +190,12 @@ class LaunchSearch:
     @property
     def _patience(self) -> float:
         return max(_FROZEN_SECONDS, 2 * self._deadline)
+
+    def _patience_with(self, signs: _Signs) -> float:
+        """For a launch whose processes are still there. Its unsaved steps get as long as a late mount or etcd does."""
+        has_unsaved_steps = signs.is_own_cluster and signs.status and signs.status.has_unsaved_steps
+        are_wanted = has_unsaved_steps and self._host.settings.from_save is None
+        return max(self._patience, START_DEADLINES * self._deadline if are_wanted else 0)
 
     @cached_property
     def _seconds_between_statuses(self) -> float:
@@ -253,8 +261,10 @@ class LaunchSearch:
             return True
         if signs.claim:
             return False
-        if self._is_alive or status is None:
+        if status is None:
             return self._outlasts(silence, self._patience)
+        if self._is_alive and not self._outlasts(silence, self._patience):
+            return False
         addresses = [status.coordinator, *status.addresses]
         if self._ports is None or silence > _GONE_SECONDS:
             self._ports = knock_on_all(addresses)
@@ -265,7 +275,7 @@ class LaunchSearch:
             case Knock.UNANSWERED:
                 return self._outlasts(silence, min(self._deadline, _GONE_SECONDS))
             case Knock.ACCEPTED:
-                return self._outlasts(silence, self._patience)
+                return self._outlasts(silence, self._patience_with(signs))
 
     def _has_running_workers_with_other_flags(self, signs: _Signs) -> bool:
         """Workers whose agents are frozen cannot go on, so they hold up no host that could take their place."""
@@ -273,12 +283,12 @@ class LaunchSearch:
             return False
         return any_shakes_hands(self._network, signs.status.addresses)
 
-    def _needs_a_leader(self) -> bool:
+    def _needs_a_leader(self, signs: _Signs) -> bool:
         """Whether to join on the store's evidence alone, in order to stand for election.
 
         The launch may have no host left that reaches etcd, or its first host may be paused behind a firewall.
         """
-        return self._writes_seen >= _PROVING_WRITES and _since(self._clocks.was_well_led) > self._patience
+        return self._writes_seen >= _PROVING_WRITES and _since(self._clocks.was_well_led) > self._patience_with(signs)
 
     def _has_other_token(self) -> bool:
         """Raises if that lasts. It passes if another host is changing the token, or has to mend the entry."""
@@ -333,7 +343,7 @@ class LaunchSearch:
             advice = "Check the firewall and the routes."
             self._warn(f"This host cannot reach the coordinator at {signs.coordinator}. {advice}")
         elif not self._is_alive and self._ports is Knock.ACCEPTED:
-            self._warn(f"The run may be frozen. Its hosts have {self._patience:.0f} s to show life.")
+            self._warn(f"The run may be frozen. Its hosts have {self._patience_with(signs):.0f} s to show life.")
 
     def _warn(self, message: str) -> None:
         if message not in self._warnings:

@@ -31,11 +31,12 @@ from unbroken.agent.resuming import Announcer
 from unbroken.checkpoint import forgotten, ledger
 from unbroken.checkpoint.attempts import keep_changes, remember_keep
 from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
-from unbroken.checkpoint.ledger.changes import Launch
-from unbroken.checkpoint.records.run import read_status, record_job_file, update_run_record
+from unbroken.checkpoint.ledger.changes import Keep, KeepEvery, Launch
+from unbroken.checkpoint.records.run import agree_on_rates, read_status, record_job_file, update_run_record
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.settings import Credentials
 from unbroken.comm.shared_flags import shared_flags
+from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.preflight.fingerprint import PreflightResult
 
 Ending = events.Finished | events.Failed
@@ -77,6 +78,7 @@ class Entrance:
         self._announcer, self._glimpse, self._began = announcer, glimpse, began
         self._flags = flags = shared_flags(host.settings, preflight.profile.steps)
         self._own = Launch(secrets.token_hex(16), 0, host.settings.etcd, socket.gethostname(), flags.job, flags.steps)
+        self._rates = preflight.rates if host.settings.workers else RateHashes()
         self._started: events.Started | None = None
         self._address_problem = host.retry(partial(describe_unreachable, host.settings))
         """Found before a proof takes a port, since --ports may have only one."""
@@ -161,8 +163,13 @@ class Entrance:
             return None
         if outcome is Outcome.LAUNCH:
             forgotten.refuse_if_any(host.store, state)
+            if forgotten.commit_the_rest(host.store, state):
+                self._started = None
+                return None
+        else:
+            agree_on_rates(host.store, self._rates, is_first=False)
         update_run_record(host.store, self._preflight, is_first=outcome is not Outcome.JOIN)
-        keep = host.settings.keep_saves, host.settings.keep_every
+        keep = self._unspent_keep_flags(outcome, state)
         if outcome is Outcome.JOIN:
             remember_keep(host.store, *keep)
             return self._as_guest(state)
@@ -170,8 +177,23 @@ class Entrance:
         Ledger(host.store).begin(replace(self._own, time=time.time()), state.launch, partial(keep_changes, *keep))
         return None
 
+    def _unspent_keep_flags(self, outcome: Outcome, state: LedgerState) -> tuple[int | None, int | None]:
+        """A scheduler restarts a host with its old line, which must not undo what a later host was given."""
+        host, saves, every = self._host, self._host.settings.keep_saves, self._host.settings.keep_every
+        spent = set(state.spent_flags) - {state.keep, KeepEvery(state.keep_every)}
+        if spent and (outcome is Outcome.JOIN or ((status := read_status(host.store)) and status.live)):
+            why = "is ignored, since a later host has replaced it. To return to it, stop the run and resume with it."
+            if saves is not None and Keep(saves) in spent:
+                host.held_warnings.append(f"--keep-saves {saves} {why}")
+                host.settings = replace(host.settings, keep_saves=None)
+            if every is not None and KeepEvery(every) in spent:
+                host.held_warnings.append(f"--keep-every {every} {why}")
+                host.settings = replace(host.settings, keep_every=None)
+        return host.settings.keep_saves, host.settings.keep_every
+
     def _as_founder(self, state: LedgerState) -> Membership:
         Ledger(self._host.store).append()  # The answer to the launch may have been lost before it was durable.
+        agree_on_rates(self._host.store, self._rates, is_first=True)
         if not self._host.is_local:
             own, reserved = LastEntry.of(self._run, state), self._reserved
             self._memory.record_launch(replace(own, provisional=reserved.provisional, displaced=reserved.displaced))

@@ -15,7 +15,7 @@ from unbroken.checkpoint.records.run import has_run, read_run, read_status
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.checkpoint.store.probe import seconds_between_statuses
 from unbroken.checkpoint.store.timeouts import START_DEADLINES, PatientStore, for_host
-from unbroken.comm.knocking import Knock, knock_on_all
+from unbroken.comm.knocking import Knock, is_frozen, knock_on_all
 from unbroken.comm.settings import Settings
 from unbroken.errors import Refused
 from unbroken.numerics.digests import digest
@@ -41,7 +41,7 @@ def claim_directory(
             raise Refused("Choose an S3 prefix without a backslash, since some servers cannot list one.")
         if alone:
             _lock(directory, stack)
-            _refuse_if_live(store, directory)
+            _refuse_if_live(store, directory, START_DEADLINES * deadline, warn)
         _refuse_to_overwrite(store, directory)
     except StoreError as error:
         raise Refused(str(error)) from None
@@ -72,7 +72,7 @@ def _lock(directory: str, stack: ExitStack) -> None:
         # Some network file systems have no locks. `_refuse_if_live` still finds a run there.
 
 
-def _refuse_if_live(store: Store, directory: str) -> None:
+def _refuse_if_live(store: Store, directory: str, patience: float, warn: Callable[[str], None]) -> None:
     """Detects a live run that the lock cannot: one made of `join`s, or one on another machine."""
     status = read_status(store)
     if status is None or not status.live:  # Its age proves nothing, since another machine's clock wrote it.
@@ -81,6 +81,11 @@ def _refuse_if_live(store: Store, directory: str) -> None:
     if status.host == socket.gethostname() and knock_on_all(addresses) is Knock.REFUSED:
         return
     before = Writes.read(store, status, status.launch)
+    if status.has_unsaved_steps and patience and is_frozen(status.coordinator):
+        warn(f"Waiting to start. The run may be frozen. Its hosts have {patience:.0f} s to show life.")
+        end = time.monotonic() + patience
+        while time.monotonic() < end and is_frozen(status.coordinator):
+            time.sleep(_STATUS_SECONDS)
     for _ in range(max(math.ceil(seconds_between_statuses(store) / _STATUS_SECONDS), 1)):
         time.sleep(_STATUS_SECONDS)
         if (later := read_status(store)) and later.live and Writes.read(store, later, later.launch) != before:

@@ -120,15 +120,22 @@ def commit_first(store: Store, manifest: Manifest) -> None:
         ledger.update(lambda state: [] if state.highest_save else [save])
 
 
-def keep_changes(saves: int | None, every: int | None, state: LedgerState) -> list[c.Change]:
+def keep_changes(saves: int | None, every: int | None, state: LedgerState, joins: bool = False) -> list[c.Change]:
     """For `--keep-saves` and `--keep-every`, if given. Once appended, they hold for all hosts, and every resume."""
-    keep = [c.Keep(saves)] if saves is not None and state.keep != c.Keep(saves) else []
-    return [*keep, *([c.KeepEvery(every)] if every is not None and state.keep_every != every else [])]
+    replaced: dict[c.Keep | c.KeepEvery, c.Keep | c.KeepEvery | None] = {}
+    if saves is not None and state.keep != c.Keep(saves):
+        replaced[c.Keep(saves)] = state.keep
+    if every is not None and state.keep_every != every:
+        replaced[c.KeepEvery(every)] = c.KeepEvery(state.keep_every) if state.keep_every_version else None
+    spent = tuple(flag for flag in state.spent_flags if flag not in replaced)
+    spent += tuple(old for old in replaced.values() if old and joins)
+    return [*replaced, *([c.SpendFlags(spent)] if spent != state.spent_flags else [])]
 
 
 def remember_keep(store: Store, saves: int | None, every: int | None = None) -> None:
+    """For a host that joins."""
     if (saves, every) != (None, None):
-        Ledger(store).update(partial(keep_changes, saves, every))
+        Ledger(store).update(partial(keep_changes, saves, every, joins=True))
 
 
 def clean_up(
@@ -246,7 +253,7 @@ def prunable_steps(state: LedgerState) -> list[int]:
 def _pruning(ledger: Ledger, state: LedgerState, retention: Retention) -> list[c.Prune]:
     """Checkpoints that were set aside count towards `keep`. The newest stays until the run has saved as far."""
     keep = state.keep.saves if state.keep else retention.keep
-    reserve = retention.reserve if keep > FEWEST_KEPT else 0
+    reserve = 0 if state.keep == c.Keep(FEWEST_KEPT) else retention.reserve
     deleted = [save.step for save in state.checkpoints[:-1] if save.manifest in ledger.deleted]
     steps = [step for step in prunable_steps(state) if step not in deleted]
     aside = [save.step for save in state.set_aside if not save.is_permanent]

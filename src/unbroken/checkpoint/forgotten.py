@@ -2,28 +2,26 @@
 
 To a clean-up, their files look like those of dead attempts. So no host launches a run that has any, until the user has
 chosen where to go on with --from-save. Only a user may do that, since the lost entries may have held a finding too.
+
+A whole checkpoint that the history does not report may have lost its entry too, or may never have got one. Its commit
+is completed, which is right in both cases.
 """
 
 from contextlib import suppress
 
-from unbroken.checkpoint import catalog, ledger
-from unbroken.checkpoint.ledger import LedgerState
+from unbroken.checkpoint import attempts, catalog, ledger
+from unbroken.checkpoint.ledger import Ledger, LedgerState
 from unbroken.checkpoint.ledger.changes import Save
 from unbroken.checkpoint.manifest import LARGEST_MANIFEST, decode_manifest, is_own_file, manifest_path, step_of
-from unbroken.checkpoint.records.logs import was_reported_as_saved
-from unbroken.checkpoint.store import Store
+from unbroken.checkpoint.records.logs import read_recorded_results, was_reported_as_saved
+from unbroken.checkpoint.store import NoRoom, Store
 from unbroken.errors import Damaged
 from unbroken.numerics.digests import digest
 
 
 def find(store: Store, state: LedgerState) -> tuple[Save, ...]:
     """Oldest first. If the run is live, they include those that it has committed since `state`."""
-    if not state.head.number:  # Reading such a run fails if it ever had a ledger.
-        return ()
-    kept = *state.checkpoints, *state.set_aside
-    known = {path for save in kept for path in (save.manifest, manifest_path(save.step))}
-    paths = (path for path in store.list("saves") if is_own_file(path) and path.endswith("manifest.json"))
-    whole = filter(None, (_read(store, path) for path in paths if path not in known))
+    whole = _unknown(store, state)
     found = sorted((save for save in whole if _was_committed(store, state, save)), key=lambda save: save.timeline)
     return tuple(save for _, save in sorted({save.step: save for save in found}.items()))
 
@@ -37,6 +35,34 @@ def refuse_if_any(store: Store, state: LedgerState) -> None:
             f"failed, resume with --timeline {state.timeline + 1} --from-save {max(steps[-1], state.newest_step)}. "
             "The run then keeps those checkpoints for good."
         )
+
+
+def commit_the_rest(store: Store, state: LedgerState) -> bool:
+    """For a host that is about to launch. Returns whether the run has got a newer checkpoint.
+
+    The history must have that step with the same hash. It is what the host has compared its job with.
+    """
+    for save in sorted(_unknown(store, state), key=lambda save: -save.step):
+        if save.timeline != state.timeline or save.step <= state.newest_step:
+            continue
+        with suppress(Damaged, NoRoom):  # Another host may have launched, and cleaned up.
+            manifest = catalog.manifest_of(store, save)
+            recorded = read_recorded_results(store, save.step, lambda _: None, state).steps.get(save.step)
+            if recorded and recorded.hash == manifest.hash and ledger.read(store).head == state.head:
+                newest = attempts.commit(Ledger(store), manifest, manifest.attempts[0], retention=None).newest
+                if newest != attempts.ABORTED:
+                    return True
+    return False
+
+
+def _unknown(store: Store, state: LedgerState) -> list[Save]:
+    """The whole checkpoints that `state` does not have."""
+    if not state.head.number:  # Reading such a run fails if it ever had a ledger.
+        return []
+    kept = *state.checkpoints, *state.set_aside
+    known = {path for save in kept for path in (save.manifest, manifest_path(save.step))}
+    paths = (path for path in store.list("saves") if is_own_file(path) and path.endswith("manifest.json"))
+    return [save for path in paths if path not in known and (save := _read(store, path))]
 
 
 def _read(store: Store, path: str) -> Save | None:

@@ -36,6 +36,17 @@ def knock(address: str, seconds: float = 0.2) -> Knock:
     return Knock.ACCEPTED
 
 
+def is_frozen(address: str, seconds: float = 1.0) -> bool:
+    """For a port of ZeroMQ, which greets every caller for as long as its process runs."""
+    host, _, port = address.rpartition(":")
+    with suppress(OSError, ValueError, OverflowError), socket.create_connection((host, int(port)), seconds) as line:
+        try:
+            line.recv(1)
+        except TimeoutError:
+            return True
+    return False
+
+
 def knock_on_all(addresses: Sequence[str], seconds: float = 0.5) -> Knock:
     """The highest outcome. It stops at the first process that accepts, and waits for no name server."""
     shuffled, highest = random.sample(addresses, len(addresses)), Knock.REFUSED

@@ -47,7 +47,7 @@ _FULL_SECONDS, _FEWER_SECONDS = FULL_SECONDS, 3600.0
 """For how long only old evidence is deleted to make room, and for how long fewer checkpoints are kept after that."""
 _NO_ROOM = (
     "Checkpoints are delayed, since the store has no room for another. Unless it was given --keep-saves, the run now "
-    f"keeps {FEWEST_KEPT}, and none for the spot checks of a host that is long silent. Give the store more room."
+    f"keeps {FEWEST_KEPT}, so a failed spot check may cost more steps. Give the store more room."
 )
 _MAX_INCOMPLETE = 3
 """The run fails once this many checkpoint attempts in a row have had shards that the coordinator cannot see."""
@@ -102,6 +102,8 @@ class StorageThread:
         self._uploaded: tuple[SequenceNumber | None, int] = None, 0
         """The attempt at the workers' last refusal, and how many of its shards were written then."""
         self._keeps_fewer_until = -math.inf
+        self._is_too_small = False
+        """Whether the store was full again after the hour. The reserve then goes, or the safe checkpoint would age."""
         self._room = RoomForAStop()
         self._old_evidence = PruningThread(FencedStore(self._clean_up_ledger), lambda: coordinator.log.progress)
         self._troubled_since = math.inf
@@ -155,6 +157,8 @@ class StorageThread:
             self._room.refused(len(attempts.prunable_steps(state)), time.monotonic())
             self._clean_up_due.set()
         if now - full_since > _FULL_SECONDS and knows_open_checks:
+            if now > self._keeps_fewer_until:
+                self._is_too_small = now < self._keeps_fewer_until + _FEWER_SECONDS
             self._keeps_fewer_until = now + _FEWER_SECONDS
             self._clean_up_due.set()
             self._post(partial(self._coordinator.out.warn, "room", _NO_ROOM))
@@ -289,9 +293,10 @@ class StorageThread:
 
     def _retention(self, store: Store, request: CleanUp) -> attempts.Retention:
         open_checks = request.horizon, *(check.step for check in request.open_checks)
-        keep = FEWEST_KEPT if time.monotonic() < self._keeps_fewer_until else KEPT
-        saved = (self._ledger.last_read or self._ledger.read()).saved_steps
-        return attempts.Retention(keep, open_checks, read_reserve(store, saved, request.given_up))
+        saved = (state := self._ledger.last_read or self._ledger.read()).saved_steps
+        keep = FEWEST_KEPT if time.monotonic() < self._keeps_fewer_until and not state.keep else KEPT
+        reserve = 0 if keep < KEPT and self._is_too_small else read_reserve(store, saved, request.given_up)
+        return attempts.Retention(keep, open_checks, reserve)
 
     def _finish(self, request: _Request, answer: Callable[[], None]) -> None:
         with self._changed:

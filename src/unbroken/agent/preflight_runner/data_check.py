@@ -71,7 +71,7 @@ def check_inputs(role: DataCheckRole, timeout: float, answer: int, early: Loaded
         store = OneReadingStore(for_host(open_store(settings.directory), settings.deadline))
         with store.one_reading():
             recorded = InputCheck(store, settings.from_save, lambda text: report(DataFinding("warning", text)))
-            recorded.check_rates(role.rates, role.live)
+            recorded.check_rates(role.rates)
         to_the_store = connections() - connected
         loaded = early or load_noting_inputs(settings.job)
         job = with_fork_start(loaded.job, recorded.fork_start)
@@ -80,7 +80,6 @@ def check_inputs(role: DataCheckRole, timeout: float, answer: int, early: Loaded
         check_weights(check.model)
         plan = check.run(role.is_edited)
         record_mixture(store, record_of(check.model, loads=not role.is_brief))
-        recorded.record_rates(role.rates, role.live)
     except StoreError as error:
         report(DataFinding("store error", str(error)))
     except Damaged as error:

@@ -58,21 +58,14 @@ class InputCheck:
         steps = (self._job.resized_from, first_step_of_another_size(self._job.order, order)) if self._job else ()
         return min(filter(None, steps), default=math.inf)
 
-    def check_rates(self, rates: RateHashes, live: bool) -> None:
-        """The rates of recorded steps must not change. Later ones may, unless the run is `live`."""
+    def check_rates(self, rates: RateHashes) -> None:
+        """The rates of recorded steps must not change. Later ones are left to `agree_on_rates`."""
         last = next(self._earlier_steps(), None)
         for event in ([last] if last else []) + self._recomputed:
             _check_rates_of(event, rates)
-        if live and (theirs := fingerprints.read_rates(self.store)) and (step := rates.first_difference(theirs)):
-            raise Refused(f"the learning rate of step {step} is not the one that the run's other hosts have")
         compared = last.step if last and _is_comparable(rates, last) else 0
         if self._start > max(compared, _SAMPLED_STEPS, self._first) and rates.constant is None:
             self.warn(f"Only samples of the learning rates up to step {self._start} could be compared with the run's.")
-
-    def record_rates(self, rates: RateHashes, live: bool) -> None:
-        theirs = fingerprints.read_rates(self.store)
-        if theirs is None or (rates != theirs and (not live or rates.end > theirs.end)):
-            fingerprints.write_rates(self.store, rates)
 
     def check_step(self, reader: BatchReader, rates: RateHashes, event: Stepped) -> None:
         """Compares the inputs of one recorded step, as far as it can. It writes nothing."""

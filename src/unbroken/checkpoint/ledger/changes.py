@@ -77,6 +77,13 @@ class KeepEvery(_Change, frozen=True, tag="keep every"):
     steps: int
 
 
+class SpendFlags(_Change, frozen=True, tag="spend flags"):
+    """A host that joined has replaced these flags, which the launch's other hosts may still have on their lines."""
+
+    flags: tuple[Keep | KeepEvery, ...]
+    """All that are spent from now on."""
+
+
 class WithdrawKeep(_Change, frozen=True, tag="withdraw keep"):
     """The launch was refused before it saved anything, so its `Keep` and `KeepEvery` changes do not count."""
 
@@ -157,6 +164,7 @@ Change = (
     | Abort
     | Keep
     | KeepEvery
+    | SpendFlags
     | WithdrawKeep
     | Recover
     | GoBack

@@ -102,6 +102,7 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
     keep_every: int = 0
     keep_every_version: int = 0
     """It rises with every change of `keep_every`."""
+    spent_flags: tuple[c.Keep | c.KeepEvery, ...] = ()
     earlier_keep: EarlierKeep | None = None
     """Set from a change of `keep` or `keep_every` until the next checkpoint or launch."""
     doubt: c.Doubt | None = None
@@ -195,6 +196,8 @@ def apply(state: LedgerState, change: c.Change) -> LedgerState:
             return replace(_with_earlier_keep(state), keep=change)
         case c.KeepEvery():
             return _mark_permanent(_with_keep_every(_with_earlier_keep(state), change.steps))
+        case c.SpendFlags():
+            return replace(state, spent_flags=change.flags)
         case c.WithdrawKeep():
             return _withdraw_keep(state)
         case c.Recover():

@@ -12,7 +12,7 @@ from unbroken.checkpoint.catalog import LARGEST_RECORD, RUN_RECORD, saved_steps
 from unbroken.checkpoint.ledger import older_hosts
 from unbroken.checkpoint.ledger.changes import End
 from unbroken.checkpoint.origin import Origin
-from unbroken.checkpoint.records import checked_json, pins
+from unbroken.checkpoint.records import checked_json, fingerprints, pins
 from unbroken.checkpoint.records.logs import read_recorded_results
 from unbroken.checkpoint.records.model_record import record_definitions, record_model
 from unbroken.checkpoint.records.texts import TextPin, count_texts, has_trained, texts_path
@@ -22,6 +22,7 @@ from unbroken.errors import Damaged, Refused
 from unbroken.events import Failed, LaidOut
 from unbroken.numerics.data_order import DataOrder, first_step_of_another_size, longer_of
 from unbroken.numerics.job_file import JobFile
+from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.preflight.fingerprint import (
     BitsIdentity,
     JobIdentity,
@@ -89,6 +90,10 @@ class Status(msgspec.Struct, frozen=True):
     def live(self) -> bool:
         """Whether the run was still going when this status was written."""
         return self.state not in ("stopped", "finished", "failed")
+
+    @property
+    def has_unsaved_steps(self) -> bool:
+        return self.live and self.step > self.saved
 
     def is_overtaken_by(self, step: int, time: float) -> bool:
         """Whether a step at this Unix time shows that the run has gone on after this status."""
@@ -190,6 +195,15 @@ def update_run_record(store: Store, preflight: PreflightResult, is_first: bool =
         if file and run.file and not TextPin(store).job:  # A host without workers has not compared the arguments.
             file = msgspec.structs.replace(file, arguments=run.file.arguments)
         store.put(_RUN, _encode(msgspec.structs.replace(run, job=job, file=file)))
+
+
+def agree_on_rates(store: Store, rates: RateHashes, is_first: bool) -> None:
+    """The host that `is_first` in a launch sets the rates of the steps to come, and all others must have the same."""
+    theirs = fingerprints.read_rates(store) or RateHashes()
+    if not is_first and (step := rates.first_difference(theirs)):
+        _refuse([f"the learning rate of step {step} is not the one that the run's other hosts have"])
+    if rates != theirs and (is_first or theirs == RateHashes() or rates.end > theirs.end):
+        fingerprints.write_rates(store, rates)
 
 
 def open_registered(location: str, run: str) -> Store:
