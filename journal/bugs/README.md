@@ -336,9 +336,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
-| [Strangers' connections can exhaust a host, or block its dashboard](floods-exhaust-a-host.md) | **open** |
 | [Another user of the machine could hang a run through its etcd, and read its dashboard](other-users-reach-etcd-and-the-dashboard.md) | fixed |
 | [On etcd's machine, `join` listened on whichever interface came first](join-listens-on-an-unrelated-interface.md) | fixed |
+| [Strangers' connections could exhaust a host, or block its dashboard](floods-exhaust-a-host.md) | fixed |
 | [`export` ignored the umask](export-ignores-the-umask.md) | fixed |
 | [A forged checkpoint could put a function, a library's object or a path into an optimizer](checkpoint-could-plant-a-function.md) | fixed |
 | [A host with a wrong token is not refused while the run has no coordinator](wrong-token-between-two-coordinators.md) | fixed |

@@ -2,6 +2,7 @@
 
 import math
 import secrets
+import select
 import time
 from contextlib import suppress
 from enum import Enum, auto
@@ -11,6 +12,7 @@ import zmq
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm import messages as m
 from unbroken.comm.sockets import Connection, Network
+from unbroken.comm.streams import Streams
 from unbroken.coordinator.proofs import proof_path
 
 _REPEAT_SECONDS = 1.0
@@ -32,8 +34,9 @@ class Prover:
         self._store, self._network = store, network
         self._connection: Connection[m.Proof] | None = None
         self._name, self._repeats, self._asked_at = "", 0, -math.inf
-        self._door, self._address = network.listen(zmq.PULL)
-        self._callers = self._door.get_monitor_socket(zmq.EVENT_ACCEPTED)
+        self._door, self._address = Streams(network.settings).listen()
+        self._callers = select.poll()
+        self._callers.register(self._door, select.POLLIN)
 
     def ask(self, address: str, seconds: float) -> Verdict:
         """Waits at most `seconds` for an answer. One that comes later is returned by the next call."""
@@ -59,7 +62,7 @@ class Prover:
         return bool(self._callers.poll(int(1000 * seconds)))
 
     def close(self) -> None:
-        self._door.disable_monitor()
+        self._door.close()
         self._disconnect()
         self._remove_file()
 

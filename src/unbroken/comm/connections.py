@@ -22,6 +22,7 @@ from functools import partial
 from unbroken.comm.links import IncomingLink, OutgoingLink, Record
 from unbroken.comm.shared_buffers import Sender
 from unbroken.comm.sockets import Network
+from unbroken.comm.strangers import Strangers
 from unbroken.comm.streams import Streams
 
 _COPIED_BYTES = 1 << 20
@@ -81,6 +82,7 @@ class PeerConnections:
         self._incoming: dict[int, IncomingLink] = {}
         self._large_at: dict[int, float] = {}
         """Both by the socket's descriptor. The second has when a link last carried a large frame."""
+        self._strangers = Strangers(self._drop)
         self._records: list[Record] = []
         self._chores = _Chores()
         self.chores, self.arrivals = self._chores.poller, select.epoll()
@@ -244,6 +246,7 @@ class PeerConnections:
             return
         link = self._incoming[line.fileno()] = IncomingLink(line, self._secret_for(line))
         self.arrivals.register(line, select.EPOLLIN)
+        self._strangers.add(link)
         self._read(link)
 
     def _read(self, link: IncomingLink, events: int = 0) -> None:
@@ -253,6 +256,8 @@ class PeerConnections:
         except OSError:
             self._drop(link)
             return
+        if link.is_trusted:
+            self._strangers.discard(link)
         if any(len(record.frame) >= _LARGE_BYTES for record in self._records[before:]):
             self._large_at[descriptor] = now
         is_busy = now - self._large_at.get(descriptor, -math.inf) < self._deadline
@@ -263,6 +268,7 @@ class PeerConnections:
 
     def _drop(self, link: IncomingLink) -> None:
         del self._incoming[link.line.fileno()]
+        self._strangers.discard(link)
         self._large_at.pop(link.line.fileno(), None)
         self._chores.forget(link.line)
         self.arrivals.unregister(link.line)

@@ -1,12 +1,16 @@
 """A server socket with many clients, which finds out whose connection has closed without probing them all."""
 
+import os
+import socket
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import suppress
 
 import zmq
 from zmq.utils.monitor import parse_monitor_message
 
 from unbroken.comm.sockets import Network, Socket, drain, has_message
+from unbroken.comm.strangers import Strangers
 
 RoutingId = bytes
 """ZeroMQ's routing id for one connection. A client that reconnects gets a new one."""
@@ -19,7 +23,9 @@ _NOW, _MORE = int(zmq.NOBLOCK), int(zmq.NOBLOCK | zmq.SNDMORE)
 class Listener:
     def __init__(self, router: Socket) -> None:
         self.router = router
-        self.monitor = router.get_monitor_socket(zmq.EVENT_DISCONNECTED)
+        self.monitor = router.get_monitor_socket(zmq.EVENT_ACCEPTED | zmq.EVENT_DISCONNECTED)
+        self._strangers = Strangers(self._hang_up)
+        self._port = int(router.get_string(zmq.LAST_ENDPOINT).rpartition(":")[2])
         router.router_mandatory = True
         self._descriptors: dict[RoutingId, int] = {}
         self._routes: dict[int, set[RoutingId]] = defaultdict(set)
@@ -49,13 +55,14 @@ class Listener:
                 self._settle()
                 return
             route = self.router.recv(_NOW)
-            frame = last = self.router.recv(copy=False)
-            while last.more:
-                last = self.router.recv(copy=False)
+            frames = [self.router.recv(copy=False)]
+            while frames[-1].more:
+                frames.append(self.router.recv(copy=False))
             if route not in self._descriptors:
-                descriptor = self._descriptors[route] = int(frame.get(zmq.SRCFD))
+                descriptor = self._descriptors[route] = int(frames[0].get(zmq.SRCFD))
                 self._routes[descriptor].add(route)
-            yield route, frame.bytes
+                self._strangers.discard(descriptor)
+            yield route, b"".join([frame.bytes for frame in frames])
 
     def send(self, route: RoutingId, data: bytes) -> None:
         try:
@@ -67,8 +74,12 @@ class Listener:
 
     def note_hang_ups(self, now: float) -> None:
         """Call it when the monitor is readable."""
-        for event in drain(self.monitor):
-            self._checks[int(parse_monitor_message(event)["value"])] = [now + delay for delay in _CHECKS]
+        for event in map(parse_monitor_message, drain(self.monitor)):
+            if event["event"] == zmq.EVENT_ACCEPTED:
+                self._strangers.add(int(event["value"]))
+            else:
+                self._strangers.discard(descriptor := int(event["value"]))
+                self._checks[descriptor] = [now + delay for delay in _CHECKS]
 
     def closed(self, now: float, harmless: bytes) -> list[RoutingId]:
         """The routes found closed since the last call. It finds out by sending them the message `harmless`."""
@@ -81,6 +92,15 @@ class Listener:
                     del self._checks[descriptor]
         closed, self._closed = self._closed, []
         return closed
+
+    def _hang_up(self, descriptor: int) -> None:
+        """ZeroMQ has no call for it. Its events come late, so the descriptor may be a member's or a file's by now."""
+        if self._routes.get(descriptor):
+            return
+        with suppress(OSError), socket.socket() as copy:
+            os.dup2(descriptor, copy.fileno(), inheritable=False)
+            if copy.getsockname()[1:] == (self._port,):
+                copy.shutdown(socket.SHUT_RDWR)
 
     def _settle(self) -> None:
         while self._closing:

@@ -23,6 +23,8 @@ Socket = zmq.Socket[bytes]
 SIGNATURE_BYTES = 64
 LARGEST_FRAME = 64 << 20
 """ZeroMQ disconnects a peer that announces a larger frame, before it allocates anything."""
+_PIECE_BYTES = 32 << 10
+"""A message to a listener goes in frames of this size, since a stranger can fill one before any handshake."""
 _COMPRESSED = b"\xc1"
 """Marks a compressed message. MessagePack never uses this byte."""
 _COMPRESS_ABOVE, _COMPRESS_FOR_ALL_ABOVE = 128 << 10, 4096
@@ -109,7 +111,7 @@ class Network:
         """A socket on a free port, and the address at which others reach it."""
         socket = self._socket(kind)
         socket.curve_secretkey, socket.curve_server = self.keys.server_secret, True
-        socket.backlog = 4096
+        socket.backlog, socket.maxmsgsize = 4096, 2 * _PIECE_BYTES
         socket.tcp_keepalive_idle = socket.tcp_keepalive_intvl = self._timeouts.keepalive
         socket.tcp_keepalive_cnt = self._timeouts.keepalive_probes
         ports = self.settings.ports
@@ -202,6 +204,12 @@ class _Client(Generic[T]):
     def close(self) -> None:
         self.socket.close()
 
+    def _send(self, data: bytes) -> None:
+        """Raises `zmq.Again` if it cannot be queued. ZeroMQ takes all of a message's frames, or none."""
+        for start in range(0, len(data), _PIECE_BYTES):
+            end = start + _PIECE_BYTES
+            self.socket.send(data[start:end], zmq.NOBLOCK | zmq.SNDMORE if end < len(data) else zmq.NOBLOCK)
+
     def _connect(self) -> bool:
         if not self._endpoint and (numeric := self._names.numeric(self.address)):
             self._endpoint = f"tcp://{numeric}"
@@ -223,7 +231,7 @@ class StandbyConnection(_Client[T]):
     def send(self, message: msgspec.Struct) -> None:
         """Drops the message while the connection is down."""
         with suppress(zmq.Again):
-            self.socket.send(pack(message), zmq.NOBLOCK)
+            self._send(pack(message))
 
 
 class Connection(_Client[T]):
@@ -260,7 +268,7 @@ class Connection(_Client[T]):
     def _flush(self) -> None:
         while self._connect() and self._unsent:
             try:
-                self.socket.send(self._unsent.popleft(), zmq.NOBLOCK)
+                self._send(self._unsent.popleft())
             except zmq.Again:
                 if self._closed:  # ZeroMQ may have given up: see `dialler`.
                     self.socket.disconnect(self._endpoint)

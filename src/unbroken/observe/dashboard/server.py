@@ -8,6 +8,7 @@ import socket
 import sys
 import threading
 import time
+from contextlib import suppress
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from importlib.resources import files
@@ -16,6 +17,7 @@ from typing import Any
 import msgspec
 
 from unbroken.agent.linux import die_with_parent
+from unbroken.comm.strangers import Strangers
 from unbroken.observe.dashboard.metrics import metrics
 from unbroken.observe.dashboard.reader import StoreReader
 from unbroken.observe.sidecars import ROOT_VARIABLE
@@ -30,7 +32,7 @@ _HEADERS = {
     "X-Content-Type-Options": "nosniff",
     "Cache-Control": "no-store",
 }
-_MAX_THREADS = 64
+_MAX_THREADS, _MAX_STRANGERS = 128, 64
 _IDLE_SECONDS = 600.0  # As a sidecar, the server exits after this long without a request.
 
 
@@ -43,16 +45,34 @@ class DashboardServer(ThreadingHTTPServer):
         super().__init__(listener.getsockname(), _Handler, bind_and_activate=False)
         self.socket.close()
         self.socket, self.reader, self.last_request = listener, StoreReader(directory), time.monotonic()
-        self.root = root
+        self.root, self.requests = root, set[socket.socket]()
+        self._lock, self._strangers = threading.Lock(), Strangers(_hang_up, _MAX_STRANGERS)
         self.loopback_only = ipaddress.ip_address(listener.getsockname()[0]).is_loopback
 
-    def verify_request(self, *_: Any) -> bool:
+    def verify_request(self, request: Any, *_: Any) -> bool:
         """Drops connections in a flood, which could exhaust the machine's thread limit and starve the workers."""
-        return threading.active_count() < _MAX_THREADS
+        with self._lock:
+            self._strangers.add(request)
+        self.requests.add(request)
+        return len(self.requests) <= _MAX_THREADS
+
+    def spare(self, request: socket.socket) -> None:
+        with self._lock:
+            self._strangers.discard(request)
+
+    def shutdown_request(self, request: Any) -> None:
+        self.spare(request)
+        self.requests.discard(request)
+        super().shutdown_request(request)
 
     def handle_error(self, *arguments: Any) -> None:
         if not isinstance(sys.exception(), OSError):  # A client may disconnect at any time.
             super().handle_error(*arguments)
+
+
+def _hang_up(request: socket.socket) -> None:
+    with suppress(OSError):
+        request.shutdown(socket.SHUT_RDWR)
 
 
 class _Handler(BaseHTTPRequestHandler):
@@ -68,7 +88,12 @@ class _Handler(BaseHTTPRequestHandler):
             self._send("text/plain", b"Open this as localhost, or give --dashboard another address.\n", 403)
         elif not hmac.compare_digest(self.path[: len(root)].encode(), root.encode()):
             self._send("text/plain", b"Open the whole URL that the command has printed.\n", 404)
-        elif path in _FILES:
+        else:
+            self.server.spare(self.request)
+            self._serve(path)
+
+    def _serve(self, path: str) -> None:
+        if path in _FILES:
             name, content_type = _FILES[path]
             self._send(content_type, files("unbroken.observe.dashboard").joinpath(name).read_bytes())
         elif path == "/view.json":
@@ -96,5 +121,5 @@ class _Handler(BaseHTTPRequestHandler):
 if __name__ == "__main__":  # Started by sidecars.py, with the agent's pid, the run's directory and a socket.
     die_with_parent(int(sys.argv[1]))
     with DashboardServer(socket.socket(fileno=int(sys.argv[3])), sys.argv[2], os.environ[ROOT_VARIABLE]) as server:
-        while time.monotonic() - server.last_request < _IDLE_SECONDS or threading.active_count() > 2:
+        while time.monotonic() - server.last_request < _IDLE_SECONDS or server.requests:
             server.handle_request()
