@@ -110,7 +110,8 @@ class Job:
         costs about a third more compute.
     compile: bool, default False
         Calls each layer through `torch.compile`, which needs a C++ compiler. Every shape of input is compiled by
-        itself, so pad to a few lengths. A layer with a graph break, such as `current_step()`, stays eager and warns.
+        itself, so pad to a few lengths. A layer with a graph break, such as `current_step()` or a float from
+        `random`, stays eager and warns.
     """
 
     layers: Sequence[Callable[[], nn.Module]]

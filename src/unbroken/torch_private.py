@@ -247,15 +247,20 @@ def raise_recompile_limit() -> None:
 
 
 @cache
-def correct_compiler() -> None:
+def correct_compiler(on_random_float: Callable[[], None]) -> None:
     """Removes two ways in which `torch.compile` computes something else than the code that it is given.
 
     It would use the graph of a module without hooks for one that has some. And it would compile for a float32 where
     the code draws a float from Python's `random`, and then pass that kernel the bytes of a float64.
+
+    Traced as a float64, such a number still has the wrong effect on types. So it is a graph break where Unbroken has
+    asked for the graph. A job's own `fullgraph=True` would fail at that.
     """
-    importlib.import_module("torch._dynamo").config.skip_nnmodule_hook_guards = False
+    dynamo = importlib.import_module("torch._dynamo")
+    dynamo.config.skip_nnmodule_hook_guards = False
+    graph = importlib.import_module("torch._dynamo.output_graph").OutputGraph
     builder = importlib.import_module("torch._dynamo.variables.builder").VariableBuilder
-    wrap = builder.wrap_unspecialized_primitive
+    wrap, compile_graph = builder.wrap_unspecialized_primitive, graph.call_user_compiler
 
     def wrap_in_full_precision(self: Any, value: object) -> Any:
         if type(value) is not float:
@@ -264,7 +269,15 @@ def correct_compiler() -> None:
         variable.raw_value = value
         return variable
 
-    builder.wrap_unspecialized_primitive = wrap_in_full_precision
+    def compile_checked(self: Any, *arguments: Any) -> Any:
+        drawn = (one for one in self.graphargs if isinstance(one.source, dynamo.source.RandomValueSource))
+        if any(one.fake_tensor.is_floating_point() for one in drawn):
+            on_random_float()
+            if self.root_tx.f_globals.get("__name__", "").startswith("unbroken."):
+                raise dynamo.exc.Unsupported("a float from `random`")
+        return compile_graph(self, *arguments)
+
+    builder.wrap_unspecialized_primitive, graph.call_user_compiler = wrap_in_full_precision, compile_checked
 
 
 class TooManyVariants(SystemExit):

@@ -4,6 +4,7 @@ import random
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
+from types import NoneType
 
 import msgspec
 import pytest
@@ -120,7 +121,7 @@ def test_the_compiler_does_not_take_the_step_for_a_constant() -> None:
 
 
 def test_a_compiled_layer_keeps_a_hook_that_an_earlier_one_lacks() -> None:
-    correct_compiler()
+    correct_compiler(NoneType)
     torch.compiler.reset()
     plain, hooked, x = nn.Sequential(nn.Tanh()), nn.Sequential(nn.Tanh()), torch.ones(3)
     hooked[0].register_forward_hook(lambda module, inputs, output: -output)
@@ -133,13 +134,15 @@ class Jittered(nn.Module):
 
 
 def test_a_compiled_layer_draws_what_an_eager_one_does() -> None:
-    correct_compiler()
+    correct_compiler(NoneType)
     call, x = CompiledCall(), torch.ones(3)
     for seed in range(3):
         random.seed(seed)
         expected = Jittered()(x)
         random.seed(seed)
         torch.testing.assert_close(call(Jittered(), x), expected)
+        random.seed(seed)
+        torch.testing.assert_close(torch.compile(Jittered(), fullgraph=True)(x), expected)
 
 
 class Masked(nn.Module):
@@ -147,9 +150,8 @@ class Masked(nn.Module):
         return (x > 0) * random.uniform(0.5, 1)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/compiled-mask-times-a-random-float.md")
 def test_a_compiled_mask_times_a_random_float_is_a_float32() -> None:
-    correct_compiler()
+    correct_compiler(NoneType)
     assert CompiledCall()(Masked(), torch.ones(3)).dtype == torch.float32
 
 

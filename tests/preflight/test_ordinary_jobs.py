@@ -44,12 +44,7 @@ class OwnAdamW(torch.optim.AdamW):
     """It counts as the job's own code."""
 
 
-OWN = pytest.param(
-    OwnAdamW, marks=pytest.mark.xfail(strict=True, reason="journal/bugs/own-optimizer-with-configured-groups.md")
-)
-
-
-@pytest.mark.parametrize("kind", [torch.optim.AdamW, OWN])
+@pytest.mark.parametrize("kind", [torch.optim.AdamW, OwnAdamW])
 @pytest.mark.parametrize("per_layer", [False, True])
 def test_groups_may_come_from_a_configuration(kind: Any, per_layer: bool) -> None:
     def trained(copies: bool) -> object:
@@ -65,6 +60,23 @@ def test_groups_may_come_from_a_configuration(kind: Any, per_layer: bool) -> Non
         return inprocess.train(job_with(optimizer=optimizer, lr_scheduler=halving, per_layer=per_layer))[0]
 
     assert trained(copies=False) == trained(copies=True)
+
+
+def test_a_configured_group_that_an_update_reads_by_another_way_is_refused() -> None:
+    group: dict[str, Any] = {"lr": 0.01}
+
+    class Reading(torch.optim.SGD):
+        def step(self, closure: Any = None) -> None:
+            for parameter in self.param_groups[0]["params"]:
+                parameter.data.mul_(1 - group["lr"])
+
+    def optimizer(named: list[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
+        group["params"] = [p for _, p in named]
+        return Reading([group])
+
+    halving = functools.partial(torch.optim.lr_scheduler.ExponentialLR, gamma=0.5)
+    with pytest.raises(Refused, match="shared by all layers"):
+        inprocess.train(job_with(optimizer=optimizer, lr_scheduler=halving))
 
 
 def test_a_group_that_the_job_keeps_is_still_the_optimizer_s() -> None:

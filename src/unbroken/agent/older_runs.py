@@ -1,6 +1,6 @@
-"""Decides whether a run that began with revision 1 of the arithmetic may go on under the present one.
+"""Decides whether a run that began with an earlier revision of the arithmetic may go on under the present one.
 
-Each difference between the two is covered in one of three ways:
+Each difference is covered in one of three ways:
 
 - The job's fingerprint differs, so `register_run` refuses the job. That goes for an optimizer's state that revision 1
   did not save, the name and the groups that `optimizer` gets for a weight, and a Hugging Face model's head and mask.
@@ -9,13 +9,17 @@ Each difference between the two is covered in one of three ways:
 """
 
 from collections.abc import Iterator
+from itertools import groupby
 
 from msgspec.structs import replace
 
-from unbroken.checkpoint.records.run import read_run
+from unbroken.agent.init_from.forked_preflight import needs_first_weights
+from unbroken.checkpoint.records.logs import read_backwards
+from unbroken.checkpoint.records.run import RunRecord, read_run
 from unbroken.checkpoint.store import Store
-from unbroken.device.arithmetic import REVISION, describe_older_run
+from unbroken.device.arithmetic import REVISION, OlderRun, describe_older_run
 from unbroken.errors import Refused
+from unbroken.events import LaidOut, Stepped
 from unbroken.preflight.fingerprint import PreflightResult
 
 
@@ -24,13 +28,28 @@ def guarded(preflight: PreflightResult, store: Store, directory: str) -> Preflig
     run = read_run(store)
     if run is None or run.job.revision >= REVISION:
         return preflight
-    for doubt in _doubts(preflight):
+    for doubt in _doubts(preflight, run, store):
         raise Refused(describe_older_run(directory, doubt))
-    return replace(preflight, older_run=directory)
+    return replace(preflight, older_run=OlderRun(directory, run.job.revision))
 
 
-def _doubts(preflight: PreflightResult) -> Iterator[str]:
+def _doubts(preflight: PreflightResult, run: RunRecord, store: Store) -> Iterator[str]:
+    hooks = {pair for layer in preflight.definitions for pair in layer.compiled_hooks}
+    if len(dict(hooks)) < len(hooks):
+        yield "a compiled module used to lose its hooks if one like it had none"
+    had_first_weights = any(layer.first_values for layer in preflight.definitions)
+    if run.origin and run.origin.weights_only and needs_first_weights(preflight) and not had_first_weights:
+        yield from _rebuilds(store)
+    if run.job.revision > 1:
+        return
     for parameter in preflight.profile.sparse_dims:
         yield f"the sparse gradient of {parameter} used to be made dense"
     if any("lr_scheduler" in name for name in preflight.job.settings):
         yield "its lr_scheduler used to get the parameter groups of one layer, and not those of the whole model"
+
+
+def _rebuilds(store: Store) -> Iterator[str]:
+    """For a fork of weights: whether layers were built between two of its steps."""
+    kinds = (type(event) is Stepped for event in read_backwards(store) if isinstance(event, Stepped | LaidOut))
+    if sum(is_step for is_step, _ in groupby(kinds)) > 1:
+        yield "after its first layout, `optimizer` used to get the builders' weights and not the parent's"

@@ -7,7 +7,7 @@ from typing import Literal
 
 import msgspec
 
-REVISION = 2
+REVISION = 3
 """The number of the one arithmetic that this version has, which each run records.
 
 A change that alters any job's bits raises it. A run of an earlier revision is then resumed only where its bits are
@@ -27,6 +27,13 @@ class Arithmetic(msgspec.Struct, frozen=True):
     def device(self) -> str:
         """The kind of processor, as `get_device` takes it."""
         return "cpu"
+
+
+class OlderRun(msgspec.Struct, frozen=True):
+    """A run that began with an earlier `REVISION`."""
+
+    directory: str
+    revision: int
 
 
 def environment(arithmetic: Arithmetic) -> dict[str, str]:

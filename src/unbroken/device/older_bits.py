@@ -1,6 +1,6 @@
-"""Stops a run of revision 1 at the first operation whose bits have changed since that revision.
+"""Stops a run of an earlier revision at the first operation whose bits have changed since then.
 
-There is only one arithmetic. Most of its differences from revision 1 show in a job's fingerprint, or rule a resume out
+There is only one arithmetic. Most of its differences from older ones show in a job's fingerprint, or rule a resume out
 (agent/older_runs.py). Those in `Change` may first matter at any step, so the code that has changed reports them here.
 """
 
@@ -11,7 +11,7 @@ from typing import Any
 
 import numpy
 
-from unbroken.device.arithmetic import describe_older_run
+from unbroken.device.arithmetic import OlderRun, describe_older_run
 from unbroken.errors import Refused
 from unbroken.torch_private import most_compiled_variants
 
@@ -21,46 +21,56 @@ _TWISTER_WORDS, _TWISTER_MULTIPLIER = 624, 1812433253
 
 
 class Change(Enum):
-    """What a job can do that had other bits in revision 1."""
+    """What a job can do that had other bits in an earlier revision."""
 
     NUMPY_SEED = "it draws from NumPy's global generator, which now has another seed"
     BATCH_GRADIENT = "a tensor of a batch requires a gradient, which it used to lose"
     TINY_GRADIENT = "a float64 gradient is so small that it used to lose its bits"
     LEAST_SQUARES = "it calls torch.linalg.lstsq, which now has a repeatable driver"
     COMPILED_VARIANTS = f"torch.compile has made more than {_OLD_VARIANT_LIMIT} variants, and used to go on eagerly"
+    COMPILED_DRAW = "compiled code computes with a float from `random`, which it used to misread"
+    SHARED_GROUPS = "`optimizer` uses the same group dictionaries in each call, which the layers used to share"
+
+
+_SINCE_REVISION_2 = Change.COMPILED_DRAW, Change.SHARED_GROUPS
 
 
 class OlderBits:
     """Does nothing until `guard` is called."""
 
     def __init__(self) -> None:
-        self._directory = ""
+        self._run: OlderRun | None = None
         self._found: Change | None = None
         self._job_has_seeded_numpy = False
         self._numpy_state = numpy.random.get_state
 
     @property
     def is_guarded(self) -> bool:
-        return bool(self._directory)
+        return self._run is not None
 
-    def guard(self, directory: str) -> None:
-        """From now on this process computes for the run of revision 1 in `directory`. Call it before the job loads."""
-        self._directory = directory
+    def forbids(self, change: Change) -> bool:
+        return self._run is not None and self._run.revision <= (2 if change in _SINCE_REVISION_2 else 1)
+
+    def guard(self, run: OlderRun) -> None:
+        """From now on this process computes for that run. Call it before the job loads."""
+        self._run = run
+        if not self.forbids(Change.NUMPY_SEED):
+            return
         for name in ("seed", "set_state"):
             setattr(numpy.random, name, self._replacing_numpy_state(getattr(numpy.random, name)))
         numpy.random.get_state = self._reading_numpy_state(numpy.random.get_state)
 
     def changed(self, change: Change) -> None:
         """Call it just before an operation that had other bits. Raises `Refused` in a guarded process."""
-        if self.is_guarded:
+        if self._run and self.forbids(change):
             self._found = change  # For `check`, since the job's code may catch the error.
-            raise Refused(describe_older_run(self._directory, change.value))
+            raise Refused(describe_older_run(self._run.directory, change.value))
 
     def check(self) -> None:
         """Call it in a guarded process after each call into the job's code."""
         if self._found:
             self.changed(self._found)
-        if not self._job_has_seeded_numpy and self._has_drawn_from_numpy():
+        if self.forbids(Change.NUMPY_SEED) and not self._job_has_seeded_numpy and self._has_drawn_from_numpy():
             self.changed(Change.NUMPY_SEED)
         if most_compiled_variants() > _OLD_VARIANT_LIMIT:
             self.changed(Change.COMPILED_VARIANTS)
@@ -73,7 +83,7 @@ class OlderBits:
             seed_generators(value)
             self._job_has_seeded_numpy = False
 
-        return seed if self.is_guarded else seed_generators
+        return seed if self.forbids(Change.NUMPY_SEED) else seed_generators
 
     def _has_drawn_from_numpy(self) -> bool:
         """A seed makes each word of the state from the one before. The first draw replaces all of them."""

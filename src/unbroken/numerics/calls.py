@@ -8,6 +8,7 @@ from typing import Any
 
 import torch
 
+from unbroken.device.arithmetic import OlderRun
 from unbroken.device.interface import Device, get_device
 from unbroken.device.older_bits import OlderBits
 from unbroken.errors import CallRaised, UnbrokenError
@@ -17,7 +18,7 @@ from unbroken.numerics.job_file import JobFile
 from unbroken.torch_private import check_version
 
 
-def open_job(file: JobFile, threads: bool = True, older_run: str = "") -> Job:
+def open_job(file: JobFile, threads: bool = True, older_run: OlderRun | None = None) -> Job:
     """Sets up this process's arithmetic, and loads the job so that its random draws are the same everywhere.
 
     A process that will fork must pass `threads=False`, since OpenMP's threads do not survive a fork.
@@ -49,7 +50,7 @@ class Calls:
         self.seed_generators = device.older_bits.seeder(device.fast_seeder())
         self._seed = seed
         self._announce = announce or (lambda _: None)
-        self._older_bits = device.older_bits
+        self.older_bits = device.older_bits
         if device.older_bits.is_guarded:
             self._announce = partial(_announce_and_check, self._announce, device.older_bits)
 
@@ -61,8 +62,8 @@ class Calls:
 
     def reseed(self, *key: int | str) -> None:
         """Within one call that stands for many, seeds the generators as a call with `key` would."""
-        if self._older_bits.is_guarded:
-            self._older_bits.check()
+        if self.older_bits.is_guarded:
+            self.older_bits.check()
         self.seed_generators(keyed(self._seed, *key))
 
     def for_micro_batches(self, name: str, step: int, *key: int | str) -> "MicroBatchCall":

@@ -77,6 +77,17 @@ def describe_layer(layer: nn.Module, with_patches: bool = True) -> dict[str, str
     return {path: _ModuleText(module, with_patches).hash() for path, module in layer.named_modules()}
 
 
+def hooks_by_place(layer: nn.Module) -> tuple[tuple[str, int], ...]:
+    """For each module: the hash of its class, sizes and place in its parent, and a bit for each kind of hook on it."""
+    children = [(type(parent).__name__, *child) for parent in layer.modules() for child in parent.named_children()]
+    found = set()
+    for parent, name, module in (("", "", layer), *children):
+        place = parent, name, type(module).__name__, [parameter.shape for parameter in module.parameters()]
+        kinds = sum(bool(vars(module).get(kind)) << bit for bit, kind in enumerate((*_HOOKS, *_BACKWARD_HOOKS)))
+        found.add((digest(repr(place).encode())[:8], kinds))
+    return tuple(sorted(found))
+
+
 class _ModuleText:
     """Turns one module into text, without its children and its saved weights."""
 

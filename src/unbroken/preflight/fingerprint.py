@@ -10,7 +10,7 @@ from typing import TypeVar
 import msgspec
 
 from unbroken.data.pins import DataPlan
-from unbroken.device.arithmetic import REVISION, Arithmetic
+from unbroken.device.arithmetic import Arithmetic, OlderRun
 from unbroken.numerics.data_order import DataOrder, HeldOut, first_step_of_another_size
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.optimizer_plan import OptimizerPlan
@@ -52,11 +52,12 @@ class JobIdentity(msgspec.Struct, frozen=True):
     """Set if the run has been converted from an older format."""
     resized_from: int | None = None
     """The first step whose size of batch a resume has changed."""
+    first_revision: int | None = None
 
     @property
     def revision(self) -> int:
-        """Of the arithmetic that the run began with. Formats 1 and 2 each had their own."""
-        return min(self.first_format or self.format, REVISION)
+        """Of the arithmetic that the run began with. Revisions 1 and 2 were not recorded, but came with formats."""
+        return self.first_revision or min(self.first_format or self.format, 2)
 
 
 class BitsIdentity(msgspec.Struct, frozen=True):
@@ -84,6 +85,8 @@ class Definition(msgspec.Struct, frozen=True):
     """Only for the first layer: see `describe_functions`."""
     may_keep_first_weights: bool = False
     """Whether `SealedUpdate.may_keep_first_weights` holds for any of its layer states."""
+    compiled_hooks: tuple[tuple[str, int], ...] = ()
+    """`hooks_by_place`, if anything has been compiled."""
 
 
 class Samples(msgspec.Struct, frozen=True):
@@ -128,8 +131,8 @@ class PreflightResult(msgspec.Struct, frozen=True):
     """The agent adds it, once it has compared the data with the run's."""
     optimizers: OptimizerPlan = OptimizerPlan()
     """Whoever trains the job must first pass it to `with_plan`."""
-    older_run: str = ""
-    """The run's directory, if it began with an older arithmetic. See agent/older_runs.py."""
+    older_run: OlderRun | None = None
+    """See agent/older_runs.py."""
     initial_weights: InitialWeights | None = None
     typical_seconds: float = 0.0
     """What a layer's forward pass took on this host. The profile's times may be another host's."""

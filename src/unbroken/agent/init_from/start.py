@@ -19,7 +19,6 @@ from unbroken.checkpoint.records.verdicts import read_verdicts
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.comm.settings import InitFrom
-from unbroken.device.arithmetic import REVISION
 from unbroken.errors import Damaged, Refused
 from unbroken.preflight.fingerprint import PreflightResult
 
@@ -123,7 +122,7 @@ def _advice_to_fork(store: Store, directory: str, preflight: PreflightResult) ->
         flags += " --changed-layers" * any(recipe.changed_modules(read_definitions(store), preflight.definitions))
     if any(recipe.other_state(run.job, preflight.job)):
         return f"\nTo begin a new run with its newest weights, give a new --dir and `{flags} --weights-only`."
-    older = "The run began with an older arithmetic, which may be the cause. " * (run.job.revision < REVISION)
+    older = "The run began with an older arithmetic, which may be the cause. " * (run.job.revision == 1)
     return (
         f"\n{older}To carry on from its newest checkpoint with this job, fork it: run this command with a new --dir "
         f"and `{flags}`."

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from unbroken.data.job_reads import noting_reads
 from unbroken.data.unpinned import connections
+from unbroken.device.arithmetic import OlderRun
 from unbroken.job import Job
 from unbroken.numerics.calls import open_job
 from unbroken.numerics.job_file import JobFile
@@ -18,7 +19,7 @@ class LoadedJob(NamedTuple):
     """The `connections` that are not the job's."""
 
 
-def load_noting_inputs(file: JobFile, older_run: str = "") -> LoadedJob:
+def load_noting_inputs(file: JobFile, older_run: OlderRun | None = None) -> LoadedJob:
     own_connections = connections()
     with noting_reads() as read:
         return LoadedJob(open_job(file, older_run=older_run), read, own_connections)

@@ -17,6 +17,7 @@ from unbroken.device.arithmetic import Arithmetic
 from unbroken.device.cpu import fused, kernels, least_squares, seeds
 from unbroken.device.host import tensor_digest
 from unbroken.device.interface import Device
+from unbroken.device.older_bits import Change
 from unbroken.torch_private import correct_compiler, forbid_eager_fallback, raise_recompile_limit
 
 try:
@@ -42,9 +43,12 @@ class CpuDevice(Device):
     def configure(self, arithmetic: Arithmetic) -> None:
         kernels.configure(arithmetic)
         forbid_eager_fallback(stop=False)  # A checker or the preflight needs more variants than any worker.
-        correct_compiler()
+        correct_compiler(self._note_compiled_draw)
         least_squares.install(self.older_bits)
         raise_recompile_limit()  # How many variants a process needs depends on the layers that it has.
+
+    def _note_compiled_draw(self) -> None:
+        self.older_bits.changed(Change.COMPILED_DRAW)
 
     def describe(self) -> tuple[str, str]:
         return kernels.library(), kernels.processor()

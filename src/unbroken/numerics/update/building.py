@@ -10,6 +10,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
+from unbroken.device.older_bits import Change
 from unbroken.errors import Refused
 from unbroken.job import Job
 from unbroken.numerics.calls import Calls
@@ -75,13 +76,18 @@ def build(job: Job, calls: Calls, name: str, named: Named) -> Built:
                 guards.append(stack.enter_context(guarded(allows_draws, notes_writes=True)))
             yield
 
+    once_shared = _outliving(job) if calls.older_bits.forbids(Change.SHARED_GROUPS) else {}
     with calling("optimizer", "optimizer", name), _noting_groups() as given:
         made = job.optimizer(list(named))
     optimizers, schedulers = _checked_optimizers(made), []
+    if not once_shared.keys().isdisjoint(given):
+        calls.older_bits.changed(Change.SHARED_GROUPS)
     has_stock_optimizers = all(map(is_stock, optimizers))
     for optimizer in optimizers if has_stock_optimizers else ():
         shared = _may_be_shared(job, optimizer, named)
         optimizer.param_groups[:] = [_own_copy(g, given) if id(g) in shared else g for g in optimizer.param_groups]
+    if not has_stock_optimizers:
+        _part_from_configuration(job, optimizers, given)
     if job.lr_scheduler:
         for group in (group for optimizer in optimizers for group in optimizer.param_groups):
             if isinstance(group.get("lr"), Tensor):  # A scheduler changes it in place, and other layers may share it.
@@ -123,12 +129,37 @@ def _noting_groups() -> Iterator[dict[int, _Group]]:
         Optimizer.add_param_group = add  # type: ignore[method-assign]
 
 
+def _outliving(job: Job) -> dict[int, Any]:
+    """By `id`, the objects that every call of `optimizer` can get at."""
+    return Reach({"job": optimizer_function(job)}, with_constructors=True).things
+
+
+def _part_from_configuration(job: Job, optimizers: list[Optimizer], given: dict[int, _Group]) -> None:
+    """Gives the job's own optimizers copies of the groups that outlive the call.
+
+    A group stays if an update has a second way to it, which would miss the copy. It is then refused as shared state.
+    """
+    shared = _outliving(job).keys() & given.keys()
+    lists = {id(one.param_groups): one.param_groups for one in _nested(optimizers, Optimizer) if shared}.values()
+    places = [(groups, place, group) for groups in lists for place, group in enumerate(groups) if id(group) in shared]
+    copies = {id(group): copy.copy(group) for _, _, group in places}
+    for groups, place, group in places:
+        groups[place] = copies[id(group)]
+    reached = Reach({"update": (*optimizers, job.lr_scheduler, job.learning_rate)}).things if places else {}
+    for groups, place, group in places:
+        if id(group) in reached:
+            groups[place] = group
+        else:
+            group.clear()
+            group.update(given[id(group)])
+
+
 def _may_be_shared(job: Job, optimizer: Optimizer, named: Named) -> Container[int]:
     """The `id`s of the groups to copy. One that the job may keep in an attribute stays, unless it outlives the call."""
     added = [name for name in vars(optimizer) if not name.startswith(("_", "defaults", "state", "param_groups"))]
     marks = [mark for _, parameter in named for mark in vars(parameter).values()]
     if added or any(isinstance(mark, dict) for mark in marks):
-        return Reach({"job": optimizer_function(job)}, with_constructors=True).things
+        return _outliving(job)
     return set(map(id, optimizer.param_groups))
 
 

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 import msgspec
 
 from unbroken.data.mixture import Mixture
+from unbroken.device.arithmetic import REVISION
 from unbroken.job import Job
 from unbroken.numerics.batches import data_order, held_out
 from unbroken.numerics.job_file import JobFile
@@ -53,7 +54,7 @@ def assemble(
     runs_job_code = job.after_update is not None or any(probe.runs_job_code for probe in probes)
     profile = msgspec.structs.replace(profile, updates_run_job_code=runs_job_code)
     settings = _settings(job, probes) | dict.fromkeys(_reordered_mixtures(model), "read whole")
-    identity = JobIdentity(FORMAT, file.arithmetic, profile.order, settings, rates, held)
+    identity = JobIdentity(FORMAT, file.arithmetic, profile.order, settings, rates, held, first_revision=REVISION)
     bits = BitsIdentity(*model.device.describe(), kernels, examples, {name: p.digest for name, p in by_name.items()})
     record, defined = probes[0].model_record, tuple(probe.definition for probe in probes)
     return PreflightResult(profile, identity, bits, file=file, model_record=record, definitions=defined)

@@ -46,7 +46,7 @@ from unbroken.preflight.profiling.passes import (
 )
 from unbroken.preflight.profiling.signatures import is_repeat, keeps_second_input, layer_signature, type_of, types_of
 from unbroken.preflight.profiling.survey import LayerSurvey
-from unbroken.torch_private import tree_leaves
+from unbroken.torch_private import has_compiled, tree_leaves
 
 _LONG_PASS_SECONDS = 0.05
 """A layer that takes longer than this is timed with two passes instead of three."""
@@ -169,6 +169,8 @@ def _probe(
     runner = LayerRunner(model, index, inputs)
     passes = [first := runner.first()]
     checks.check_state_unchanged(model, index, before)
+    if has_compiled():
+        definition = msgspec.structs.replace(definition, compiled_hooks=definitions.hooks_by_place(model.layers[index]))
     if signature not in signatures:
         checks.warn_if_eager(model, index)
     if only_measures or (keeps_second_input(signature, signatures) and types_of(first.outputs) == types_of(inputs)):
