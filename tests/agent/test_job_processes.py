@@ -25,6 +25,17 @@ def test_no_process_of_the_job_is_left(tmp_path: Path, command: tuple[object, ..
     assert unbroken(command[0], JOB, *command[1:], "--dir", tmp_path, *sets(habit="leave")).survivors() == []
 
 
+def test_no_process_of_the_job_outlives_a_host_that_is_killed(tmp_path: Path) -> None:
+    with Command("run", JOB, "--dir", tmp_path, "--json", "--workers", 1, *sets(habit="leave", steps=10**6)) as run:
+        run.wait_for("step")
+        assert "sleep" in [process.name() for process in run.survivors()]
+        run.process.kill()
+        try:
+            eventually(lambda: not run.survivors(), "the job's processes to end")
+        finally:
+            run.signal_all(signal.SIGKILL)
+
+
 def test_a_job_may_spawn_a_pool_for_its_own_functions() -> None:
     code = f"import pathlib, unbroken.job; unbroken.job.load_job(pathlib.Path({str(JOB)!r}), ['habit=spawn'])"
     subprocess.run([sys.executable, "-c", code], check=True, timeout=PATIENCE)

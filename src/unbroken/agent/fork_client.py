@@ -19,7 +19,7 @@ from typing import Generic, Literal, TypeVar, cast
 import msgspec
 import psutil
 
-from unbroken.agent.job_processes import kill_with_descendants
+from unbroken.agent.job_processes import STARTED_BY, kill_with_descendants
 from unbroken.agent.linux import die_with_parent, read_whole
 from unbroken.agent.whereabouts import explain_wait
 from unbroken.comm.settings import Credentials, InitFrom, Settings
@@ -38,8 +38,6 @@ _FORK_TIMEOUT = 10.0  # Seconds. A warmed-up fork server that takes longer is as
 _EXPLAIN_SECONDS, _LONGEST_SILENCE = 30.0, 300.0  # When `run` first says what it waits for, and how often at least.
 _POLL_SECONDS = 0.01
 _SLOW_LOAD_SECONDS = 0.5  # A job that takes this long to load is loaded early.
-_STARTED_BY = "UNBROKEN_STARTED_BY"
-"""An environment variable that all descendants of a fork server inherit, with a mark of its client."""
 EARLY_IMPORTS = "UNBROKEN_EARLY_IMPORTS"
 """A variable with the `JobFile` for early_imports.py. Only a client's first server gets it."""
 _NO_MALLOC_CACHES = "glibc.malloc.tcache_count=0:glibc.malloc.mxfast=0"
@@ -245,7 +243,7 @@ class ForkClient:
     ) -> None:
         """`server` is the fork server's module. Its processes print to the descriptor `log`, if one is given."""
         self._environment, self._code, self._log = warm_environment(arithmetic), _SERVER_CODE.format(server), log
-        self._environment[_STARTED_BY] = self._mark = secrets.token_hex(8)
+        self._environment[STARTED_BY] = self._mark = secrets.token_hex(8)
         self._process: subprocess.Popen[bytes] | psutil.Process
         self._children: list[Child] = []
         self._early: list[tuple[str, Child]] = []  # Each with `EarlyRole.later`.
@@ -335,7 +333,7 @@ class ForkClient:
         def is_orphan(process: psutil.Process) -> bool:
             with suppress(psutil.Error):
                 is_fork = process.name() in (role.__struct_config__.tag for role in JOB_ROLES)
-                return is_fork or (programs_too and process.environ().get(_STARTED_BY) == self._mark)
+                return is_fork or (programs_too and process.environ().get(STARTED_BY) == self._mark)
             return False
 
         known = {self._process.pid, *(child.pid for child in self._children if child.status is None)}

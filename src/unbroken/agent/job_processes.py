@@ -11,6 +11,9 @@ import psutil
 
 from unbroken.comm.system import do_nothing
 
+STARTED_BY = "UNBROKEN_STARTED_BY"
+"""An environment variable that all descendants of a fork server inherit, with a mark of its client."""
+
 
 def ignore_sigterm() -> None:
     """The agent decides how the run stops."""
@@ -65,3 +68,14 @@ def kill_with_descendants(children: Iterable[psutil.Process]) -> None:
             for process in family:  # Parents come before their children.
                 with suppress(ChildProcessError):
                     os.waitpid(process.pid, 0)
+
+
+def kill_all_with_this_mark() -> None:
+    """For a fork server whose agent has died. Nobody else would end the processes that the job has started."""
+
+    def is_marked(process: psutil.Process) -> bool:
+        with suppress(psutil.Error):
+            return process.pid != os.getpid() and process.environ().get(STARTED_BY) == os.environ[STARTED_BY]
+        return False
+
+    kill_with_descendants(filter(is_marked, psutil.process_iter()))

@@ -30,6 +30,11 @@ def die_with_parent(parent: int) -> None:
         os.kill(os.getpid(), signal.SIGKILL)
 
 
+def outlive_parent() -> None:
+    """Undoes `die_with_parent`. The parent's end then only wakes this process, if it is stopped."""
+    _call_libc("prctl", _PR_SET_PDEATHSIG, signal.SIGCONT, 0, 0, 0)
+
+
 def map_privately(address: int, size: int, descriptor: int, offset: int) -> None:
     """Replaces a mapping of a file with one whose writes do not reach the file."""
     flags, long = mmap.MAP_PRIVATE | _MAP_FIXED | _MAP_NORESERVE, ctypes.c_long
