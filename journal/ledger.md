@@ -26,7 +26,7 @@ Nothing recorded who may write either, so two clusters could train in one direct
 | When a checkpoint is pruned | By an entry of its own, which a full store cannot take. In the entry that saves the next. | In that entry, so a full store is cleaned up without a write. |
 | The manifest's path | Always `manifest.json`: after a going back, a late delete or write hits the new checkpoint, which is why receipts held copies. Always unique: scripts that open `manifest.json` break. | `manifest.json` for the first manifest of a step, else a unique name, with a copy at the usual one that nothing depends on. The manifest of a commit that was cut short therefore stays until the run has saved that step. |
 | An attempt's outcome | A claim file with the manifest, which a successor finishes. An `Abort` entry. | `Abort`, for a coordinator's own attempts too, so that a successor may adopt one. It needs room for one small file, where an empty claim needed none. |
-| A superseded launch's last write to its log | Record in each launch how far the history reached: the state grows with every launch, and a stale listing would discard sound steps. Check the ledger before each write. | The check. A process that freezes between the check and the write still makes that one write. If the rates have changed meanwhile, `verify` fails or a resume is refused. |
+| A superseded launch's last write to its log | Record in each launch how far the history reached: the state grows with every launch, and a stale listing would discard sound steps. Check the ledger before each write. | The check. A process that freezes between the check and the write still makes that one write. So a launch that changes later rates or batch sizes [says so](bugs/late-write-of-a-superseded-coordinator.md). |
 | Accepting a doubt | Delete the marker, as before. A flag of its own, which a scheduler's line would repeat for the next finding. | `--from-save STEP --accept-doubt`, which is obeyed once like any going back. |
 | Older runs | Move their files at the first start, in many writes. Fold them into a state in memory. | In memory, so commands that only read write nothing. Entry 1 stores that state, and the conversion is one write. |
 

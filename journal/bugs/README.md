@@ -140,7 +140,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A gradient hook of a fork with --weights-only changed at a resume](hook-of-a-fork-forgets-the-parent.md) | fixed |
 | [A loss that overflowed in the division by its count was recorded as null](loss-overflows-in-the-division.md) | fixed |
 | [A metric that counted no items was reported as 0](metric-without-items-is-zero.md) | fixed |
-| [A superseded coordinator's late write can fail `verify`](late-write-of-a-superseded-coordinator.md) | **open** |
+| [A superseded coordinator's late write could fail `verify`](late-write-of-a-superseded-coordinator.md) | fixed |
 | [Some forks into or out of a `Mixture` repeated a source's examples](fork-loses-a-source-s-place.md) | fixed |
 | [The first resume of a run of 0.2 accepted a wrong argument, or refused the right job](older-run-takes-a-changed-argument.md) | fixed |
 | [A resume accepted another variable of the environment, or another teacher, that acts after step 1](changed-environment-is-accepted.md) | fixed |

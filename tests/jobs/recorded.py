@@ -53,6 +53,7 @@ def job(
     eval_every: int | None = None,
     gate: str = "",
     per_layer: bool = False,
+    later_rate: float = 0.0,
 ) -> Job:
     def optimizer(named: list[tuple[str, Tensor]]) -> torch.optim.Optimizer:
         weights = [weight for _, weight in named]
@@ -78,4 +79,5 @@ def job(
         eval_dataset=eval_every and examples[:4],
         eval_every=eval_every,
         per_layer=per_layer,
+        learning_rate=(lambda done: rate if done < 4 else later_rate) if later_rate else None,
     )

@@ -3,6 +3,7 @@
 import re
 import shutil
 from collections.abc import Iterator
+from itertools import takewhile
 from pathlib import Path
 
 import msgspec
@@ -13,7 +14,10 @@ from torch import nn
 
 from tests.jobs import recorded
 from tests.support.harness import JOBS, Command, sets, unbroken
+from tests.support.servers import eventually
 from tests.support.warm import Ended, WarmCommands
+from unbroken.checkpoint.records.logs import read_steps
+from unbroken.checkpoint.store import open_store
 from unbroken.device.arithmetic import Arithmetic
 from unbroken.events import Stepped
 from unbroken.exports import load_export
@@ -148,14 +152,25 @@ def test_an_export_says_that_the_parent_has_retracted_the_fork_s_start(command: 
     assert "since retracted" in command("export", tmp_path / "fork", tmp_path / "out").errors
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-write-of-a-superseded-coordinator.md")
-def test_a_late_write_of_a_superseded_coordinator_does_not_count(command: Commands, tmp_path: Path) -> None:
-    command.reference(tmp_path, steps=2)
-    (log,) = tmp_path.glob("history/*")
-    run(tmp_path, steps=3)
-    late = Stepped(log.stat().st_mtime, 3, 1.0, 1.0, 4, "of another rate", 0.1)
-    log.write_bytes(log.read_bytes() + msgspec.json.encode(late) + b"\n")
-    assert verify(str(tmp_path)).ok
+def test_a_late_write_of_a_superseded_coordinator_does_not_count(tmp_path: Path) -> None:
+    """Its write of steps 4 to 6 lands after the run has been resumed with other rates from step 5 on."""
+    directory, job = tmp_path / "run", {"gate": str(gate := tmp_path / "gate"), "eval_every": 1}
+    line = "run", JOB, "--dir", directory, "--json", "--workers", 1, "--deadline", 60
+    with Command(*line, *sets(later_rate=0.01, **job)) as frozen:
+        frozen.wait_for("step")
+        eventually(lambda: read_steps(open_store(str(directory)), range(6, 7)), "step 6 in the history")
+    (log,) = directory.glob("history/*.jsonl")
+    late = log.read_bytes()
+    log.write_bytes(b"".join(takewhile(lambda line: b'"step":4' not in line, late.splitlines(keepends=True))))
+    gate.touch()
+    expected = run(directory, later_rate=0.02, **job).bits()
+    log.write_bytes(late)
+    assert verify(str(directory)).ok
+    assert run(directory, "--from-save", 0, later_rate=0.02, **job).bits() == expected
+
+    wrong = Stepped(log.stat().st_mtime, 4, 1.0, 1.0, 4, "of no other rate", 0.1)
+    log.write_bytes(late + msgspec.json.encode(wrong) + b"\n")
+    assert not verify(str(directory)).ok
 
 
 def test_a_hook_keeps_the_parent_s_weights_after_a_resume(command: Commands, tmp_path: Path) -> None:

@@ -166,6 +166,8 @@ class Entrance:
             if forgotten.commit_the_rest(host.store, state):
                 self._started = None
                 return None
+            course = resuming.new_course(host.store, state, self._rates, self._preflight.job.order)
+            self._own = replace(self._own, course=course)
         else:
             agree_on_rates(host.store, self._rates, is_first=False)
         update_run_record(host.store, self._preflight, is_first=outcome is not Outcome.JOIN)

@@ -9,12 +9,17 @@ from unbroken import events
 from unbroken.agent import going_back
 from unbroken.agent.host import Host
 from unbroken.checkpoint import catalog, ledger
+from unbroken.checkpoint.ledger import LedgerState
+from unbroken.checkpoint.ledger.changes import NewCourse
 from unbroken.checkpoint.manifest import describe_beyond_the_end
-from unbroken.checkpoint.records.logs import coordinators, highest_term
-from unbroken.checkpoint.records.run import read_status
+from unbroken.checkpoint.records.fingerprints import read_rates
+from unbroken.checkpoint.records.logs import coordinators, highest_term, read_recorded_results
+from unbroken.checkpoint.records.run import read_run, read_status
 from unbroken.checkpoint.store import Store
-from unbroken.comm.messages import first_term, term_of
+from unbroken.comm.messages import first_generation, first_term, term_of
 from unbroken.errors import Refused
+from unbroken.numerics.data_order import DataOrder, first_step_of_another_size
+from unbroken.numerics.rate_hashes import RateHashes
 
 
 @dataclass(frozen=True)
@@ -84,6 +89,17 @@ def go_back_if_due(host: Host, started: events.Started) -> events.Started | None
 def take_up_the_run(host: Host, started: events.Started, timeline: int) -> Start:
     """The last stage before the workers start."""
     return Start(started, timeline, _highest_term(host.store, timeline), coordinators(host.store))
+
+
+def new_course(store: Store, state: LedgerState, rates: RateHashes, order: DataOrder) -> NewCourse | None:
+    """For a host that is about to make a launch, and has yet to record its `rates` and its `order`."""
+    run, earlier = read_run(store), read_rates(store) or RateHashes()
+    changes = rates.first_difference(earlier), first_step_of_another_size(run.job.order, order) if run else None
+    if (first := min(filter(None, changes), default=0)) <= state.highest_save:
+        return None
+    if any(step >= first for step in read_recorded_results(store, first, lambda _: None).steps):
+        return None
+    return NewCourse(first_generation(_highest_term(store, state.timeline) + 1, 0), first)
 
 
 def _highest_term(store: Store, timeline: int) -> int:

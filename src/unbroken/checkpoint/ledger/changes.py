@@ -17,6 +17,16 @@ class _Change(msgspec.Struct, frozen=True, tag_field="change", omit_defaults=Tru
     pass
 
 
+class NewCourse(msgspec.Struct, frozen=True):
+    """A launch has other rates or batch sizes from `first_step` on, which no history had reached.
+
+    The generations below `before` may have computed such steps, and record them late. Those records do not count.
+    """
+
+    before: int
+    first_step: int
+
+
 class Launch(_Change, frozen=True, tag="launch"):
     """One cluster takes the right to write to the run. The writers of all earlier launches lose it for good."""
 
@@ -28,6 +38,7 @@ class Launch(_Change, frozen=True, tag="launch"):
     job: str = ""
     steps: int = 0
     """`job` and `steps` are as in `SharedFlags`."""
+    course: NewCourse | None = None
 
 
 class Save(_Change, frozen=True, tag="save"):

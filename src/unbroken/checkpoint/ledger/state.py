@@ -117,6 +117,7 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
     """The last, even if the run has been resumed since."""
     failure: c.End | None = None
     """The ending with which the run failed, until the next launch."""
+    courses: tuple[c.NewCourse, ...] = ()
     old_retractions: tuple[Retraction, ...] = ()
     old_goings_back: tuple[int, ...] = ()
     """What versions without timelines retracted, and the steps that they went back to."""
@@ -172,6 +173,10 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
         """Whether the `step` of `timeline` was given up as wrong. It must never be used again."""
         return any(0 < later.first_retracted(timeline) <= step for later in self.timelines[timeline:])
 
+    def is_off_course(self, generation: int, step: int) -> bool:
+        """Whether a later launch than this generation's has given the step other rates or another batch."""
+        return any(generation < course.before and step >= course.first_step for course in self.courses)
+
     def is_abandoned(self, timeline: int, step: int) -> bool:
         """Whether the run has gone back to before `step` since it was on `timeline`."""
         return any(later.start.from_step < step for later in self.timelines[timeline:])
@@ -185,7 +190,8 @@ def apply(state: LedgerState, change: c.Change) -> LedgerState:
     """The state after `change`. Its `head` is left to the caller."""
     match change:
         case c.Launch():
-            return replace(state, launch=change, failure=None, earlier_keep=None)
+            courses = (*state.courses, *filter(None, [change.course]))
+            return replace(state, launch=change, courses=courses, failure=None, earlier_keep=None)
         case c.Save():
             return _mark_permanent(_save(state, change))
         case c.Prune():

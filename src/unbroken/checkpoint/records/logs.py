@@ -129,8 +129,13 @@ class _History:
 
     def unretracted(self, path: str, events: Iterable[Event]) -> list[Event]:
         """The `events` of the segment at `path`, without those about steps that were retracted since."""
-        first = _first_retracted(self._retractions, _generation_of_log(path))
-        return [event for event in events if not (isinstance(event, _ABOUT_A_STEP) and computed_in(event) >= first)]
+        first = _first_retracted(self._retractions, generation := _generation_of_log(path))
+        return [
+            event
+            for event in events
+            if not isinstance(event, _ABOUT_A_STEP)
+            or (computed_in(event) < first and not self.state.is_off_course(generation, event.step))
+        ]
 
     def standing(self, path: str, events: Iterable[Event]) -> list[Event]:
         """Also without the reports of checkpoints that the run has gone back from."""
@@ -273,9 +278,11 @@ def retractions(store: Store) -> list[int]:
 
 def read_evidence(store: Store) -> Iterator[Evidence]:
     """Without the records of the steps that were retracted."""
-    retracted = ledger.read(store, with_history=True).retractions
+    retracted = (state := ledger.read(store, with_history=True)).retractions
     for path in _list(store, "evidence"):
-        yield from (e for e in _read(store, path, Evidence) if e.step < _first_retracted(retracted, e.generation))
+        for e in _read(store, path, Evidence):
+            if e.step < _first_retracted(retracted, e.generation) and not state.is_off_course(e.generation, e.step):
+                yield e
 
 
 def read_evidence_segment(store: Store, path: str) -> list[Evidence]:
