@@ -3,6 +3,7 @@
 import random
 from collections import Counter
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from itertools import accumulate, pairwise
 from pathlib import Path
@@ -44,8 +45,15 @@ class Transformed:
         return self.inner[index][0], 1
 
 
+class InAThread(Transformed):
+    def __getitem__(self, index: int) -> tuple[int, int]:
+        with ThreadPoolExecutor(1) as thread:
+            return thread.submit(super().__getitem__, index).result()
+
+
 WRAPPERS: list[Callable[[Any], Any]] = [
     Transformed,
+    InAThread,
     lambda inner: Subset(inner, range(len(inner))[::-1]),
     lambda inner: ConcatDataset([inner]),
     lambda inner: Mixture([Transformed(inner)], [1]),

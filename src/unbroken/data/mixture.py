@@ -74,7 +74,7 @@ class Mixture(torch.utils.data.Dataset[Any]):
 
     def __getitem__(self, position: int) -> Any:
         position = int(position) if position >= 0 else range(len(self))[position]
-        reading = current_reading.get() or Reading(self)
+        reading = current_reading() or Reading(self)
         if reading.is_held_out:
             return self._each_once(position)
         if reading.dataset is not self:

@@ -1,7 +1,6 @@
 """Reads one example of a job's data set, and tells any `Mixture` within it where it stands."""
 
 from collections.abc import Sequence
-from contextvars import ContextVar
 from typing import Any, NamedTuple
 
 from unbroken.numerics.data_order import DataOrder
@@ -14,11 +13,16 @@ class Reading(NamedTuple):
     is_held_out: bool = False
 
     def example(self, index: int) -> Any:
-        token = current_reading.set(self)
+        _under_way.append(self)
         try:
             return self.dataset[index]
         finally:
-            current_reading.reset(token)
+            _under_way.pop()
 
 
-current_reading = ContextVar[Reading | None]("current_reading", default=None)
+_under_way: list[Reading] = []
+"""The innermost is last. A process loads one example at a time, but a data set may use threads for that."""
+
+
+def current_reading() -> Reading | None:
+    return next(iter(_under_way[-1:]), None)
