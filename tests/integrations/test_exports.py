@@ -147,6 +147,24 @@ def test_an_adapter_names_only_the_model_that_it_was_trained_on(tmp_path: Path) 
     assert trained == loss_of(peft.AutoPeftModelForCausalLM.from_pretrained(out)(TOKENS).logits)
 
 
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_an_adapter_names_a_model_of_the_hub_only_if_that_has_its_frozen_weights(
+    is_edited: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("HF_HUB_CACHE", str(tmp_path))
+    monkeypatch.setenv("HF_HUB_OFFLINE", "1")
+    model = save_model("llama", base := tmp_path / "models--some--tiny/snapshots" / ("a" * 40), depth=1)
+    (base.parent.with_name("refs")).mkdir()
+    (base.parent.with_name("refs") / "main").write_text(base.name)
+    trained = train(Path("some/tiny"), tmp_path / "run", lora=LORA | {"target_modules": ["v_proj"]})
+    if is_edited:  # The run then has other frozen weights than the commit, as when its builder has edited them.
+        model.model.norm.weight.data *= 2
+        model.save_pretrained(base)
+    unbroken("export", tmp_path / "run", out := tmp_path / "out", "--huggingface")
+    assert (out / "config.json").exists() == is_edited
+    assert not is_edited or trained == loss_of(loaded_logits(out))
+
+
 def test_an_export_has_one_tokenizer_and_replaces_the_earlier_export_whole(tmp_path: Path) -> None:
     def with_tokenizer(name: str, *files: str) -> Path:
         folder = Path(shutil.copytree(base, tmp_path / name))

@@ -13,18 +13,19 @@ from unbroken.device.host import tensor_digest
 from unbroken.errors import Refused, UnbrokenError
 from unbroken.integrations.huggingface.model import new_skeleton
 from unbroken.integrations.huggingface.record import ModelRecord, other_settings
-from unbroken.integrations.huggingface.source import ADAPTER_CONFIG, Source, read_config
+from unbroken.integrations.huggingface.source import ADAPTER_CONFIG, Source, find_folder, read_config
 from unbroken.integrations.huggingface.weights import Weights
 from unbroken.observe.history import open_run
 
 
 def names_its_base(record: ModelRecord, run: RunRecord, manifest: Manifest, skeleton: Any) -> bool:
-    """For a record of only adapters. A commit on the hub cannot change, but a folder may hold another model by now."""
+    """For a record of only adapters. The job may have edited a frozen weight, and a folder may hold another model."""
     if run.origin and not all(_has_same_base(record, ancestor) for ancestor in run.origin.lineage()):
         return False
     source, commit = _base_of(record)
     with suppress(Refused):
-        return bool(commit) or _holds_the_base(Path(source), record, manifest, skeleton)
+        folder = find_folder(source, weights=True, revision=commit) if commit else None
+        return _holds_the_base(folder or Path(source), record, manifest, skeleton)
     return False
 
 
