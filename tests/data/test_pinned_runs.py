@@ -13,13 +13,14 @@ from tests.jobs.files import edit, write_shards
 from tests.support.harness import JOBS, Bits, Command, sets, unbroken
 from tests.support.servers import eventually
 from unbroken.checkpoint.records import pins
+from unbroken.checkpoint.records.fingerprints import check_readable
 from unbroken.checkpoint.store import open_store
 from unbroken.comm import messages as m
 from unbroken.coordinator.inputs import file_difference
 from unbroken.coordinator.step_log import StepLog
 from unbroken.data.pins import WRITTEN, DataUsed
-from unbroken.errors import Refused
-from unbroken.events import Pin, Pins
+from unbroken.errors import Damaged, Refused
+from unbroken.events import Pin, Pins, Stepped
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.step_result import StepResult, StepStats
 from unbroken.observe.verify import verify
@@ -161,3 +162,15 @@ def test_steps_that_turn_out_to_contradict_the_store_s_pins_are_never_written(tm
     for _ in range(2):
         with pytest.raises(Refused, match="neither recorded nor saved"):
             log.flush()
+
+
+def test_a_changed_digit_in_a_log_of_pins_is_damage_and_no_edit_of_the_data(tmp_path: Path) -> None:
+    pins.create_baseline(store := open_store(str(tmp_path)), 0, pins.Baseline())
+    log = pins.PinLog(store, 1, lambda _: None)
+    log.take_pins(Stepped(0.0, 1, 1.0, 1.0, 1, "", 0.0, pins=(added := {"a.bin": Pin(123456789, 5)})))
+    log.flush()
+    assert pins.read_pins(store, *pins.read_baseline(store)) == added
+    (file,) = tmp_path.glob("pins/0/*.jsonl")
+    file.write_text(file.read_text().replace("123456789", "123456788"))
+    with pytest.raises(Damaged, match=file.name):
+        check_readable(store)

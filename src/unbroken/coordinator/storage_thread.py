@@ -18,6 +18,7 @@ from unbroken.checkpoint.records.pins import PinLog
 from unbroken.checkpoint.records.results import unbound
 from unbroken.checkpoint.records.run import Status, read_status
 from unbroken.checkpoint.records.status_writer import StatusWriter
+from unbroken.checkpoint.records.texts import has_changed_metrics
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.checkpoint.store.refusals import FULL_SECONDS
 from unbroken.checkpoint.store.timeouts import ReadThreads, RepeatingStore, StoreWatchdog, request_seconds
@@ -345,6 +346,7 @@ class StorageThread:
             self._post(partial(self._coordinator.out.warn, "history", unbound(damage)))
 
         results = read_recorded_results(self._store, step, warn)
+        results.forget_metrics_if(partial(has_changed_metrics, self._store))
         self._post(partial(self._coordinator.must_reproduce, results, step))
         self._recorded, self._retractions = range(step, max(results.steps, default=0)), retracted
 

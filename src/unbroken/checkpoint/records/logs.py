@@ -65,7 +65,7 @@ class Log:
 
     def append(self, entry: msgspec.Struct) -> None:
         line = strict_json.encode(entry)
-        if isinstance(entry, Stepped | Evaluated):
+        if isinstance(entry, Stepped | Evaluated) or not isinstance(entry, Event):
             line = b'%s,"sum":"%s"}' % (line[:-1], _checksum(line[:-1]))
         self._pending.append(line + b"\n")
 
@@ -219,11 +219,7 @@ def _read_events(store: Store, path: str, skip: Skip | None) -> list[Event]:
     """With `skip`, a damaged segment gives the lines that are still sound, instead of an error."""
     data = store.get(path, _LARGEST_SEGMENT) or b""
     try:
-        with decoding(path):
-            events: list[Event] = msgspec.json.Decoder(Event).decode_lines(data)
-        if any(map(_is_changed, data.splitlines())):
-            raise Damaged(f"The run's record is damaged: {_describe_change(path)}.")
-        return events
+        return _decode_checked(path, data, Event)
     except Damaged as error:
         if skip is None:
             raise
@@ -280,13 +276,25 @@ def read_evidence(store: Store) -> Iterator[Evidence]:
     """Without the records of the steps that were retracted."""
     retracted = (state := ledger.read(store, with_history=True)).retractions
     for path in _list(store, "evidence"):
-        for e in _read(store, path, Evidence):
+        for e in read_evidence_segment(store, path):
             if e.step < _first_retracted(retracted, e.generation) and not state.is_off_course(e.generation, e.step):
                 yield e
 
 
 def read_evidence_segment(store: Store, path: str) -> list[Evidence]:
-    return _read(store, path, Evidence)
+    return read_checked_lines(store, path, Evidence)
+
+
+def read_checked_lines(store: Store, path: str, kind: Any) -> list[Any]:
+    return _decode_checked(path, store.get(path, _LARGEST_SEGMENT) or b"", kind)
+
+
+def _decode_checked(path: str, data: bytes, kind: Any) -> list[Any]:
+    with decoding(path):
+        entries: list[Any] = msgspec.json.Decoder(kind).decode_lines(data)
+    if any(map(_is_changed, data.splitlines())):
+        raise Damaged(f"The run's record is damaged: {_describe_change(path)}.")
+    return entries
 
 
 def evidence_segments(store: Store) -> list[list[str]]:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from unbroken.checkpoint.catalog import LARGEST_RECORD
 from unbroken.checkpoint.records import checked_json
-from unbroken.checkpoint.records.logs import Log, decoding
+from unbroken.checkpoint.records.logs import Log, read_checked_lines
 from unbroken.checkpoint.store import Store
 from unbroken.data.pins import add_pins, changed_keys, describe_change
 from unbroken.errors import Refused
@@ -83,12 +83,10 @@ def write_loader(store: Store, hashed: str) -> None:
 
 
 def read_pins(store: Store, number: int, baseline: Baseline | None) -> Pins:
-    pins, decoder = dict(baseline.files) if baseline else {}, msgspec.json.Decoder(_Added)
+    pins = dict(baseline.files) if baseline else {}
     for path in store.list(_folder(number)) if baseline else ():
         if re.search(r"/\d+-\d+\.jsonl$", path):
-            with decoding(path):
-                lines = decoder.decode_lines(store.get(path, LARGEST_RECORD) or b"")
-            for line in lines:
+            for line in read_checked_lines(store, path, _Added):
                 add_pins(pins, line.pins)
     return pins
 

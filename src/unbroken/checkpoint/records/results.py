@@ -1,7 +1,10 @@
 """The results in a run's history that a resumed run must reproduce when it computes their steps again."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
+from typing import TypeVar
+
+from msgspec.structs import replace
 
 from unbroken.errors import JobFailed, Refused
 from unbroken.events import (
@@ -20,6 +23,8 @@ from unbroken.events import (
 )
 from unbroken.numerics.digests import Digests, model_hash
 from unbroken.numerics.step_result import StepResult
+
+E = TypeVar("E", bound=Event)
 
 
 class Diverged(Refused):
@@ -48,6 +53,13 @@ class RecordedResults:
     held_out: int = 0
     """The hash of the held-out set. 0 if none is known, or if the job has failed since, so the user may mend it."""
 
+    def forget_metrics_if(self, have_changed: Callable[[], bool]) -> None:
+        """It asks only if there are any, since that takes requests to the store."""
+        steps = {step: without_metrics(event) for step, event in self.steps.items()}
+        evaluations = {step: without_metrics(event) for step, event in self.evaluations.items()}
+        if (steps, evaluations) != (self.steps, self.evaluations) and have_changed():
+            self.steps, self.evaluations = steps, evaluations
+
     def check_result(self, result: StepResult) -> None:
         """Call before the update, so that no worker applies a diverged one."""
         if recorded := self.steps.get(result.step):
@@ -60,6 +72,13 @@ class RecordedResults:
     def check_evaluation(self, evaluated: Evaluated) -> None:
         if recorded := self.evaluations.get(evaluated.step):
             _compare(evaluated, recorded, "loss", "count", prefix="held-out ")
+
+
+def without_metrics(event: E) -> E:
+    """Only `lr` stays, which is not the loss's."""
+    if isinstance(event, Stepped | Evaluated):
+        return replace(event, metrics={name: value for name, value in event.metrics.items() if name == "lr"})
+    return event
 
 
 def computed_in(event: Stepped | Evaluated | Saved | Restored | Finished) -> int:

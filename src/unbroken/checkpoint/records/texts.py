@@ -3,7 +3,7 @@
 A run that has ended without a checkpoint computes every step again, so the first host after it may pin other texts.
 """
 
-from itertools import count
+from itertools import count, pairwise, takewhile
 
 import msgspec
 
@@ -39,6 +39,12 @@ class _Pinned(msgspec.Struct, frozen=True):
     """The time of the ending after which it was pinned, or 0."""
     unproven_until: int = 0
     """For an older run's first pin: its last recorded step. If a step up to there differs, the job was edited."""
+
+
+def has_changed_metrics(store: Store) -> bool:
+    """Whether a resume has edited the loss's metrics. Two values under one name then need not agree."""
+    pins = takewhile(bool, (checked_json.read(store, texts_path(number), _Pinned) for number in count()))
+    return any(one.has_other_metrics_than(later) for one, later in pairwise(pin.job for pin in pins if pin))
 
 
 class TextPin:

@@ -50,9 +50,11 @@ class JobTexts(msgspec.Struct, frozen=True):
 
     def is_outdated_by(self, here: "JobTexts") -> bool:
         """Whether a job that has been accepted has more to pin, or a loss with other metrics."""
+        return self.has_other_metrics_than(here) or bool(here.inputs and not self.inputs)
+
+    def has_other_metrics_than(self, here: "JobTexts") -> bool:
         modules = ((text, here.texts.get(name, text)) for name, text in self.texts.items() if text.kind == "module")
-        has_other_metrics = any((was.stricter or was).shape != (now.stricter or now).shape for was, now in modules)
-        return has_other_metrics or bool(here.inputs and not self.inputs)
+        return any((was.stricter or was).shape != (now.stricter or now).shape for was, now in modules)
 
 
 class Changes(NamedTuple):
