@@ -30,7 +30,7 @@ from unbroken.coordinator.effects import (
     Resign,
     Send,
 )
-from unbroken.coordinator.election import Claim
+from unbroken.coordinator.election import Candidacy
 from unbroken.coordinator.lease import Lease
 from unbroken.plan.layout import LayoutConfig
 from unbroken.plan.planner import Planner
@@ -59,7 +59,7 @@ def _planner(shape: Shape, layout_config: LayoutConfig) -> Planner:
 class Leader(Process):
     """A coordinator's process. `home` is the host on which it was elected, and `machine` the real state machine."""
 
-    def __init__(self, run: "Run", home: "Host", generation: int, vacancy: float) -> None:
+    def __init__(self, run: "Run", home: "Host", generation: int, candidacy: Candidacy) -> None:
         super().__init__(run.world, f"c{len(run.leaders)}", home.name)
         scenario, process = run.scenario, events.Process(home.name, len(run.leaders))
         self.run, self.home = run, home
@@ -67,9 +67,10 @@ class Leader(Process):
         last = None if home.followed else next(reversed(run.leaders.values()), None)  # It wrote the status file.
         speeds = last.machine.balancer.host_speeds() if last else {}
         self.world.paths["start from remembered speeds"] += bool(speeds)
-        self.machine = Coordinator(CoordinatorConfig(run.profile, *terms, settle=0.5, vacancy=vacancy, speeds=speeds))
+        config = CoordinatorConfig(run.profile, *terms, 0.5, candidacy.vacancy, speeds, inherited=candidacy.inherited)
+        self.machine = Coordinator(config)
         self.machine.balancer.planner = _planner(scenario.shape, scenario.layout_config)
-        self.lease = Lease(ElectionClient(run.etcd, self), Claim(generation, self.name), DEADLINE)
+        self.lease = Lease(ElectionClient(run.etcd, self), candidacy.claim(generation, self.name), DEADLINE)
         self.eviction_check = EvictionCheck(self)
         self.storage_thread = StorageThread(self)
         self._hosts: dict[str, tuple[Host, int, float]] = {}
@@ -134,6 +135,8 @@ class Leader(Process):
     def _send_watch(self, host: "Host", watch: m.Watch | None, echo: float | None = None) -> None:
         if host.followed is self and host.running and self.run.network.connects(self, host):
             after = m.SequenceNumber(self.machine.config.generation, 0)
+            if echo is not None:
+                host.standing.hear(after.generation, self.machine.rank)
             host.hear_coordinator(
                 m.EventBatch(after, (), echo is not None, watch=watch, time=self.machine.membership.elapsed, echo=echo)
             )
@@ -163,8 +166,7 @@ class Leader(Process):
             self.run.storage.latest_status = max(self.run.storage.latest_status, self.machine.config.generation)
         if self._ticks % 4 == 0 and self.home.timeline < self.run.checks.timelines.current:
             self.storage_thread.write_status()
-        self.lease.weak, self.lease.yields_to = self.machine.weak, self.machine.mandate.yields_to()
-        self.lease.halted = self.machine.halted
+        self.lease.rank, self.lease.predecessor = self.machine.rank, self.machine.side.predecessor
         if self.world.now >= self._renew_at:
             self._renew_at = self.world.now + 0.99 * self.lease.renewal_seconds
             if term := self.lease.rival():
@@ -224,6 +226,8 @@ class Leader(Process):
                         return
             case Emit() | Record():
                 self.storage_thread.record(effect.event)
+                for host, _, _ in self._hosts.values() if isinstance(effect.event, events.Saved) else ():
+                    host.standing.note_save()
             case FindCheckpoint() | CommitCheckpoint() | MarkInDoubt() | RecordEvidence():
                 self.storage_thread.take_on(effect)
             case FindRival():

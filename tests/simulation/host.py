@@ -9,6 +9,7 @@ from tests.simulation.etcd import ElectionClient
 from tests.simulation.store import Client
 from tests.simulation.worker import OVERRUN, Worker
 from tests.simulation.world import DEADLINE, Process
+from unbroken.agent.standing import Doubt, Standing
 from unbroken.agent.watcher import Watcher
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.records.logs import highest_term
@@ -16,7 +17,7 @@ from unbroken.checkpoint.store import StoreError
 from unbroken.comm import messages as m
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.timings import doubt_seconds
-from unbroken.coordinator.election import Claim, Leadership, lease_seconds
+from unbroken.coordinator.election import Candidacy, Leadership, lease_seconds
 
 if TYPE_CHECKING:
     from tests.simulation.run import Run
@@ -51,11 +52,12 @@ class Host(Process):
         self.stopping_since: float | None = None
         self._slots = [_Slot(f"{name}-{index}") for index in range(workers)]
         self._ballot = ElectionClient(run.etcd, self)
-        self._doubt = (0, 0.0)
+        self._doubt = Doubt(self._ballot)
         self.watcher, self._is_alert = Watcher(name, DEADLINE), False
         self._line: Leader | None = None
         self.followed: Leader | None = None
-        self._heard = self._stand_at = self._challenge_at = self._back_off = 0.0
+        self._heard = self._stand_at = self._tried_store_at = 0.0
+        self.standing = Standing(DEADLINE, has_workers=workers > 0)
         self.world.after(self.world.random.random() * _TICK, self, self._tick)
 
     @property
@@ -146,6 +148,7 @@ class Host(Process):
         """Exchanges a heartbeat with the coordinator, or asks etcd for another if there is no answer."""
         line = self._line
         self._tend_watcher()
+        self.standing.note_workers(self.watcher.pulse.silences.keys())
         if self._reaches_the_coordinator():
             self._heard = self.awake
             heartbeat = m.HostHeartbeat(self.name, len(self.workers), m.SequenceNumber(0, 0))
@@ -157,12 +160,20 @@ class Host(Process):
             elif self.watcher.lacks_etcd and not self._watching:
                 self._watch()
         elif line is not self.followed or not line or self._refuses(line) or self._silence > _DOUBT:
+            self._try_the_store(self.awake, self._silence)
             with suppress(EtcdAway):
                 self._consider(self._ballot.look())
             if not self._seeking:
                 self._seeking = True
                 slowness = 1 + min((self.awake - self._heard) / 2, 5)
                 self.world.after(self.world.about(0.04) * slowness, self, self._seek)
+
+    def _try_the_store(self, now: float, silence: float) -> None:
+        """As `LaunchWatch` does with the beacon."""
+        storage = self.run.storage
+        if min(silence, now - self._tried_store_at) > DEADLINE / 5 and self.name not in storage.silent_to:
+            self._tried_store_at = now
+            self.standing.note_store(self.run.network.connects(self, storage), now)
 
     def hear_coordinator(self, batch: m.EventBatch) -> None:
         self._tick_watcher()
@@ -254,20 +265,13 @@ class Host(Process):
         claim, line = leadership.claim, self._line
         if line is None or claim.address != line.name or self._silence < _DOUBT:
             return False
-        if self._may_challenge(claim) and not claim.doubted and self.awake - self._heard > 0.7 * DEADLINE:
-            return False
         return self._doubt_stands(leadership, self._heard)
 
     def _doubt_stands(self, leadership: Leadership, earliest: float) -> bool:
-        if not (claim := leadership.claim).doubted:
-            self.world.paths["claim doubted"] += 1
-            self._ballot.doubt(claim, leadership.revision, 0 if self.watcher.defers_to(claim) else self.watcher.side)
-        if not claim.doubted or leadership.revision != self._doubt[0] or self._doubt[1] < earliest:
-            self._doubt = leadership.revision if claim.doubted else 0, self.awake
-        return self.awake - self._doubt[1] > _DOUBT
-
-    def _may_challenge(self, claim: Claim) -> bool:
-        return (claim.weak or claim.halted) and not self.watcher.defers_to(claim)
+        claim, is_led = leadership.claim, self._silence <= _DOUBT
+        rank = self.standing.rank_against(claim, self.awake, self._silence, self.watcher.side, is_led)
+        self.world.paths["claim doubted"] += not claim.doubted
+        return self._doubt.stands(claim, leadership.revision, rank, self.awake, earliest, _DOUBT)
 
     def _consider(self, leadership: Leadership) -> None:
         claim, silence = leadership.claim, self.awake - self._heard
@@ -284,11 +288,6 @@ class Host(Process):
         frozen = self._line is not None and self._line.home is self and silence > 0.6 * DEADLINE
         self.watcher.board.read_claim(leadership, is_vacant=claim is None or dead or frozen)
         if claim is None or dead or frozen:
-            self._stand_soon(leadership.revision)
-        elif self._may_challenge(claim) and silence > DEADLINE and self.awake >= self._challenge_at:
-            calm = self.awake - self._challenge_at > 12 * DEADLINE
-            self._back_off = min(max(0.0 if calm else 2 * self._back_off, DEADLINE), 4 * DEADLINE)
-            self._challenge_at = self.awake + self._back_off
             self._stand_soon(leadership.revision)
         return None
 
@@ -314,7 +313,9 @@ class Host(Process):
             term = max(term, highest_term(Client(self.run.storage, self)))
         if term >= m.first_term(self.timeline + 1):
             return self.start_again()
-        leader = Leader(self.run, self, m.first_generation(term + 1, self.world.random.getrandbits(32)), vacancy)
+        past = {"predecessor": self.standing.generation, "inherited": self.standing.rank}
+        candidacy = Candidacy(None, None, self.run.profile, revision, term, None, 0.5, vacancy=vacancy, **past)
+        leader = Leader(self.run, self, m.first_generation(term + 1, self.world.random.getrandbits(32)), candidacy)
         if not leader.lease.win(revision):
             return leader.kill()
         self.world.paths["two coordinators at once"] += any(other.alive for other in self.run.leaders.values())

@@ -10,6 +10,7 @@ from tests.simulation.arithmetic import HELD_OUT_SIZE
 from tests.simulation.bad_host import BadHost
 from tests.simulation.checks.correctness import Checks
 from tests.simulation.checks.settling import SettlingCheck
+from tests.simulation.checks.sides import SidesCheck
 from tests.simulation.coordinator import Leader
 from tests.simulation.etcd import Etcd
 from tests.simulation.fault_schedule import FaultSchedule
@@ -72,7 +73,7 @@ class Run:
         self.checks = self._checks(self)
         self.spot_checks = SpotChecks(self, seed)
         self.faults = self._faults(self)
-        self.settling = SettlingCheck(self)
+        self.settling, self.sides = SettlingCheck(self), SidesCheck(self)
         world.say("", str(self.scenario))
         for workers in self.scenario.hosts:
             self.add_host(workers)

@@ -1,14 +1,17 @@
-"""In a lasting cut, the side that can train keeps the leadership, even if the other is larger and reaches etcd."""
+"""In a lasting cut, the side that can train and save leads, even if the other is larger and reaches etcd."""
 
+import random
 from functools import partial
 
 import pytest
 
 from tests.simulation.arithmetic import Shape
+from tests.simulation.checks.sides import SETTLING
 from tests.simulation.run import simulate
 from tests.simulation.script import JITTERS, Script, scenario
-from tests.simulation.world import DEADLINE
+from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
+from unbroken.agent.standing import Standing
 from unbroken.comm import messages as m
 from unbroken.plan.layout import LayoutConfig
 
@@ -49,6 +52,81 @@ def test_a_side_that_lacks_a_stage_and_the_store_gives_up_the_leadership(seed: i
     assert len(sound) == 2
     script.cut(stranded, [*sound, "store"])
     _expect_steady_training(script, sound)
+
+
+@jitters
+@pytest.mark.parametrize("small", ["h0", "h3"], ids=["with the coordinator", "without it"])
+def test_a_larger_side_leads_only_while_it_can_save(small: str, seed: int) -> None:
+    script = _training((1,) * 4, 1, seed)
+    large = [host.name for host in script.run.hosts if host.name != small]
+    script.cut(large, [small])
+    give_back_the_store = script.cut(large, ["store"])
+    _expect_steady_training(script, [small])
+    give_back_the_store()
+    _expect_steady_training(script, large)
+
+
+@pytest.mark.parametrize("outage", [0.3, 1.5, 2.2, 5])
+def test_an_outage_of_the_store_gives_a_cut_off_host_no_reason_to_lead(outage: float) -> None:
+    script = _training((1,) * 4, 1, 0)
+    script.cut(["h3"], ["h0", "h1", "h2"])
+    script.wait(2 * DEADLINE)
+    heal = script.cut(["store"], ["h0", "h1", "h2", "h3"])
+    script.wait(outage * DEADLINE)
+    heal()
+    script.wait(3 * DEADLINE)
+    assert not any(leader.host == "h3" for leader in script.run.leaders.values())
+
+
+@jitters
+def test_two_sides_without_a_pipeline_stop_electing(seed: int) -> None:
+    script = _training((1, 1), 2, seed)
+    script.cut(["h0"], ["h1"])
+    script.wait(SETTLING)
+    assert len(script.run.leaders) <= 2
+
+
+@jitters
+def test_sides_without_a_pipeline_train_once_they_reach_each_other(seed: int) -> None:
+    script = _training((1, 1, 1), 2, seed)
+    heals = {f"h{left}": script.cut([f"h{(left + 1) % 3}"], [f"h{(left + 2) % 3}"]) for left in range(3)}
+    script.wait(SETTLING)
+    script.until_event(events.Paused)
+    heals.pop(script.leader.host)()
+    _expect_steady_training(script, list(heals))
+
+
+def play_lasting_cuts(seed: int) -> None:
+    """Two or three sides, of which any may lack the store or etcd. Then other cuts. checks/sides.py is the judge."""
+    draw = random.Random(seed)
+    hosts = tuple(draw.choice((1, 1, 2)) for _ in range(draw.randint(3, 5)))
+    script = _training(hosts, draw.randint(1, 2), seed)
+    script.declare("store_away", "etcd_away")
+    names = [host.name for host in script.run.hosts]
+    for _ in range(2):
+        count, heals = draw.choice((2, 2, 3)), []
+        side_of = {name: draw.randrange(count) for name in names}
+        for side in range(count):
+            lost = [service for service, odds in (("store", 0.4), ("etcd", 0.1)) if draw.random() < odds]
+            own = [name for name in names if side_of[name] == side]
+            heals.append(script.cut(own, [*set(names).difference(own), *lost]))
+        script.wait(SETTLING + 6 * DEADLINE)
+        for heal in heals:
+            heal()
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_the_best_side_leads_in_random_lasting_cuts(seed: int) -> None:
+    play_lasting_cuts(seed)
+
+
+@pytest.mark.parametrize(("rank", "check"), [(m.Rank(), "idle side"), (m.Rank(True, True, 99), "elections")])
+def test_the_checks_notice_a_false_rank(rank: m.Rank, check: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Standing, "rank_against", lambda *_: rank)
+    script = _training((1, 1, 1), 2, 0)
+    script.cut(["h0"], ["h1", "h2"])
+    with pytest.raises(Violation, match=check):
+        script.wait(2 * SETTLING)
 
 
 @pytest.mark.parametrize("seed", [61791, 90157])

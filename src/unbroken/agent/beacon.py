@@ -29,12 +29,14 @@ class Beacon:
     def __init__(self, store: Store, launch: str) -> None:
         self._store, self._launch, self._seen = store, launch, b""
 
-    def signal(self) -> None:
-        """Writes only if no other host has since the last call, so that a thousand hosts mostly just read."""
+    def signal(self) -> bool:
+        """False if the store fails. It writes only if no other host has, so that a thousand hosts mostly just read."""
         with suppress(UnbrokenError):
             if (found := read(self._store, self._launch)) == self._seen:
                 self._store.put(_PATH, found := f"{self._launch} {secrets.token_hex(8)}\n".encode())
             self._seen = found
+            return True
+        return False
 
     @contextmanager
     def signalling(self) -> Iterator[None]:

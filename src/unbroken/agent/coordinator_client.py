@@ -1,12 +1,11 @@
 """Finds the coordinator through etcd, receives the run's events from it, and starts a candidate if it is gone.
 
 A coordinator's *claim* is its entry in etcd. A host that hears nothing marks the claim as *doubted*, and a live
-coordinator clears the mark. A coordinator marks its own claim as *weak* if it is paused or has lost most workers.
-standing.py says when a host replaces a live coordinator whose claim is not weak. Before all of these comes whether a
-side can train: a *halted* one gives way to one that can, and does not take the leadership back.
+coordinator clears the mark, unless the doubt comes from a side of a higher *rank* (standing.py). A claim whose doubt
+stands is replaced, whether its coordinator is dead or has made way.
 
 In a failover, `tend` notices the loss, and `_poll_etcd` reads the claim and asks `_is_dead`. `_consider` then connects
-to a new coordinator, or calls `_stand`. A *challenge* is a candidacy against a coordinator that is still alive.
+to a new coordinator, or calls `_stand`.
 
 A coordinator that lacks etcd cannot see that another has been elected, so its hosts watch etcd in its place.
 """
@@ -25,7 +24,7 @@ import zmq
 from unbroken.agent.connections import AgentConnections
 from unbroken.agent.election_backoff import ElectionBackoff, backoff
 from unbroken.agent.fork_client import CandidateRole, Child, ForkClient
-from unbroken.agent.standing import Standing
+from unbroken.agent.standing import Doubt, Standing
 from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.etcd import EtcdAway
@@ -42,16 +41,12 @@ from unbroken.coordinator.election import (
     lease_seconds,
 )
 from unbroken.errors import Refused, WentBack
-from unbroken.events import Event, LaidOut, Paused, workers_of
+from unbroken.events import Event, Saved
 
 # As multiples of the deadline.
 _HEARTBEAT = 0.1
-_WEAK_DOUBT_LIMIT = 0.7
-"""After this much silence a weak claim is not doubted, since the coming challenge needs the entry unchanged."""
-_EARLY_CHALLENGE = 0.8  # The silence before a challenge, for a host that should go first.
 _LOCAL_SILENCE_LIMIT = 0.6  # After this much silence, a coordinator on this same host is replaced.
 _WATCH_INTERVAL = 0.01  # Between two looks for a rival. Training goes on meanwhile, so they must cost little.
-_BACKOFF_RESET = 12  # After this long without challenging a live coordinator, the challenge backoff resets.
 _UNREACHED = 3  # By now a coordinator that has never answered would have been replaced, if it were dead.
 
 _KEEPALIVE_SECONDS = 20
@@ -90,13 +85,10 @@ class CoordinatorClient:
         self._answered = ""  # The coordinator's address that last answered, even if its connection has closed.
         self._incumbent = ""  # The address of a coordinator that may be alive without a claim.
         self._has_warned = False
-        self.standing = Standing()
+        self.standing = Standing(self._deadline, has_workers=candidacy.settings.workers > 0)
         self._now = self._heard = self._lost_at = 0.0
-        self._stand_at = self._challenge_at = 0.0
-        """The earliest times at which this host may stand again: at all, and against a live but weak coordinator."""
-        self._challenge_backoff = 0.0
-        self._challenged = 0  # The generation of the last claim that this host has set out to replace.
-        self._doubted_revision, self._doubted_since = 0, 0.0
+        self._stand_at = 0.0  # The earliest time at which this host may stand again.
+        self._doubt = Doubt(election)
         self._side = 0  # A copy of `Watcher.side`, for the thread that polls etcd.
         self._etcd_is_away = False
         self._lost, self._needs_etcd = threading.Event(), threading.Event()
@@ -158,9 +150,9 @@ class CoordinatorClient:
         events = [event for address, message in connections.receive(now) for event in self._take(address, message)]
         if dropped := connections.dropped():
             self._connected_to = ""
-        for event in events:
-            if isinstance(event, LaidOut | Paused):
-                self.standing = Standing(self.seen.generation, workers_of(event))
+        self.standing.note_workers(self._watcher.pulse.silences.keys())
+        if any(isinstance(event, Saved) for event in events):
+            self.standing.note_save()
         if connections.is_lost(now, dropped or self.silence > self._doubt_timeout) and not self._lost.is_set():
             self._lost_at = now
             self._lost.set()
@@ -188,6 +180,10 @@ class CoordinatorClient:
         """Leaves the coming elections to the other hosts, for longer with more `turns`."""
         self._stand_at = self._now + 2 * turns * self._doubt_timeout
 
+    def note_store(self, works: bool) -> None:
+        """Takes the outcome of a request of this host's own. Any thread may call this."""
+        self._inbox.post(lambda: self.standing.note_store(works, self._now))
+
     def follow_without_etcd(self, claim: Claim) -> None:
         """For a coordinator that only the store names. Any thread may call this."""
 
@@ -210,6 +206,8 @@ class CoordinatorClient:
             return ()
         self._watcher.hear_coordinator(message)
         self._record_hosts(message.hosts)
+        if message.rank:
+            self.standing.hear(message.after.generation, message.rank)
         if message.catching_up:  # Other batches do not show that the coordinator hears this host.
             self._note_answer(address)
         if message.after != self.seen and not message.catching_up:
@@ -322,7 +320,7 @@ class CoordinatorClient:
     def _watch_for_a_rival(self, post: Callable[[Callable[[], None]], object]) -> None:
         """Another coordinator would evict this host's workers, so the host goes over to it if it can reach it.
 
-        Otherwise it doubts the claim, which a coordinator that misses most workers lets stand. If the doubt is cleared
+        Otherwise it doubts the claim, which a coordinator of a lower rank lets stand. If the doubt is cleared
         the host stays, so that a newcomer that nobody can reach does not stop the run.
         """
         leadership, route = self._election.look(), self.connections.route
@@ -370,30 +368,11 @@ class CoordinatorClient:
         claim = leadership.claim
         if claim is None or claim.address != self.connections.coordinator or self.silence < self._doubt_timeout:
             return False
-        if self._may_challenge(claim) and not claim.doubted and self.silence > _WEAK_DOUBT_LIMIT * self._deadline:
-            return False
         return self._doubt_stands(claim, leadership.revision, self._heard)
 
     def _doubt_stands(self, claim: Claim, revision: int, earliest: float) -> bool:
-        """Doubts the claim. True if the doubt has stood for its whole timeout, counted from `earliest` or later."""
-        if not claim.doubted:
-            self._election.doubt(claim, revision, 0 if self._watcher.defers_to(claim) else self._side)
-        # A wiped etcd restarts its revisions, so the doubt that this host recorded may be an earlier one.
-        if not claim.doubted or revision != self._doubted_revision or self._doubted_since < earliest:
-            self._doubted_revision = revision if claim.doubted else 0
-            self._doubted_since = self._now
-        return self._now - self._doubted_since > self._doubt_timeout
-
-    def _may_challenge(self, claim: Claim) -> bool:
-        """A host with no workers, and no memory of a run, challenges a weak coordinator only if that has none."""
-        brings_nothing = not (self.standing.workers or self._candidacy.settings.workers)
-        is_open = (claim.weak or claim.halted) and not (brings_nothing and claim.workers)
-        return (is_open or self.standing.outranks(claim)) and not self._watcher.defers_to(claim)
-
-    def _patience_with(self, claim: Claim) -> float:
-        """Seconds of silence before a challenge. Hosts that lack the store elect one another once per deadline."""
-        could_train = claim.halted and self.standing.workers and not self._watcher.is_halted
-        return self._deadline * (_EARLY_CHALLENGE if could_train or self.standing.goes_first(claim) else 1)
+        rank = self.standing.rank_against(claim, self._now, self.silence, self._side, is_led=not self.is_lost)
+        return self._doubt.stands(claim, revision, rank, self._now, earliest, self._doubt_timeout)
 
     def _consider(self, leadership: Leadership, dead: bool) -> None:
         """Connects to the coordinator that etcd names, or stands for election against it."""
@@ -413,21 +392,9 @@ class CoordinatorClient:
         self._watcher.board.read_claim(leadership, is_vacant=claim is None or dead or frozen)
         if claim is None or dead or frozen:
             self._stand(leadership.revision)
-        elif not self._may_challenge(claim):
+        else:
             self._warn_if_unreached(claim)
-        elif self.silence > self._patience_with(claim):
-            self._challenge(claim, leadership.revision)
         return None
-
-    def _challenge(self, claim: Claim, revision: int) -> None:
-        """Backs off, or two hosts that cannot reach each other would keep taking the leadership from each other."""
-        if claim.generation != self._challenged and self._now >= self._challenge_at:
-            reset = self._now - self._challenge_at > _BACKOFF_RESET * self._deadline
-            doubled = 0.0 if reset else 2 * self._challenge_backoff
-            self._challenge_backoff = min(max(doubled, self._deadline), 4 * self._deadline)
-            self._challenged, self._challenge_at = claim.generation, self._now + self._challenge_backoff
-        if claim.generation == self._challenged:  # An attempt fails if another host's doubt changes the entry.
-            self._stand(revision)
 
     def _warn_if_unreached(self, claim: Claim) -> None:
         is_unreached = self.silence > _UNREACHED * self._deadline and not claim.doubted
@@ -446,8 +413,8 @@ class CoordinatorClient:
             vacancy=self.silence,
             relays=self.connections.relays,
             made=time.monotonic(),
-            challenged=self._challenged,
-            was_member=self.standing.workers > 0,
+            predecessor=self.standing.generation,
+            inherited=self.standing.rank,
             etcd_logins=self._election.etcd.logins,
         )
         self.candidates.append(self._fork_client.start(CandidateRole(candidacy)))

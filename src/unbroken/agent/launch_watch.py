@@ -63,7 +63,7 @@ class LaunchWatch:
                 self._follow_a_missed_election()
             pause = min(deadline / _LOOKS, _LONGEST_PAUSE) * random.uniform(0.5, 1)
             if self._client.is_lost and self._client.silence > pause:
-                self._beacon.signal()
+                self._client.note_store(works=self._beacon.signal())
                 pause *= timeout_scale(self._client.hosts)
             time.sleep(pause)
 

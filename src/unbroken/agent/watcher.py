@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from unbroken.agent.notices import NoticeBoard
 from unbroken.comm import messages as m
-from unbroken.coordinator.election import Claim, Notice
+from unbroken.coordinator.election import Notice
 from unbroken.coordinator.liveness import Reason
 from unbroken.coordinator.sightings import TURNS, UNSEEN, Attention, SightingTable, has_ended
 from unbroken.events import Evicted
@@ -69,8 +69,6 @@ class Watcher:
         """The coordinator that was last heard, and what its clock showed."""
         self._heard_at = self._spoken_for_at = self._appointed_at = -math.inf
         self._needs_roll_calls = self._is_whole = False
-        self.is_halted = False
-        """Whether this host's side could not train when it last had a coordinator. A new worker may change that."""
         self._refreshed_at = self._had_relays_at = -math.inf
         """When a coordinator last sent its sightings, and when this host last knew of relays."""
         self._news_at = self._told_at = -math.inf
@@ -88,7 +86,6 @@ class Watcher:
 
     def tick(self, now: float, wall: float, silences: dict[str, float], hung_calls: Mapping[str, str]) -> None:
         """`now` is a monotonic clock's. `silences` says for how long each living worker of this host has not run."""
-        self.is_halted &= silences.keys() <= self._own_silences.keys()
         self.now, self._wall, self._own_silences = now, wall, silences
         self._hung_since = {worker: self._hung_since.get(worker, now) for worker in hung_calls}
         is_relayed = self._following and not self._is_whole  # A relay delays the coordinator's answers.
@@ -156,7 +153,7 @@ class Watcher:
         self.watchers, self.lacks_etcd, self._needs_roll_calls = watch.watchers, watch.lacks_etcd, watch.misses_workers
         if not watch.is_whole:  # Nobody would tell this host what becomes of the other hosts' workers.
             self.table = SightingTable(self._deadline)
-        self._is_whole, self.is_halted, self._refreshed_at = watch.is_whole, watch.is_halted, self._told_at
+        self._is_whole, self._refreshed_at = watch.is_whole, self._told_at
         table, copy, shift = self.table, watch.sightings, self._told_at - self._coordinator.time
         # The coordinator's stream of events brings its evictions, so they are not shown from here.
         table.merge(copy, min(copy.time + shift, self._told_at + _UNCONFIRMED * self._deadline, self.now), self.now)
@@ -236,10 +233,6 @@ class Watcher:
             return len(self.table.present)
         told = (side for side, time in self._callers.values() if self.now - time < _ANSWER_LASTS * self._deadline)
         return max([self._workers_in_touch(), *told])
-
-    def defers_to(self, claim: Claim) -> bool:
-        """A side that cannot train replaces no live coordinator that can, however many workers it has."""
-        return self.is_halted and not claim.halted
 
     def roll_call(self) -> m.RollCall | None:
         """The call to send to all hosts now, if one is due."""

@@ -94,6 +94,18 @@ class Stamp(NamedTuple):
     time: float
 
 
+class Rank(NamedTuple):
+    """Of one side of a cut. Only a side of a strictly higher rank replaces a live coordinator."""
+
+    trains: bool = False
+    """False if it is paused, or needs a store that fails in order to go on."""
+    saves: bool = False
+    """Whether it reaches the store."""
+    workers: int = 0
+    has_past: bool = False
+    """Decides a tie against a coordinator whose workers came with no state."""
+
+
 class _Message(msgspec.Struct, frozen=True, tag=True):
     pass
 
@@ -870,8 +882,6 @@ class Watch(msgspec.Struct, frozen=True):
     """Whether the coordinator would not notice that another has been elected. Its hosts then look for it."""
     is_whole: bool = True
     """False if `sightings` has only the host's own workers."""
-    is_halted: bool = False
-    """As `Claim.halted`. A host remembers this once the coordinator is gone."""
 
 
 class Pulse(msgspec.Struct, frozen=True, array_like=True):
@@ -962,6 +972,8 @@ class EventBatch(_Message, frozen=True, omit_defaults=True):
     """By the coordinator's clock."""
     echo: float | None = None
     """`HostHeartbeat.sent` of the heartbeat that this answers. A host behind a relay needs none."""
+    rank: Rank | None = None
+    """The coordinator's, in an answer to a heartbeat."""
 
 
 class Refusal(_Message, frozen=True):

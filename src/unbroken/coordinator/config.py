@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
+from unbroken.comm.messages import Rank
 from unbroken.comm.settings import Cadence
 from unbroken.events import Process
 from unbroken.plan.layout import LayoutConfig
@@ -33,3 +34,5 @@ class CoordinatorConfig:
     """That of the coordinator's own host, in seconds."""
     agent: str = ""
     """The name of that host's agent, as `host_of` gives it."""
+    inherited: Rank = field(default=Rank(trains=True, saves=True))
+    """The rank that the last coordinator gave that host."""

@@ -15,6 +15,7 @@ from unbroken import events
 from unbroken.checkpoint.ledger.state import LedgerState
 from unbroken.checkpoint.manifest import Manifest, describe_beyond_the_end
 from unbroken.checkpoint.records.results import RecordedResults
+from unbroken.checkpoint.store import NoRoom
 from unbroken.comm import messages as m
 from unbroken.comm.timings import Stopwatch, silence_limit, timeout_scale
 from unbroken.coordinator.admission import Admission
@@ -43,6 +44,7 @@ from unbroken.coordinator.open_checks import OpenCheckTracker
 from unbroken.coordinator.recovery import Recovery
 from unbroken.coordinator.rendezvous import Rendezvous
 from unbroken.coordinator.round import Round
+from unbroken.coordinator.side import Side
 from unbroken.coordinator.sightings import INCARNATIONS_PER_TERM
 from unbroken.coordinator.step_log import StepLog
 from unbroken.coordinator.stopping import Stop
@@ -89,6 +91,8 @@ class Coordinator:
         self.round = Round(self.membership, out, config.generation)
         self.log = StepLog(config.profile.order)
         self.rendezvous = Rendezvous(config, self.membership)
+        self.side = Side(config, self.membership, self.rendezvous)
+        self.rank = self.side.rank(is_paused=False, waits_for_store=False)
         self.catch_up = CatchUpTracker(config.profile)
         self.balancer = Balancer(config, self.membership)
         self.recovery = Recovery(config, self.membership, self.balancer, self.log, out)
@@ -138,16 +142,6 @@ class Coordinator:
     @property
     def ended(self) -> events.Finished | events.Failed | None:
         return self.out.ended
-
-    @property
-    def weak(self) -> bool:
-        """Whether a host that cannot reach this coordinator might be able to coordinate more workers."""
-        return self.commit.paused is not None or self.membership.outnumbered()
-
-    @property
-    def halted(self) -> bool:
-        """For `Claim.halted`."""
-        return self.commit.paused is not None or self.recovery.restore.lacks_store or self.recovery.evidence.lacks_store
 
     @property
     def _idle(self) -> bool:
@@ -214,6 +208,8 @@ class Coordinator:
         if seq := self.checkpointing.try_if_due():
             self.out.send({worker for _ in range(_TRIERS) if (worker := self._next_on_another_host())}, m.TryStore(seq))
         self.commit.advance()
+        waits_for_store = self.recovery.restore.lacks_store or self.recovery.evidence.lacks_store
+        self.rank = self.side.rank(self.commit.paused is not None, waits_for_store)
 
     def _find_writers(self) -> None:
         """Changes the layout if a checkpoint waits for a stage in which no worker can write."""
@@ -241,7 +237,7 @@ class Coordinator:
         self.commit.evict(membership.keeping_others_out(is_paused=self.commit.paused is not None))
         self.commit.evict_awaited()
         membership.review_charges()
-        self.watchers.review(self.halted)
+        self.watchers.review()
         if self.mandate.should_ask_the_store():
             self.out.request(FindRival(membership.now))
         if self.mandate.is_muted:
@@ -321,6 +317,7 @@ class Coordinator:
         was_live, was_suspected = worker in membership.live, worker in membership.suspected
         if self._resign_for_rival(report.seq.generation):
             return
+        self.side.hear_of(report.seq.generation)
         if self.mandate.is_starved(report) and not (self.ended or self.stop.closing or self.ending.finding):
             self.out.request(Resign(m.term_of(self.config.generation)))
         if not (left_behind := self._is_left_behind(report.seq.generation)):
@@ -486,6 +483,7 @@ class Coordinator:
     def recorded(self, step: int, evictions: int = 0) -> None:
         """The history has this coordinator's events up to that step, and so many of its evictions."""
         self.log.recorded(step)
+        self.side.note_store(works=True)
         written = {self._evictions_logged.popleft() for _ in range(evictions - self._evictions_written)}
         table, self._evictions_written = self.membership.sightings, max(evictions, self._evictions_written)
         table.unwritten = [event for event in table.unwritten if event not in written]
@@ -557,6 +555,7 @@ class Coordinator:
 
     def store_failed(self, error: UnbrokenError, topic: Topic = "store fails") -> None:
         """The coordinator's own request failed. If that alone holds the run up, another host should take over."""
+        self.side.note_store(works=isinstance(error, NoRoom))  # A store is full for every side.
         if self.ending.finding and self._marked:
             self.found_doubt(self._marked)
         elif finding := self.ending.finding:

@@ -17,7 +17,6 @@ from unbroken.coordinator.liveness import Reason
 from unbroken.coordinator.relays import Relays
 from unbroken.coordinator.rendezvous import FEW_HOSTS
 from unbroken.coordinator.subscribers import Subscribers
-from unbroken.events import workers_of
 
 CHECK_SECONDS = 1.0
 """Between two calls of `check_connections`."""
@@ -47,7 +46,7 @@ class Dispatcher:
         self._serials: dict[str, int] = {}
         self._last_sent: dict[RoutingId, tuple[m.ToWorker, float]] = {}
         self._heard_at: dict[RoutingId, float] = {}
-        self._predecessor, self._pinged_at = 0, 0.0
+        self._pinged_at = 0.0
         self._backlog = Backlog(deadline)
         self.take_reply: Callable[[m.StoreReply], None] = lambda _: None
         self.take_proof_request: Callable[[m.ProofRequest, Callable[[m.Proof], None]], None] = lambda *_: None
@@ -99,9 +98,6 @@ class Dispatcher:
         if not self._coordinator.ended:
             self.subscribers.review_relays(self._membership.now)
         self._coordinator.expect(self.subscribers.workers)
-        if self._lease.workers is not None or self._membership.now > self._coordinator.config.deadline:
-            present = self._coordinator.commit.paused or self._coordinator.commit.laid_out
-            self._lease.workers = workers_of(present) if present else len(self._membership.live)
 
     def hosts_are_starting(self, hosts: int) -> None:
         self._coordinator.rendezvous.hosts_are_starting(hosts, arrived=len(self.subscribers))
@@ -168,8 +164,6 @@ class Dispatcher:
         generation = self._coordinator.config.generation
         if report.stamp and report.stamp.generation != generation:
             report = replace(report, stamp=None)
-        if self._predecessor < report.seq.generation < generation:
-            self._lease.predecessor = self._predecessor = report.seq.generation
         self._coordinator.hear(report)
         return True
 
@@ -194,7 +188,7 @@ class Dispatcher:
             present = tuple(filter(None, (coordinator.commit.paused or coordinator.commit.laid_out, coordinator.ended)))
             coordinator.hear_host(heartbeat)
             self.subscribers.time, watch = self._membership.elapsed, coordinator.watchers.answer(heartbeat)
-            self.subscribers.hear(route, heartbeat, self._membership.now, present, watch)
+            self.subscribers.hear(route, heartbeat, self._membership.now, present, watch, coordinator.rank)
             coordinator.expect(self.subscribers.workers)
             coordinator.hear_checks(heartbeat.host, heartbeat.checks, heartbeat.workers)
             coordinator.hear_setbacks(heartbeat.host, heartbeat.setbacks)

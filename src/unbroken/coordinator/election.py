@@ -10,12 +10,14 @@ import msgspec
 
 from unbroken import strict_json
 from unbroken.comm.etcd import Etcd
+from unbroken.comm.messages import Rank
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.sockets import Keys
 from unbroken.events import Started
 from unbroken.preflight.profile import JobProfile
 
 _ROOT = "/unbroken/"
+_LOWEST = Rank()
 
 
 class Candidacy(msgspec.Struct, frozen=True):
@@ -43,16 +45,16 @@ class Candidacy(msgspec.Struct, frozen=True):
     """When the agent created this candidacy, by the machine's monotonic clock."""
     timeline: int = 0
     """The timeline on which the host started. It never takes part in another."""
-    challenged: int = 0
-    """The generation of a live coordinator that the host has set out to replace."""
     agent: str = ""
     """The host's name in the run, as `host_of` gives it."""
-    was_member: bool = False
-    """Whether the host has been part of a run with workers, which will need some time to find this candidate."""
+    predecessor: int = 0
+    inherited: Rank = Rank(trains=True, saves=True)
+    """The first generation of the coordinator that last answered the host, and the rank that it gave."""
     etcd_logins: tuple[str, ...] = ()
 
     def claim(self, generation: int, address: str) -> "Claim":
-        return Claim(generation, address, workers=None if self.was_member else 0)
+        rank = self.inherited._replace(trains=True, has_past=self.predecessor > 0)
+        return Claim(generation, address, rank, predecessor=self.predecessor, inherited=rank.workers)
 
 
 class Claim(msgspec.Struct, frozen=True):
@@ -60,20 +62,17 @@ class Claim(msgspec.Struct, frozen=True):
 
     generation: int
     address: str
-    weak: bool = False
-    """The coordinator is paused, or has lost touch with most workers. A host that cannot reach it may replace it."""
+    rank: Rank = _LOWEST
     doubted: bool = False
     """Set by a host that hears nothing from the coordinator. A live coordinator that reaches etcd clears it."""
-    doubters: int = 0
-    """How many workers that host knows to be on its side."""
+    doubters: Rank = _LOWEST
+    """The rank of that host's side. If it is the higher one, the coordinator lets the doubt stand."""
     hosts: int = 0
     """The number of hosts, rounded down so that it seldom changes. It tells a new host whether the run is large."""
-    workers: int | None = 0
-    """How many workers the coordinator leads. None while those of its predecessor are still arriving."""
     predecessor: int = 0
-    """The last generation of an earlier coordinator that any of its workers has taken part in."""
-    halted: bool = False
-    """The coordinator cannot train: it is paused, or needs a store that fails. This counts before any side's size."""
+    """The last generation of an earlier coordinator that its host, or any of its workers, has taken part in."""
+    inherited: int = 0
+    """How many workers its host remembered at the election."""
 
 
 class Elected(msgspec.Struct, frozen=True, tag=True):
@@ -139,7 +138,7 @@ class Election:
         """Raises `EtcdAway` if no election could be won now, although `look` may still work."""
         self.etcd.check_writable(self._key)
 
-    def doubt(self, claim: Claim, revision: int, doubters: int = 0) -> None:
+    def doubt(self, claim: Claim, revision: int, doubters: Rank = _LOWEST) -> None:
         """Marks the claim as doubted. This finds a frozen or cut-off coordinator sooner than its lease would.
 
         The claim keeps its lease. With a long deadline that expires first, and a new lease would delay the election.

@@ -1,6 +1,5 @@
 """A coordinator's side of the election: wins the leadership, renews its etcd lease, and watches for rivals."""
 
-import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -8,7 +7,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from unbroken.comm.etcd import EtcdAway
-from unbroken.comm.messages import term_of
+from unbroken.comm.messages import Rank, term_of
 from unbroken.comm.system import REAL_SYSTEM
 from unbroken.comm.timings import doubt_seconds, timeout_scale
 from unbroken.coordinator.election import Claim, Election, Leadership, lease_seconds
@@ -21,12 +20,8 @@ _YIELDING_DEADLINES = 2
 
 class Lease:
     def __init__(self, election: Election, claim: Claim, deadline: float) -> None:
-        # The server and its dispatcher set these five, and each renewal publishes them. `Claim` describes them.
-        self.weak, self.halted, self.hosts = False, False, 0
-        self.workers: int | None = 0
-        self.predecessor = 0
-        self.yields_to = math.inf
-        """A doubt by more workers than this is left standing, so that their side can elect another coordinator."""
+        # The server sets these three, and each renewal publishes them. `Claim` describes them.
+        self.rank, self.hosts, self.predecessor = Rank(), 0, 0
         self.replaceable = True
         """Whether etcd takes reads and writes. If not, stepping down would leave the run with no coordinator."""
         self._refuses_writes = False
@@ -43,13 +38,10 @@ class Lease:
     def renewal_seconds(self) -> float:
         return doubt_seconds(self._deadline) / 3
 
-    def win(self, revision: int, challenged: int = 0) -> bool:
-        """A claim of the generation `challenged` is replaced even if doubts have changed its revision meanwhile."""
-        self.workers = self._claim.workers
+    def win(self, revision: int) -> bool:
+        self.rank = self._claim.rank
         try:
             self._lease = self._election.etcd.grant(self._seconds)
-            if challenged and (now := self._election.look()).claim and now.claim.generation == challenged:
-                revision = now.revision
             return self._election.take(self._claim, revision, self._lease)
         except EtcdAway:
             return False
@@ -99,7 +91,7 @@ class Lease:
         self.lapsed |= lapsed
         current = self._current_claim()
         if self._renew_lease():
-            yields = stored and not lapsed and stored.doubted and stored.doubters > self.yields_to
+            yields = stored and not lapsed and stored.doubted and stored.doubters > max(stored.rank, current.rank)
             if yields and self._yielded_seconds < _YIELDING_DEADLINES * self._deadline:
                 self._yielded_seconds += self.renewal_seconds
                 return False
@@ -111,8 +103,8 @@ class Lease:
 
     def _current_claim(self) -> Claim:
         hosts = self.hosts - self.hosts % _HOSTS_ROUNDED_TO
-        claim = replace(self._claim, weak=self.weak, halted=self.halted)
-        return replace(claim, hosts=hosts, workers=self.workers, predecessor=self.predecessor)
+        predecessor = max(self._claim.predecessor, self.predecessor)
+        return replace(self._claim, rank=self.rank, hosts=hosts, predecessor=predecessor)
 
     def _renew_lease(self) -> bool:
         """False if it had to take a new lease instead, with which the claim must then be written."""

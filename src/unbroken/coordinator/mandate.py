@@ -1,7 +1,7 @@
 """A coordinator that misses half of its workers cannot tell their fault from its own cut. etcd decides that.
 
 Such a coordinator still trains with the workers that it has. But it reports no eviction for silence until etcd shows
-that it still leads, and it makes way for a larger side. Without etcd it asks the store, which would show a coordinator
+that it still leads. Without etcd it asks the store, which would show a coordinator
 that the others had elected. But if it has lost etcd and most workers at once, one cut would explain that, and the same
 cut may keep the others from the store. Only then does it report nobody.
 """
@@ -46,7 +46,7 @@ class Mandate:
         """When etcd last failed to confirm the leadership, and when half of the workers were missing as well."""
         self._was_findable = False
         """Whether etcd has named this coordinator for long enough that every healthy host must have found it."""
-        self._outnumbered_since, self._gathering, self._present = math.inf, True, 0
+        self._outnumbered_since, self._gathering = math.inf, True
         self._etcd_seen_at, self._halved_since = 0.0, math.inf
         """When etcd last confirmed the leadership, and since when half of the workers have been missing."""
         self._asked_at = self._unrivalled_at = self._rivalled_at = -math.inf
@@ -91,7 +91,7 @@ class Mandate:
     def review(self, last_return: float) -> None:
         """Call this before evicting. `last_return` is when a worker of the previous coordinator last arrived."""
         now, (present, missing) = self._membership.now, self._membership.head_count(_IN_TOUCH * self._deadline)
-        self._gathering, self._present = now - last_return < self._doubt_seconds / 2, present
+        self._gathering = now - last_return < self._doubt_seconds / 2
         self._outnumbered_since = min(self._outnumbered_since, now) if missing > present else math.inf
         self._halved_since = min(self._halved_since, now) if missing >= max(present, 1) else math.inf
         if now - self._confirmed_at > _ETCD_AWAY * self._deadline:
@@ -153,13 +153,6 @@ class Mandate:
         """Whether etcd and most workers fell silent together."""
         most_lost_at = self._outnumbered_since - _IN_TOUCH * self._deadline
         return abs(self._etcd_seen_at - most_lost_at) < _IN_TOUCH * self._deadline
-
-    def yields_to(self) -> float:
-        """For `Lease.yields_to`. Each coordinator makes way only for a larger side, so elections come to an end."""
-        is_outnumbered = self._membership.now - self._outnumbered_since > self._doubt_seconds / 2
-        if self._membership.losing_touch():
-            return self._membership.count_in_touch()
-        return self._present if is_outnumbered and not self._gathering else math.inf
 
     def was_paused(self, seconds: float) -> None:
         """Notes that the process has just not run for so long."""

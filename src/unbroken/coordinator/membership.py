@@ -649,16 +649,6 @@ class Membership:
         others = (w for w in self._records if w not in present and not self.evicted_for(w, Reason.CLOSED))
         return [report.state_hashes for w in others if not (report := self._records[w].report).leaving]
 
-    def outnumbered(self) -> bool:
-        """Whether most workers fell silent or never reported. Then the coordinator itself may be cut off."""
-        never_reported = self.liveness.workers(Liveness.GIVEN_UP) & {*self.evictions.missing, *self.evictions.withheld}
-        silent = sum(self.evicted_for(w, Reason.SILENT, Reason.STALE) for w in self.liveness.workers(Liveness.EVICTED))
-        return silent + len(never_reported) * (self.now < _EVICTION_MEMORY * self._deadline) > len(self.live)
-
-    def losing_touch(self) -> bool:
-        """Whether most live workers are `out_of_touch`."""
-        return 2 * self.count_in_touch() < len(self.live)
-
     def count_in_touch(self) -> int:
         return len(self.live) - self._count_out_of_touch(self._troubled().keys() & self.live.keys())
 

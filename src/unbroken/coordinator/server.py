@@ -57,8 +57,6 @@ _TICKS_PER_DEADLINE, _MAX_TICK_MS = 100, 100
 """The time between two ticks is capped, because a call timeout can be far shorter than the deadline."""
 _FREEZE = 0.06
 """A multiple of --deadline. If etcd has lost its data, a freeze this short is enough for a rival to be elected."""
-_LEASE_UPDATE = 0.04
-"""Deadlines between two updates of what the lease tells the hosts about this coordinator's health."""
 _NAP_SECONDS, _MID_STEP_NAP_SECONDS = 0.001, 0.008
 """Per unit of timeout scale. Waking up costs more than a message does, so a large run lets a few messages gather."""
 _OBJECTS_PER_COLLECTION = 50_000
@@ -93,7 +91,7 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
     election = Election(etcd, credentials.run, keys)
     claim = candidacy.claim(generation, address)
     lease = Lease(election, claim, settings.deadline)
-    if lease.win(candidacy.revision, candidacy.challenged):
+    if lease.win(candidacy.revision):
         agent.send(encode(Elected(generation, address)))
         if timings.timeout_scale(candidacy.hosts) > 1:  # A large run slows etcd and the store, and that time counts.
             candidacy = replace(candidacy, vacancy=candidacy.vacancy + time.monotonic() - candidacy.made)
@@ -149,6 +147,7 @@ def _config(candidacy: Candidacy, generation: int, store: Store) -> CoordinatorC
         keep_every=s.keep_every or 0,
         stop_timeout=s.stop_timeout,
         agent=candidacy.agent,
+        inherited=candidacy.inherited,
     )
 
 
@@ -192,7 +191,7 @@ class _Server:
         if self._candidacy.started and not self._candidacy.owns_etcd:
             REAL_SYSTEM.start("crowd", self._count_the_crowd)
         tick_ms = min(math.ceil(1000 * deadline / _TICKS_PER_DEADLINE), _MAX_TICK_MS)
-        last, busy, lease_due = time.monotonic(), _BusyTimer(), 0.0
+        last, busy = time.monotonic(), _BusyTimer()
         status_due = last + (0 if self._candidacy.started else CHECK_SECONDS / 2)  # A successor knows nothing yet.
         while not self._resigned and not self._may_leave(last):
             ready = dict(poller.poll(1 if listener.calling else tick_ms))
@@ -218,10 +217,8 @@ class _Server:
             if term := self._dispatcher.take_closed(now, unsure=now - self._resumed_at < deadline):
                 self._resign(term)
             self._carry_out(now)
-            if now >= lease_due:
-                lease_due = now + _LEASE_UPDATE * deadline
-                self._lease.weak, self._lease.yields_to = coordinator.weak, coordinator.mandate.yields_to()
-                self._lease.halted, self._lease.hosts = coordinator.halted, self._subscribers.size
+            self._lease.rank, self._lease.predecessor = coordinator.rank, coordinator.side.predecessor
+            self._lease.hosts = self._subscribers.size
             if (
                 not has_message(listener.router)
                 and (timeout_scale := timings.timeout_scale(coordinator.membership.world_size)) > 1

@@ -7,7 +7,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from unbroken.comm.messages import EventBatch, HostHeartbeat, SequenceNumber, Watch
+from unbroken.comm.messages import EventBatch, HostHeartbeat, Rank, SequenceNumber, Watch
 from unbroken.comm.timings import timeout_scale
 from unbroken.coordinator.relays import Relays
 from unbroken.events import Event, Stepped
@@ -75,7 +75,13 @@ class Subscribers:
                 self._send(host.route, batch)
 
     def hear(
-        self, route: bytes, heartbeat: HostHeartbeat, now: float, present: tuple[Event, ...], watch: Watch | None = None
+        self,
+        route: bytes,
+        heartbeat: HostHeartbeat,
+        now: float,
+        present: tuple[Event, ...],
+        watch: Watch | None = None,
+        rank: Rank | None = None,
     ) -> None:
         """Answers a heartbeat with the events that the host has missed. A new host gets the `present` events."""
         known = self._hosts.get(heartbeat.host)
@@ -98,7 +104,7 @@ class Subscribers:
         start_relay = heartbeat.relay == "" and heartbeat.host in self._relays.appointed
         after = SequenceNumber(self._generation, start)
         echo = heartbeat.sent if heartbeat.watcher_address else None  # A relay gets equal answers only once.
-        self._send(route, EventBatch(after, missed, True, self.size, table, start_relay, watch, self.time, echo))
+        self._send(route, EventBatch(after, missed, True, self.size, table, start_relay, watch, self.time, echo, rank))
 
     def review_relays(self, now: float) -> None:
         self._relays.review({name: (host.heartbeat, host.heard_at) for name, host in self._hosts.items()}, now)

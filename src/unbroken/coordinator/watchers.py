@@ -37,7 +37,6 @@ class Watchers:
         self._appointed: dict[str, str] = {}
         self._has_inherited, self._reviewed_at = False, -math.inf
         self._broadcast: object = None
-        self._is_halted = False
 
     def hear(self, heartbeat: m.HostHeartbeat) -> None:
         now, host = self._membership.now, self._hosts.setdefault(heartbeat.host, _Host())
@@ -51,8 +50,7 @@ class Watchers:
             for name, address in heartbeat.watchers.items():
                 self._hosts.setdefault(name, _Host(address, heard_at=self._deadline))
 
-    def review(self, is_halted: bool) -> None:
-        self._is_halted = is_halted
+    def review(self) -> None:
         if self._membership.is_large_run and self._membership.now - self._reviewed_at < _REVIEW * self._deadline:
             return
         self._reviewed_at = self._membership.now
@@ -95,8 +93,7 @@ class Watchers:
         return replace(self._watch(own), watchers=others, is_whole=False)
 
     def _watch(self, sightings: m.Sightings) -> m.Watch:
-        lacks_etcd = self._mandate.lacks_etcd
-        return m.Watch(sightings, self._appointed, self._misses_workers, lacks_etcd, is_halted=self._is_halted)
+        return m.Watch(sightings, self._appointed, self._misses_workers, self._mandate.lacks_etcd)
 
     @property
     def _misses_workers(self) -> bool:

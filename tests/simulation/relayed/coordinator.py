@@ -4,7 +4,6 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
 from tests.simulation.coordinator import Leader
-from tests.simulation.etcd import ElectionClient
 from tests.simulation.relayed.sockets import Sockets
 from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE
@@ -13,7 +12,6 @@ from unbroken.comm.sockets import encode
 from unbroken.coordinator.dispatcher import Dispatcher
 from unbroken.coordinator.effects import Effect, Emit
 from unbroken.coordinator.election import Candidacy, Elected, Resigned
-from unbroken.coordinator.lease import Lease
 
 if TYPE_CHECKING:
     from tests.simulation.relayed.host import RelayedHost
@@ -26,9 +24,8 @@ class RelayedLeader(Leader):
     def __init__(
         self, home: "RelayedHost", generation: int, candidacy: Candidacy, tell: Callable[[bytes], None]
     ) -> None:
-        super().__init__(home.run, home, generation, candidacy.vacancy)
+        super().__init__(home.run, home, generation, candidacy)
         self._tell = tell
-        self.lease = Lease(ElectionClient(home.run.etcd, self), candidacy.claim(generation, self.name), DEADLINE)
         self._sockets = Sockets(home.run, self, lambda: self._enter(self._read))
         self.dispatcher = Dispatcher(candidacy, self.machine, self.lease, self._sockets.listen(self.name), self.name)
         self._hear, self.machine.hear = self.machine.hear, self.hear

@@ -17,7 +17,6 @@ from unbroken.agent.connections import AgentConnections
 from unbroken.agent.coordinator_client import CoordinatorClient
 from unbroken.agent.fork_client import CandidateRole
 from unbroken.agent.relay import Relay
-from unbroken.agent.standing import Standing
 from unbroken.checkpoint.records.logs import highest_term
 from unbroken.checkpoint.store import StoreError
 from unbroken.comm import messages as m
@@ -105,7 +104,7 @@ class _Candidate:
         generation = m.first_generation(max(term + 1 - host.forgets_terms, 1), host.world.random.getrandbits(32))
         leader = self._leader = RelayedLeader(host, generation, candidacy, self._said.append)
         host.forgets_terms = False
-        if not leader.lease.win(candidacy.revision, candidacy.challenged):
+        if not leader.lease.win(candidacy.revision):
             return leader.kill()
         run.world.paths["two coordinators at once"] += any(other.alive for other in run.leaders.values())
         run.world.paths["a relay was elected"] += host.connections.relaying
@@ -175,12 +174,9 @@ class RelayedHost(Host):
         self.watcher = self.connections.watcher
         candidacy = Candidacy(settings, Credentials("run", "token"), run.profile, 0, 0, None, 0.5)
         self._coordinator_client = _CoordinatorClient(self, candidacy)
+        self.standing = self._coordinator_client.standing
         self._clock, self._heartbeat_due = Stopwatch(DEADLINE), 0.0
         self._life = self._live()
-
-    @property
-    def standing(self) -> Standing:
-        return self._coordinator_client.standing
 
     def freeze(self) -> None:
         super().freeze()
@@ -244,6 +240,8 @@ class RelayedHost(Host):
         if any(isinstance(event, Finished | Failed) for event in coordinator_client.tend(now, {})):
             self.ended, self._heartbeat_due, coordinator_client.may_stand = True, 0.0, False
         coordinator_client.seek()
+        if coordinator_client.is_lost:
+            self._try_the_store(now, coordinator_client.silence)
         if (route := connections.route) != self.followed:
             self.run.checks.moved(self, self.followed, route)
             self.followed = route

@@ -48,7 +48,7 @@ class NewcomerInjector(RelayFaultInjector):
             if wins:
                 self._let_win(host)
 
-        self._when(lambda: all(host.standing.workers > 1 for host in self._members()), arrive)
+        self._when(lambda: all(host.standing.rank.workers > 1 for host in self._members()), arrive)
 
     def _let_win(self, newcomer: RelayedHost) -> None:
         def release() -> None:
@@ -65,7 +65,7 @@ class NewcomerInjector(RelayFaultInjector):
     def _watch(self, since: float) -> None:
         run, now = self._run, self._world.now
         for host in run.hosts:
-            if host.refusal and host not in self.newcomers and host.standing.workers:
+            if host.refusal and host not in self.newcomers and host.standing.rank.workers:
                 raise Violation("newcomer", f"{host.name} had been training, and was refused: {host.refusal}")
         is_usurped = any(host.leaders for host in self.newcomers) and not any(h.leaders for h in self._members())
         if is_usurped and now - since > _IDLE_LIMIT and not run.checks.ending:

@@ -6,7 +6,6 @@ from collections.abc import Callable
 import pytest
 
 from tests.simulation.arithmetic import Shape
-from tests.simulation.etcd import ElectionClient
 from tests.simulation.relayed.host import RelayedHost
 from tests.simulation.relayed.newcomers import add_unreachable
 from tests.simulation.run import simulate
@@ -17,8 +16,6 @@ from unbroken import events
 from unbroken.agent.standing import Standing
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
-from unbroken.coordinator.election import Claim
-from unbroken.coordinator.lease import Lease
 from unbroken.plan.layout import LayoutConfig
 
 
@@ -58,7 +55,7 @@ def test_a_newcomer_that_nobody_reaches_gives_way_each_time_it_wins(
     for _ in range(2 if own < sum(hosts) else 1):  # The second time, its workers have a layout of their own.
         _let_win(script, newcomer)
         script.until(lambda: script.leader.machine.commit.laid_out)
-        assert script.leader.home is newcomer and not script.leader.machine.weak
+        assert script.leader.home is newcomer and script.leader.machine.rank.trains
         _until_the_members_lead(script, hosts, 2 * DEADLINE)
         script.wait(DEADLINE)
     last = script.leader
@@ -105,14 +102,12 @@ def test_newcomers_that_are_paused_do_not_keep_the_leadership_among_themselves()
     _until_the_members_lead(script, (2, 2), DEADLINE)
 
 
-def test_a_challenge_succeeds_although_another_host_s_doubts_have_changed_the_entry() -> None:
-    script = _training((1, 1), 0)
-    election = ElectionClient(script.run.etcd, script.run.etcd)
-    seen = election.look()
-    election.doubt(seen.claim, seen.revision)
-    lease = Lease(election, Claim(m.first_generation(9, 0), "here"), DEADLINE)
-    assert not lease.win(seen.revision, challenged=seen.claim.generation - 1)
-    assert lease.win(seen.revision, challenged=seen.claim.generation)
+@pytest.mark.parametrize("seed", JITTERS)
+def test_the_members_take_over_although_other_hosts_doubts_keep_changing_the_entry(seed: int) -> None:
+    script = _training((2, 2), seed)
+    first, *_ = (add_unreachable(script.run) for _ in range(6))
+    _let_win(script, first)
+    _until_the_members_lead(script, (2, 2), 2 * DEADLINE)
 
 
 def test_the_invariants_hold_in_random_runs_with_newcomers() -> None:
@@ -123,7 +118,7 @@ def test_the_invariants_hold_in_random_runs_with_newcomers() -> None:
 
 
 def test_those_runs_notice_if_a_newcomer_is_never_challenged(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Standing, "outranks", lambda *_: False)
+    monkeypatch.setattr(Standing, "rank_against", lambda *_: m.Rank())
     assert "newcomer" in (simulate(seed).check for seed in NEWCOMERS[3:100:4])
 
 

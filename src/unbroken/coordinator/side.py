@@ -1,0 +1,36 @@
+"""What a coordinator knows of its own side of a cut. agent/standing.py has the other side's view."""
+
+import math
+
+from unbroken.comm.messages import Rank
+from unbroken.comm.timings import doubt_seconds
+from unbroken.coordinator.config import CoordinatorConfig
+from unbroken.coordinator.membership import Membership
+from unbroken.coordinator.rendezvous import Rendezvous
+
+# Durations, as multiples of --deadline.
+_STORE_AWAY = 2
+"""By then the other side has noticed too, if the store is away for all."""
+_GATHERING = 2
+
+
+class Side:
+    def __init__(self, config: CoordinatorConfig, membership: Membership, rendezvous: Rendezvous) -> None:
+        self.predecessor = 0
+        """The last generation of an earlier coordinator that any worker has reported."""
+        self._config, self._membership, self._rendezvous = config, membership, rendezvous
+        self._store_away_since = math.inf if config.inherited.saves else -math.inf
+
+    def hear_of(self, generation: int) -> None:
+        if self.predecessor < generation < self._config.generation:
+            self.predecessor = generation
+
+    def note_store(self, works: bool) -> None:
+        self._store_away_since = math.inf if works else min(self._store_away_since, self._membership.now)
+
+    def rank(self, is_paused: bool, waits_for_store: bool) -> Rank:
+        now, deadline, workers = self._membership.now, self._config.deadline, self._membership.count_in_touch()
+        if now < min(self._rendezvous.last_return + doubt_seconds(deadline) / 2, _GATHERING * deadline):
+            workers = max(workers, self._config.inherited.workers)  # They are still arriving.
+        lacks_store = waits_for_store or now - self._store_away_since > _STORE_AWAY * deadline
+        return Rank(not (is_paused or waits_for_store), not lacks_store, workers, self.predecessor > 0)
