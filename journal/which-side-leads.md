@@ -1,17 +1,33 @@
 # Which side of a cut leads
 
-**Problem.** If both sides of a lasting cut reach etcd, only one has a coordinator. Three rules let a host replace a live one: its claim is weak, it yields to a larger side's doubt, or the host remembers a larger run. The first favours a side that can train, and the other two a larger side, so they formed a cycle. Seeds 61791 and 90157 each had 34 elections.
+**Problem.** If both sides of a lasting cut reach etcd, only one has a coordinator. Three rules let a host replace a live one: its claim was weak, it yielded to a larger side's doubt, or the host remembered a larger run. The first favoured a side that can train, and the other two a larger side, so they formed a cycle. Seeds 61791 and 90157 each had 34 elections. No rule asked whether a side can save.
 
-**Decision.** One test comes before all three rules: `Watcher.defers_to`. A coordinator is *halted* if it is paused, or if a failing store holds up its restore or its record of a dispute. It says so in its claim, and to its hosts. They remember it until another coordinator answers them or they start a worker. A halted side replaces no live coordinator that is not halted.
+**Decision.** There is one order, `Rank`: can train, reaches the store, workers, and last whether the workers came with state. There is also one way to replace a coordinator. A host's doubt carries its side's rank, and a live coordinator lets it stand only if that is strictly higher than its own.
+
+A coordinator measures its rank (`coordinator/side.py`), and tells its hosts in each answer. A side without a coordinator can only estimate (`agent/standing.py`):
+
+| part | estimate |
+|---|---|
+| workers | Those that the host remembers, less those that the claim's coordinator has. In the first deadline, at most those that a roll call has counted. |
+| can train | Yes, unless its last coordinator found otherwise. That is forgotten when the host starts a worker, or gets back a store that was the cause. |
+| reaches the store | Like the claim, unless its last coordinator lacked it. To be better than the claim, the host's own beacon must have worked for a deadline. |
+
+An estimate that is too high wins one election, and is then replaced by the measurement. So each side has about one turn, and the best one then stays.
 
 **Options.**
 
 | option | outcome |
 |---|---|
 | Never yield to a doubt. | Both seeds pass, but a coordinator that reaches only etcd would keep the leadership for longer. |
-| Remember the `paused` event. | Not built. A side without the store has no such event, and each of its hosts would have to win once to find out. |
-| Replace the three rules with one rank, of which only a strictly higher one wins. | Not built. A halted side without a coordinator never learns that its store is back, so two halted sides must take turns. They do, with a backoff. |
+| Keep the three rules, behind a test for a halted side. | Built first. Two halted sides took turns for ever, and a larger side without the store led, and never saved. |
+| Count a side by roll calls alone. | Not built. A side without a watcher would count one host, and a host that misses only the coordinator would count everyone. |
+| Compare a doubt only with the coordinator's present rank. | A store that was away for all let one cut-off host win. Its doubt had copied "reaches the store" from the claim just before that changed. So a doubt must beat the stored rank too. |
+| Let hosts that still have a coordinator, which lacks etcd, replace an unreachable newcomer. | Three tests of failovers failed, since that ended a sound coordinator. Such hosts doubt with the lowest rank. |
 
-**Costs.** A host's memory can be out of date. If the larger side's store comes back while the smaller side trains, the larger side stays idle until the cut heals. A host that has seen its side train challenges a halted claim after 0.8 deadlines, not one.
+**Costs.**
 
-**Not covered.** A side that trains but cannot save is not halted. It keeps the leadership if it is the larger one. Replacing it would give up the steps that only it holds.
+- A larger side without the store stands idle while a smaller one trains and saves. Steps that only it holds may be computed twice.
+- If no side can train, and some workers are on neither of two sides, each side tries again every four deadlines. Nothing else would show that it has been joined by those workers. These elections interrupt no training.
+- If the beacon works where the coordinator's requests fail, a side's turns repeat, each after twice the time.
+- A host that has never had a coordinator counts no workers, so it replaces only one that cannot train or save.
+- The claim is written whenever the number of workers in touch changes, at most once in each renewal.

@@ -468,7 +468,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 |---|---|
 | [An outage of the data's S3 server holds up a stop, and silences `reference`](outage-of-the-data-holds-up-a-stop.md) | **open** |
 | [A coordinator whose link flaps reports the other hosts' workers as evicted](flapping-coordinator-evicts-the-healthy.md) | **open** |
-| [In a cut, a larger side that trains but cannot save keeps the leadership](side-that-cannot-save-keeps-leading.md) | **open** |
+| [In a cut, a larger side that trained but could not save kept the leadership](side-that-cannot-save-keeps-leading.md) | fixed |
 | [A quota that stays exceeded leaves a listed checkpoint without its files](exceeded-quota-leaves-a-checkpoint-without-files.md) | **open** |
 | [A compiled layer makes a float64 of a mask times a number from `random`](compiled-mask-times-a-random-float.md) | **open** |
 | [The job's own optimizer is refused if its groups come from a configuration](own-optimizer-with-configured-groups.md) | **open** |

@@ -122,7 +122,7 @@ def test_the_best_side_leads_in_random_lasting_cuts(seed: int) -> None:
 
 @pytest.mark.parametrize(("rank", "check"), [(m.Rank(), "idle side"), (m.Rank(True, True, 99), "elections")])
 def test_the_checks_notice_a_false_rank(rank: m.Rank, check: str, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Standing, "rank_against", lambda *_: rank)
+    monkeypatch.setattr(Standing, "rank_against", lambda *_, **__: rank)
     script = _training((1, 1, 1), 2, 0)
     script.cut(["h0"], ["h1", "h2"])
     with pytest.raises(Violation, match=check):

@@ -95,7 +95,8 @@ class StandInCoordinator:
 
     def claim(self, weak: bool = False) -> None:
         self._lease = self._host.etcd.grant(600)
-        assert self._election.take(Claim(1, self.address, weak), self._election.look().revision, self._lease)
+        claim = Claim(1, self.address, m.Rank(trains=not weak))
+        assert self._election.take(claim, self._election.look().revision, self._lease)
 
     def lose_claim(self) -> None:
         self._host.etcd.revoke(self._lease)

@@ -223,7 +223,6 @@ class CoordinatorClient:
         self._connected_to = address
         if address == self.connections.coordinator:
             self._answered = address
-        self._challenged = 0
         self._lost.clear()
         self._etcd_is_away = False  # It is asked anew at the next loss.
 

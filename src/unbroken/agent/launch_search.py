@@ -239,7 +239,7 @@ class LaunchSearch:
             self._is_alive, clocks.showed_life = True, now
         if signs.writes.beacon not in (b"", self._beacon):
             self._beacon, self._beacon_changed_at = signs.writes.beacon, now
-        if signs.claim and not signs.claim.weak:
+        if signs.claim and signs.claim.rank.trains:
             clocks.was_well_led = now
         self._last, self._writes_seen = signs, self._writes_seen + has_written
 

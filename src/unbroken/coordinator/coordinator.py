@@ -15,7 +15,7 @@ from unbroken import events
 from unbroken.checkpoint.ledger.state import LedgerState
 from unbroken.checkpoint.manifest import Manifest, describe_beyond_the_end
 from unbroken.checkpoint.records.results import RecordedResults
-from unbroken.checkpoint.store import NoRoom
+from unbroken.checkpoint.store.base import NoRoom
 from unbroken.comm import messages as m
 from unbroken.comm.timings import Stopwatch, silence_limit, timeout_scale
 from unbroken.coordinator.admission import Admission

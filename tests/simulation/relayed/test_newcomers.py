@@ -118,7 +118,7 @@ def test_the_invariants_hold_in_random_runs_with_newcomers() -> None:
 
 
 def test_those_runs_notice_if_a_newcomer_is_never_challenged(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Standing, "rank_against", lambda *_: m.Rank())
+    monkeypatch.setattr(Standing, "rank_against", lambda *_, **__: m.Rank())
     assert "newcomer" in (simulate(seed).check for seed in NEWCOMERS[3:100:4])
 
 
