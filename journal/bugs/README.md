@@ -146,6 +146,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A resume accepted another variable of the environment, or another teacher, that acts after step 1](changed-environment-is-accepted.md) | fixed |
 | [A fork kept its parent's rates under a new schedule, or was refused a lower rate](fork-keeps-its-parent-s-rates.md) | fixed |
 | [A compiled layer lost its hooks](compile-drops-hooks.md) | fixed |
+| [A stored run went on with other bits after four fixes](fixes-change-a-stored-run-s-bits.md) | fixed |
 | [A compiled layer read a number from `random` as garbage](compile-misreads-a-random-float.md) | fixed |
 | [A fork resumed although another run had replaced its parent](fork-of-a-replaced-parent-resumes.md) | fixed |
 | [A fork with --weights-only lost the weights that `optimizer` initialises](fork-loses-weights-that-optimizer-initialises.md) | fixed |
@@ -470,8 +471,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A coordinator whose link flaps reports the other hosts' workers as evicted](flapping-coordinator-evicts-the-healthy.md) | **open** |
 | [In a cut, a larger side that trained but could not save kept the leadership](side-that-cannot-save-keeps-leading.md) | fixed |
 | [A quota that stays exceeded leaves a listed checkpoint without its files](exceeded-quota-leaves-a-checkpoint-without-files.md) | **open** |
-| [A compiled layer makes a float64 of a mask times a number from `random`](compiled-mask-times-a-random-float.md) | **open** |
-| [The job's own optimizer is refused if its groups come from a configuration](own-optimizer-with-configured-groups.md) | **open** |
+| [A compiled layer makes a float64 of a mask times a number from `random`](compiled-mask-times-a-random-float.md) | fixed |
+| [The job's own optimizer is refused if its groups come from a configuration](own-optimizer-with-configured-groups.md) | fixed |
 | [A host that keeps stalling for less than the deadline holds the whole run back](stuttering-host-holds-the-run-back.md) | **open** |
 | [Sound uint16 shards are refused if every other id is below 8](pairs-look-like-wider-tokens.md) | **open** |
 | [A file that another program wrote beside shards that are read in C stopped the run](bystander-beside-shards-read-in-c.md) | fixed |
