@@ -24,6 +24,7 @@ from unbroken.checkpoint.store import open_store
 from unbroken.events import Finished, Saved
 from unbroken.observe.history import history
 from unbroken.observe.status import status
+from unbroken.observe.verify import verify
 
 TERMINATED = 128 + signal.SIGTERM
 Join = Callable[..., Command]
@@ -625,7 +626,6 @@ def test_a_run_whose_updates_outlast_the_stop_timeout_does_not_wait_for_a_stop_t
     assert saved_steps(open_store(str(trial.directory))) == [saved] and saved < 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stop-in-a-long-update-saves-nothing.md")
 def test_a_stop_checkpoints_although_an_update_outlasts_the_stop_timeout(tmp_path: Path) -> None:
     with Trial(tmp_path, "--save-every", "1h", "--call-timeout", "1h", "--stop-timeout", 3) as trial:
         settled(host := trial.run(1), 1)
@@ -633,3 +633,17 @@ def test_a_stop_checkpoints_although_an_update_outlasts_the_stop_timeout(tmp_pat
         host.process.terminate()
         host.wait(None)
     assert saved_steps(open_store(str(trial.directory)))
+
+
+@pytest.mark.parametrize("hangs_in", ["optimizer", "report"])
+def test_a_stop_saves_the_step_before_an_update_that_hangs_in_one_stage(hangs_in: str, tmp_path: Path) -> None:
+    job = {"job": JOBS / "long_update.py", "hangs_in": hangs_in}
+    flags = ("--workers", 2, "--stages", 2, "--schedule", "1f1b", "--call-timeout", "1h", "--stop-timeout", 15)
+    with start(tmp_path / "run", *flags, **job) as host:
+        host.wait_for("step", lambda event: event["step"] == 4)
+        host.process.terminate()
+        host.wait(TERMINATED)
+    assert saved_steps(open_store(str(tmp_path / "run"))) == [last(host, "saved")] == [4]
+    run(tmp_path / "reference", command="reference", steps=4, **job)
+    assert verify(str(tmp_path / "run"), str(tmp_path / "reference")).ok
+    assert status(str(tmp_path / "run")).state == "stopped"

@@ -1,5 +1,7 @@
 """The ledger fences an emergency checkpoint as it does a coordinator's. The simulation has the workers' side."""
 
+from contextlib import suppress
+
 import pytest
 
 from tests.checkpoint.test_in_doubt import Storage
@@ -43,6 +45,42 @@ def test_it_counts_only_if_no_contribution_has_been_aborted(aborted: int | None)
         Ledger(files).append(Abort(1, m.SequenceNumber(1, aborted)))
     checkpoints.commit(manifest, [], _HISTORY, 0.0)
     assert catalog.saved_steps(files) == ([1] if aborted is None else [])
+
+
+_WRONG = Digests("", state_hash({"0": digest(b"y")}))
+
+
+@pytest.mark.parametrize(
+    ("held", "is_reported", "is_saved"),
+    [
+        ({"a": "X1", "b": "01", "c": "01"}, False, True),
+        ({"a": "X1", "b": "01"}, False, False),
+        ({"a": "X1", "b": "01"}, True, True),
+        ({"a": "X1", "b": "0", "c": "0"}, False, False),
+        ({"a": "X1", "b": "X1", "c": "01"}, True, False),
+    ],
+    ids=["outvoted", "tied", "the history decides", "the outvoted alone has the rest", "against the history"],
+)
+def test_which_side_counts(held: dict[str, str], is_reported: bool, is_saved: bool) -> None:
+    """X is a wrong layer state 0."""
+    checkpoints, history = launched(files := Files(), "first"), _HISTORY if is_reported else m.RecentHistory()
+    for machine, letters in held.items():
+        prefix, shards = shard_prefix(1, m.SequenceNumber(1, 0)) + machine, []
+        contents = dict(("0", b"y") if letter == "X" else (letter, b"x") for letter in letters)
+        for name, data in contents.items():
+            files.put(path := f"{prefix}{name}.safetensors", data)
+            shards.append(((name, 0), m.Shard(path, 1, digest(data), {name: {name: digest(data)}})))
+        state = m.StateHashes(1, {name: _WRONG if data == b"y" else _DIGESTS[name] for name, data in contents.items()})
+        checkpoints.contribute(prefix, m.Testimony(f"{machine}-0-0", state, None, {}, True), shards, history)
+    found = checkpoints.contributions(ledger := checkpoints.ledger.read(), 1)
+    manifest, testimonies = checkpoints.assemble(1, found), [one.testimony for one in found]
+    if not is_reported:
+        assert bool(manifest and emergency.has_evidence(manifest, testimonies, ledger)) == is_saved
+    else:
+        with suppress(emergency.Rejected):
+            checkpoints.commit(manifest, testimonies, history, 0.0)
+        assert catalog.saved_steps(files) == [1] * is_saved
+    assert not is_saved or manifest.layer_states == _DIGESTS
 
 
 def test_a_worker_of_a_superseded_launch_commits_nothing_and_writes_no_history() -> None:

@@ -28,6 +28,9 @@ from unbroken.checkpoint.records.run import Status, read_status, write_status
 from unbroken.checkpoint.store import StoreError, open_store
 from unbroken.checkpoint.store.s3 import S3Store
 from unbroken.errors import Refused
+from unbroken.events import Saved
+from unbroken.observe.history import history
+from unbroken.observe.status import status as status_of
 
 EVERY_CASE = "EVERY_STORE" in os.environ
 Troubled = TroubledDirectory | TroubledS3
@@ -123,6 +126,8 @@ def test_a_run_saves_stops_and_resumes(
     _outlast(store, trouble)
     saved = pair.saved_steps()[-1]
     assert coordinator == "dies" or name == "2 s" or read_status(open_store(store.location)).state == "stopped"
+    assert status_of(store.location).state == "stopped"
+    assert [event.step for event in history(store.location, False) if isinstance(event, Saved)][-1] == saved
 
     store.set(at_a_start)
     host = pair.start(*flags, **job, steps=saved + 3)

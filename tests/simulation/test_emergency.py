@@ -74,6 +74,13 @@ def test_a_worker_that_has_missed_the_last_decision_finds_it_in_the_store(seed: 
     assert _stop(script) == [5]
 
 
+def test_witnesses_save_the_reported_step_or_the_next_if_one_has_missed_the_last_decision(seed: int) -> None:
+    """The one that is behind holds all of step 4, and may commit that first."""
+    script = _training(seed, (1, 1), 2)
+    _lose_it_once_step_5_is_decided(script, but=script.dp_groups()[0][0])
+    assert _stop(script) in ([4], [5], [4, 5]) and script.events(events.Stepped)[-1].step == 4
+
+
 def test_workers_that_stay_join_in_and_the_run_later_goes_on_from_there(seed: int) -> None:
     script = _training(seed, (1, 1), 2)
     (stays,), (leaves,) = script.dp_groups()
@@ -106,6 +113,45 @@ def test_an_update_of_two_machines_counts_only_with_the_hashes_of_both(
     if sound_replica == "dies":
         sound.kill()
     assert _stop(script) == [] and script.run.storage.files.list("saves")
+
+
+@pytest.mark.parametrize("wrong", [1, 2, 3])
+def test_two_machines_outvote_a_third(seed: int, wrong: int) -> None:
+    script = _training(seed, (1, 1, 1), 1)
+    script.declare("miscompute")
+    (worker,) = script.run.hosts[wrong].workers
+    worker.trainer.after_update = lambda: worker.trainer.spoil_update(1)
+    _lose_it_once_step_5_is_decided(script)
+    assert _stop(script, worker) == [5]
+    history = [event for term in read_terms(script.run.storage.files) for event in term]
+    assert {event.worker for event in history if isinstance(event, events.Evicted) and event.outvoted} == {worker.name}
+
+
+@pytest.mark.parametrize("flipped", [1, 2])
+def test_a_replica_writes_the_shards_in_which_another_has_a_flipped_bit(seed: int, flipped: int) -> None:
+    script = _training(seed, (1, 1), 1)
+    script.wait(0.1)
+    _lose_the_coordinator(script)
+    script.wait(DEADLINE)  # The workers have voted, and so have last checked their hashes.
+    for layer_state in script.run.hosts[flipped].workers[0].trainer.model.layer_states.values():
+        layer_state.moment ^= 1
+    assert _stop(script) == [4]
+
+
+@pytest.mark.parametrize("coordinator", ["lives", "dies"])
+@pytest.mark.parametrize("stuck_stages", [1, 2])
+def test_an_update_that_does_not_end_leaves_an_earlier_step_to_save(
+    seed: int, stuck_stages: int, coordinator: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("unbroken.worker.earlier_state._STEPS_BETWEEN_COPIES", 2)
+    script = _training(seed, (4,), 2)
+    stuck = [worker for group in script.dp_groups()[:stuck_stages] for worker in group]
+    for worker in stuck:
+        worker.trainer.after_update = lambda: script.run.world.sleep(3600)
+    script.until(lambda: all(worker._access.is_updating for worker in stuck))
+    if coordinator == "dies":
+        _lose_the_coordinator(script)
+    assert _stop(script) == [3]
 
 
 def test_one_machine_suffices_once_it_has_heard_that_the_hashes_matched(seed: int) -> None:
@@ -144,8 +190,14 @@ def test_a_contribution_that_a_clean_up_has_removed_is_written_again(seed: int) 
 
 
 @pytest.mark.parametrize("held", ["whole", "half", "in doubt"])
-@pytest.mark.usefixtures("no_room_for_witnesses")
-def test_a_paused_run_that_stops_saves_only_a_whole_and_trusted_state(seed: int, held: str) -> None:
+@pytest.mark.parametrize("has_witnesses", [True, False])
+def test_a_paused_run_that_stops_saves_only_a_whole_and_trusted_state(
+    seed: int, held: str, has_witnesses: bool, request: pytest.FixtureRequest
+) -> None:
+    """A witness holds the other half too."""
+    if not has_witnesses:
+        request.getfixturevalue("no_room_for_witnesses")
+    is_whole = held == "whole" or (held == "half" and has_witnesses)
     layout = LayoutConfig(2, 2, "1f1b" if held == "half" else "two-way")
     script = Script(scenario((0, 1, 1), Shape(4, False, 6), layout, cadence=Cadence(1000)), seed)
     script.until_event(events.Stepped, step=4)
@@ -156,7 +208,7 @@ def test_a_paused_run_that_stops_saves_only_a_whole_and_trusted_state(seed: int,
     if held == "in doubt":
         _lose_the_coordinator(script)
         worker.protocol.finding = m.Finding("a host is wrong.", 3, 4)
-    assert _stop(script, worker) == [4] * (held == "whole") == [saved.step for saved in script.events(events.Saved)]
+    assert _stop(script, worker) == [4] * is_whole == [saved.step for saved in script.events(events.Saved)]
     assert worker.dismissed == (held != "in doubt")
 
 

@@ -8,7 +8,7 @@ Each contribution and its shards are an attempt in the sense of attempts.py, so 
 """
 
 import secrets
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
@@ -18,7 +18,15 @@ import msgspec
 from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.confirmation import TWO_MACHINES, needs_of, unconfirmed_layer_states
 from unbroken.checkpoint.ledger import Ledger, LedgerState
-from unbroken.checkpoint.manifest import LARGEST_MANIFEST, Manifest, attempt_of, folder, is_complete, shard_prefix
+from unbroken.checkpoint.manifest import (
+    EMERGENCY_TAG,
+    LARGEST_MANIFEST,
+    Manifest,
+    attempt_of,
+    folder,
+    is_complete,
+    shard_prefix,
+)
 from unbroken.checkpoint.records.caught import caught_while_alone
 from unbroken.checkpoint.records.logs import history_log, read_recorded_results
 from unbroken.checkpoint.records.open_checks import read_reserve
@@ -27,12 +35,12 @@ from unbroken.checkpoint.retention import fewer_for_a_stop
 from unbroken.checkpoint.store import Store
 from unbroken.checkpoint.store.side_by_side import begin, side_by_side
 from unbroken.comm import messages as m
+from unbroken.comm.parties import majority, party_among
 from unbroken.comm.settings import KEPT
 from unbroken.comm.system import REAL_SYSTEM, System
-from unbroken.numerics.digests import whole_hash
+from unbroken.events import HASHES_DIFFER, Evicted
+from unbroken.numerics.digests import Digests, whole_hash
 
-FILE_TAG = "-emergency-"
-"""Is in the name of each contribution, and of its shards."""
 _SUFFIX = "-contribution.json"
 
 
@@ -92,14 +100,29 @@ class EmergencyCheckpoints:
             self._known[path] = msgspec.json.decode(self._store.get(path, LARGEST_MANIFEST) or b"", type=Contribution)
 
     def assemble(self, step: int, contributions: Sequence[Contribution]) -> Manifest | None:
-        """None unless the shards hold every layer state, with hashes that no contribution contradicts."""
-        claims = {claim for one in contributions for claim in one.testimony.state.digests.items()}
-        digests = dict(sorted(claims, key=lambda claim: claim[0]))
-        shards = dict(shard for contribution in contributions for shard in contribution.shards).values()
-        if len(claims) > len(digests) or digests.keys() != self._run.layer_states or not is_complete(digests, shards):
+        """None unless the shards hold every layer state, with the hashes of the majority or of the history."""
+        testimonies = [one.testimony for one in contributions]
+        digests = _majority_state(testimonies)
+        if _dissenters(digests, testimonies):
+            digests = self._reported_state(step, contributions) or digests
+        shards = shards_with(digests, contributions).values()
+        if digests.keys() != self._run.layer_states or not is_complete(digests, shards):
             return None
         by_path = tuple(sorted(shards, key=lambda shard: shard.path))
         return Manifest(step, digests, by_path, self._run.aliases, run=self._run.id)
+
+    def _reported_state(self, step: int, contributions: Sequence[Contribution]) -> dict[str, Digests] | None:
+        """The history has one hash for the whole state. So it decides a dispute if one party alone is wrong."""
+        reports = [event for one in contributions for event in one.history.steps]
+        reports += read_recorded_results(self._store, step, lambda _: None, self.ledger.last_read).steps.values()
+        reported = {event.state for event in reports if event.step == step}
+        testimonies = [one.testimony for one in contributions]
+        for party in (m.machine_of, m.host_of, m.slot_of) if reported else ():
+            for suspect in {party(one.worker) for one in testimonies}:
+                digests = _majority_state([one for one in testimonies if party(one.worker) != suspect])
+                if whole_hash(digests) in reported:
+                    return digests
+        return None
 
     def commit(
         self, manifest: Manifest, testimonies: Sequence[m.Testimony], history: m.RecentHistory, time: float
@@ -125,7 +148,7 @@ class EmergencyCheckpoints:
         if not all(attempts.may_be_committed(state, step, attempt) for attempt in manifest.attempts):
             return
         reports = [known[step] for known in (events, recorded) if step in known]
-        if not (reports and (is_reported or step in recorded or has_evidence(testimonies, state))):
+        if not (reports and (is_reported or step in recorded or has_evidence(manifest, testimonies, state))):
             raise Rejected(f"No second replica has confirmed the update of step {step}.")
         if any(report.state != whole_hash(manifest.layer_states) for report in reports):
             raise Rejected(f"The workers' state is not the one that was reported for step {step}.")
@@ -134,6 +157,8 @@ class EmergencyCheckpoints:
         if lost:
             raise Rejected(f"{lost} was written, but cannot be found. Check that all hosts share one --dir.")
 
+        for worker in sorted(_dissenters(manifest.layer_states, testimonies)):
+            log.append(Evicted(time, worker, f"corrupt: {HASHES_DIFFER}"))
         for number in (number for number in entries if number not in recorded):
             if evaluated := events[number].evaluated:
                 log.append(evaluated)
@@ -149,7 +174,7 @@ class EmergencyCheckpoints:
         """The store has refused a write. This gives up the attempts that cannot help, and next time a checkpoint."""
         obstacles = set()
         for path in self._store.list("saves"):
-            attempt, is_ordinary = attempt_of(path), path.endswith(".safetensors") and FILE_TAG not in path
+            attempt, is_ordinary = attempt_of(path), path.endswith(".safetensors") and EMERGENCY_TAG not in path
             if attempt and (attempt[0] < step or (attempt[0] == step and is_ordinary)):
                 obstacles.add(attempt)
         state, counts = self.ledger.read(), self._counts_when_full
@@ -170,13 +195,41 @@ def new_prefix(state: LedgerState, step: int, seq: m.SequenceNumber) -> str:
     return shard_prefix(step, seq)
 
 
-def has_evidence(testimonies: Sequence[m.Testimony], state: LedgerState) -> bool:
-    """Whether an update counts although no coordinator is known to have reported it. The `testimonies` agree.
+def shards_with(digests: Mapping[str, Digests], contributions: Iterable[Contribution]) -> dict[m.ShardId, m.Shard]:
+    """The stored shards of these very layer states."""
+    return {
+        (name, index): shard
+        for one in contributions
+        for (name, index), shard in one.shards
+        if one.testimony.state.digests[name] == digests.get(name)
+    }
 
-    A dispute is left to a coordinator. The ledger may hold something against a worker that is not vetted.
+
+def _majority_state(testimonies: Sequence[m.Testimony]) -> dict[str, Digests]:
+    """It lacks the layer states about which the holders are tied."""
+    votes: dict[str, dict[str, Digests]] = {}
+    for one in testimonies:
+        for name, digests in one.state.digests.items():
+            votes.setdefault(name, {})[one.worker] = digests
+    return {name: right for name in sorted(votes) if (right := majority(votes[name]))}
+
+
+def _dissenters(digests: Mapping[str, Digests], testimonies: Sequence[m.Testimony]) -> set[str]:
+    return {one.worker for one in testimonies if not one.state.digests.items() <= digests.items()}
+
+
+def has_evidence(manifest: Manifest, testimonies: Sequence[m.Testimony], state: LedgerState) -> bool:
+    """Whether an update counts although no coordinator is known to have reported it.
+
+    A dispute in the ledger is left to a coordinator. The ledger may hold something against a worker that is not vetted.
+    A party that is outvoted about one layer state cannot vouch for another alone.
     """
-    step = testimonies[0].state.step
-    if any(claim.step >= step for claim in state.mismatches):
+    if any(claim.step >= manifest.step for claim in state.mismatches):
+        return False
+    party, outvoted = party_among([one.worker for one in testimonies]), _dissenters(manifest.layer_states, testimonies)
+    testimonies, suspects = [one for one in testimonies if one.worker not in outvoted], set(map(party, outvoted))
+    vouched_for = {name for one in testimonies if party(one.worker) not in suspects for name in one.state.digests}
+    if vouched_for != manifest.layer_states.keys():
         return False
     needs: dict[str, dict[str, int]] = {}
     for one in testimonies:

@@ -21,8 +21,6 @@ from unbroken.comm.messages import Holding, ShardId
 from unbroken.numerics.state import State
 
 _PART_BYTES = 4 << 20
-_DISK_RESERVE = 256 << 20
-"""Copies leave at least so many bytes of the local disk free."""
 
 
 class Group(NamedTuple):
@@ -252,7 +250,7 @@ class HeldShards:
         if spill.disk_is_memory():
             self._copies_take_memory, self._room = True, self._room - size
             return self._room >= 0
-        return spill.free_bytes() > size + max(self._state_bytes, _DISK_RESERVE)
+        return spill.has_room_for(size, leaving=self._state_bytes)
 
     def _keep(self, shard: ShardId, payload: spill.Payload, contents: Contents) -> None:
         group, index = shard

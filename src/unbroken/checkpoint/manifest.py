@@ -9,6 +9,8 @@ from unbroken.comm.messages import SequenceNumber, Shard, timeline_of
 from unbroken.errors import Damaged
 from unbroken.numerics.digests import Digests, digest, model_hash, state_hash
 
+EMERGENCY_TAG = "-emergency-"
+"""Is in the name of each file that a worker writes for an emergency checkpoint."""
 LARGEST_MANIFEST = 256 << 20
 _OWN_NAME = re.compile(
     r"((\d+-\d+-)?[0-9a-f]{16}-)?manifest\.json"
@@ -50,6 +52,10 @@ class Manifest(msgspec.Struct, frozen=True, rename={"layer_states": "parts"}):
         """The attempts that wrote the shards, latest first. Only an emergency checkpoint has several."""
         found = (attempt_of(shard.path) for shard in self.shards)
         return sorted({attempt[1] for attempt in found if attempt}, reverse=True)
+
+    @property
+    def is_from_an_emergency(self) -> bool:
+        return any(EMERGENCY_TAG in shard.path for shard in self.shards)
 
     def encode(self) -> bytes:
         unsigned = msgspec.structs.replace(self, checksum="")

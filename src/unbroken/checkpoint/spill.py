@@ -22,6 +22,7 @@ from unbroken.comm.system import REAL_SYSTEM
 Payload = Data | IO[bytes]
 
 MIN_BYTES = 64 << 10  # A smaller shard is not worth a file.
+_DISK_RESERVE = 256 << 20
 
 
 class Spiller:
@@ -33,8 +34,12 @@ class Spiller:
 
     def spill(self, parts: Sequence[Any]) -> Payload:
         """Returns a file, or the bytes if the disk is full or hangs: exceeding --memory beats losing a checkpoint."""
-        if sum(map(len, parts)) < MIN_BYTES or (self._hung and self._hung.is_alive()):
-            return join(parts)
+        return (sum(map(len, parts)) >= MIN_BYTES and self.try_to_spill(parts)) or join(parts)
+
+    def try_to_spill(self, parts: Iterable[Any]) -> IO[bytes] | None:
+        """None if the disk is full or hangs. Another thread takes the `parts`, which may raise `OSError` to give up."""
+        if self._hung and self._hung.is_alive():
+            return None
         news = queue.SimpleQueue[IO[bytes] | bool]()
         writing = REAL_SYSTEM.start("spill", partial(_write_and_report, parts, news))
         with suppress(queue.Empty):
@@ -44,7 +49,7 @@ class Spiller:
             if latest is not False:
                 return latest
         self._hung = writing
-        return join(parts)
+        return None
 
 
 def to_disk(parts: Iterable[Any], size: int) -> Payload:
@@ -56,6 +61,11 @@ def free_bytes() -> int:
     return shutil.disk_usage(tempfile.gettempdir()).free
 
 
+def has_room_for(size: int, leaving: int) -> bool:
+    """For a copy that the run can do without."""
+    return free_bytes() > size + max(leaving, _DISK_RESERVE)
+
+
 def disk_is_memory() -> bool:
     """Whether temporary files take the host's memory, as they do where /tmp is a tmpfs."""
     folder = Path(tempfile.gettempdir()).resolve()
@@ -63,8 +73,10 @@ def disk_is_memory() -> bool:
     return next((kinds[path] for path in (folder, *folder.parents) if path in kinds), "") in ("tmpfs", "ramfs")
 
 
-def read(data: IO[bytes]) -> Data:
+def read(data: Payload) -> Data:
     """A large file is mapped, so that it need not be in memory all at once. Raises `Unreadable`."""
+    if isinstance(data, Data):
+        return data
     try:
         if (size := os.fstat(data.fileno()).st_size) > 2 * PIECE_BYTES:
             return memoryview(mmap.mmap(data.fileno(), 0, access=mmap.ACCESS_READ))
@@ -101,7 +113,7 @@ def _close(files: Sequence[IO[bytes]]) -> None:
             file.close()
 
 
-def _write_and_report(parts: Sequence[Any], news: "queue.SimpleQueue[IO[bytes] | bool]") -> None:
+def _write_and_report(parts: Iterable[Any], news: "queue.SimpleQueue[IO[bytes] | bool]") -> None:
     """Reports True after each piece, and at the end the file, or False."""
     try:
         news.put(_write(parts, lambda: news.put(True)))

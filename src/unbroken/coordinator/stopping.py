@@ -39,6 +39,15 @@ _ASK_EVERY = 0.2
 _IN_TOUCH = 0.5
 """An evicted worker counts for so long after its last report."""
 
+_UNSAVED = (
+    "The stop could not save the steps after step {}, since no whole, confirmed state of them is left. "
+    "A resume computes them again."
+)
+_INCOMPLETE = (
+    "To save the steps after step {}, the stop needs a worker that is lost. If that one is only frozen or cut off, it "
+    "can still save them until its host exits. Otherwise a resume computes them again."
+)
+
 
 @dataclass(slots=True)
 class Stop:
@@ -104,11 +113,8 @@ class Stop:
 
     def warn_if_unsaved(self) -> None:
         if self._holders():
-            message = (
-                f"The stop could not save the steps after step {self.log.saved}, since no whole, confirmed state of "
-                "them is left. A resume computes them again."
-            )
-            self.out.emit(events.Warned(self.out.wall, message))
+            message = _INCOMPLETE if self.membership.evictions.missing else _UNSAVED
+            self.out.emit(events.Warned(self.out.wall, message.format(self.log.saved)))
 
     def hear(self, report: m.Report) -> None:
         """Takes any worker's report, after the membership has."""

@@ -8,7 +8,9 @@ from itertools import chain
 
 import msgspec
 
+from unbroken.checkpoint import ledger
 from unbroken.checkpoint.catalog import newest_step
+from unbroken.checkpoint.ledger.changes import Save
 from unbroken.checkpoint.records.logs import changed_results, read_terms
 from unbroken.checkpoint.records.run import RunRecord, read_run
 from unbroken.checkpoint.store import Store, StoreError, open_store
@@ -83,17 +85,26 @@ def history(directory: str, examples: bool) -> Iterator[Event]:
     """A step recomputed after a restore appears twice. A fork has its lineage first, and then only its own steps."""
     evictions: SeenEvictions = {}
     store, run = open_run(directory)
-    saved = newest_step(store)  # Before the history, which a live run completes before it saves.
+    state = ledger.read(store)  # Before the history, which a live run completes before it saves.
     terms = terms_with_examples(store, run) if examples else read_terms(store)
     refuse_changed_results(store)
     yield from lineage(run)
-    for event in _in_order(chain.from_iterable(terms)):
+    for event in _with_saves(_in_order(chain.from_iterable(terms)), state.checkpoints):
         if isinstance(event, Stepped):
             event = msgspec.structs.replace(event.brief(), examples=event.examples if examples else None)
         if not is_repeated(event, evictions):
             yield event.brief() if isinstance(event, Evicted) else event
-    for gap in gaps(first_reports(terms), run.first_step, min(saved, newest_step(store))):
+    for gap in gaps(first_reports(terms), run.first_step, min(state.newest_step, newest_step(store))):
         raise Damaged(f"The run's record is damaged: {gap}. If this is a copy of a live run, copy history/ again.")
+
+
+def _with_saves(events: list[Event], saves: Iterable[Save]) -> list[Event]:
+    """Adds the ledger's checkpoints that no coordinator was left to record, each after its step's last report."""
+    recorded = {event.step for event in events if isinstance(event, Saved)}
+    for save in (save for save in saves if save.step not in recorded):
+        if places := [at for at, event in enumerate(events) if isinstance(event, Stepped) and event.step == save.step]:
+            events.insert(places[-1] + 1, Saved(events[places[-1]].time, save.step, save.manifest))
+    return events
 
 
 def _in_order(events: Iterable[Event]) -> list[Event]:

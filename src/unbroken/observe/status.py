@@ -12,7 +12,7 @@ import msgspec
 import psutil
 
 from unbroken.agent import beacon
-from unbroken.checkpoint.catalog import saved_steps
+from unbroken.checkpoint.catalog import newest_checkpoint, saved_steps
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import last_evidence_segments, read_backwards
 from unbroken.checkpoint.records.run import RunState, Status, read_status
@@ -20,7 +20,7 @@ from unbroken.checkpoint.store import Store
 from unbroken.comm.etcd import Etcd, EtcdAway
 from unbroken.comm.secret import given_token
 from unbroken.coordinator.election import has_claim, is_claimed
-from unbroken.errors import UnbrokenError
+from unbroken.errors import Damaged, UnbrokenError
 from unbroken.events import Evaluated, Failed, Finished, Forked, LaidOut, Started, Stepped
 from unbroken.observe.history import lineage, open_run
 
@@ -69,6 +69,8 @@ def status(directory: str) -> StatusReport:
     is_evaluated = not run.job.held_out or (evaluated and evaluated.step == saved)
     if dead and not unknown and 0 < saved == latest.steps and is_evaluated and not in_doubt.marked(store):
         latest, dead = msgspec.structs.replace(latest, state="finished", detail=""), False  # Killed at the very end.
+    elif dead and not unknown and saved >= max(step, latest.step) and _was_stopping(store, latest):
+        latest, dead = msgspec.structs.replace(latest, state="stopped", detail=""), False
     return StatusReport(
         state="unknown" if unknown else "dead" if dead else latest.state,
         live=unknown or (latest.live and not dead),
@@ -86,6 +88,14 @@ def status(directory: str) -> StatusReport:
         lineage=lineage(run),
         leaving=latest.leaving,
     )
+
+
+def _was_stopping(store: Store, latest: Status) -> bool:
+    """A stop that has no coordinator, or no time left, writes no status. Only a stop makes an emergency checkpoint."""
+    with suppress(Damaged):
+        if not latest.leaving and (newest := newest_checkpoint(store)) and newest.is_from_an_emergency:
+            return newest.attempts[0].generation >= latest.generation
+    return bool(latest.leaving)
 
 
 def _watch(store: Store) -> tuple[Status, bool]:

@@ -5,12 +5,15 @@ and is not leaving joins in as soon as another has begun. It needs no layout, no
 
 The replicas of a stage each write their share first, and later whatever is still missing. Shards are copied a few
 at a time from the live state, so the training thread may be in a long pass or builder meanwhile.
+
+A worker that is in an update writes its copy of an earlier state instead (earlier_state.py). Those who have done all
+that they can for their live state then join in with theirs.
 """
 
 import math
 import time
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import chain, count, zip_longest
 from typing import NamedTuple
@@ -18,9 +21,10 @@ from typing import NamedTuple
 from unbroken.checkpoint import catalog, emergency, spill
 from unbroken.checkpoint.emergency import Contribution, EmergencyCheckpoints
 from unbroken.checkpoint.ledger import LedgerState
-from unbroken.checkpoint.shards import SHARD_BYTES, LayerStates, cut, describe_shard, encode, join
+from unbroken.checkpoint.manifest import EMERGENCY_TAG
+from unbroken.checkpoint.shards import SHARD_BYTES, Contents, LayerStates, describe_shard, encode, join
 from unbroken.checkpoint.store import NoRoom, Store
-from unbroken.checkpoint.store.base import Data, Unreadable
+from unbroken.checkpoint.store.base import Unreadable
 from unbroken.checkpoint.store.side_by_side import side_by_side
 from unbroken.checkpoint.store.timeouts import ReadThreads, RepeatingStore, request_seconds
 from unbroken.comm import messages as m
@@ -30,7 +34,9 @@ from unbroken.device.host import tensor_digest
 from unbroken.errors import UnbrokenError
 from unbroken.numerics.digests import state_hash
 from unbroken.numerics.names import describe_state
+from unbroken.numerics.state import State
 from unbroken.numerics.tensors import dense
+from unbroken.worker.earlier_state import Copy, shards_of
 from unbroken.worker.protocol import HeldState, WorkerProtocol
 from unbroken.worker.state_access import StateAccess
 from unbroken.worker.trainer import Trainer
@@ -43,6 +49,8 @@ _SILENCE = 0.25
 """For so long a leaving worker waits for a silent coordinator, or for half a deadline if that is shorter."""
 _PEERS, _RESERVES = 0.02, 0.2
 """How long a writer waits before it takes over its peers' shares, and how long each further set of writers waits."""
+_LONG_UPDATE = 0.05
+"""A shorter update is awaited, since it leaves a later state."""
 _LINGER = 2
 """Deadlines for which a leaving worker that has done its part waits for the others, or for a new coordinator."""
 
@@ -54,6 +62,8 @@ class _Effort:
     state: m.StateHashes
     write_at: float
     """When it may write, or write again."""
+    copy: Copy | None = None
+    """What it writes in place of the live `state`."""
     shards: frozenset[m.ShardId] = frozenset()
     done_at: float = math.inf
     """Since when the store has had all that it holds."""
@@ -63,15 +73,12 @@ class _Effort:
     """By the prefix of their paths. A retry after an error uses these again, or a full store would never have room."""
 
 
-class _LiveShard(NamedTuple):
+class _HeldShard(NamedTuple):
     id: m.ShardId
-    tensors: LayerStates
-    hash: str
-    """Of its tensors in the agreed state. Empty while their layer state has other bits, as it may during a pass."""
-
-    @property
-    def size(self) -> int:
-        return sum(tensor.nbytes for tensor in self.tensors[self.id[0]].values())
+    size: int
+    hashes: dict[str, str]
+    """By tensor."""
+    copy: Callable[[], tuple[spill.Payload, Contents]]
 
 
 class EmergencyWriter:
@@ -98,7 +105,10 @@ class EmergencyWriter:
         """Set while the thread has something to do."""
         self._must_write = self._is_running = False
         self._asked_at, self._asked_up_to = -math.inf, 0
+        self._readable_at = math.inf
+        """When the training thread was last seen outside an update."""
         self._effort: _Effort | None = None
+        self._earlier_effort: _Effort | None = None
         self._progress: m.EmergencyProgress | None = None
 
     def ask(self, protocol: WorkerProtocol, request: m.EmergencySave) -> None:
@@ -111,6 +121,8 @@ class EmergencyWriter:
     def tend(self, protocol: WorkerProtocol, silence: float) -> None:
         """Call this often, with the seconds since the coordinator was last heard."""
         state, progress = self._trainer.replica.state_hashes, self._progress
+        if not self._access.is_updating:
+            self._readable_at = self._system.monotonic()
         is_asked = self._system.monotonic() - self._asked_at < self._deadline
         is_asked &= state.step <= self._asked_up_to
         self._must_write = is_asked or (protocol.leaving and self._is_lost(silence))
@@ -133,6 +145,10 @@ class EmergencyWriter:
         state, effort = held.testimony.state, self._effort
         idle_seconds = effort.idle_seconds if effort and effort.state == state else 0.0
         return min(silence, idle_seconds) > _LINGER * self._deadline
+
+    @property
+    def _is_in_a_long_update(self) -> bool:
+        return self._access.is_updating and self._system.monotonic() - self._readable_at > _LONG_UPDATE * self._timeout
 
     def _is_saved(self, held: HeldState) -> bool:
         progress = self._progress
@@ -176,30 +192,54 @@ class EmergencyWriter:
         if not (contributions or self._must_write):
             return None
 
-        effort = self._effort_for(held)
-        has_work = self._write_if_due(checkpoints, held, ledger, contributions)
-        contributions = checkpoints.contributions(ledger, step)
-        if manifest := checkpoints.assemble(step, contributions):
-            try:
-                checkpoints.commit(manifest, [one.testimony for one in contributions], held.history, time.time())
-                has_work = checkpoints.ledger.last_read != ledger  # A clean-up may have aborted some shards.
-            except emergency.Rejected as rejection:
-                self.obstacle = str(rejection)
-            if (checkpoints.ledger.last_read or ledger).newest_step >= step:
-                return self._confirm(checkpoints, own.state)
-        elif not has_work:
-            self.obstacle = f"The other workers have not stored the rest of step {step}, or their hashes differ."
+        effort = self._effort = self._effort_for(held, self._effort)
+        has_work = self._take_part(checkpoints, held, effort, ledger, contributions)
+        if (checkpoints.ledger.last_read or ledger).newest_step >= step:
+            return self._confirm(checkpoints, own.state)
+        if self._is_in_a_long_update or not has_work:
+            has_work |= self._fall_back(checkpoints, held, ledger)
         effort.done_at = math.inf if has_work else min(effort.done_at, self._system.monotonic())
         effort.idle_seconds = began - effort.done_at
         self._progress = None if has_work else m.EmergencyProgress(step)
         return None
 
-    def _effort_for(self, held: HeldState) -> _Effort:
+    def _fall_back(self, checkpoints: EmergencyCheckpoints, held: HeldState, ledger: LedgerState) -> bool:
+        """Saves the earlier state, if an update keeps any worker from its live one. Returns whether more is to do."""
+        if not (copy := self._trainer.earlier_state.copy) or copy.state.step <= ledger.newest_step:
+            return False
+        if not ((found := checkpoints.contributions(ledger, copy.state.step)) or self._is_in_a_long_update):
+            return False
+        effort = self._earlier_effort = self._effort_for(held, self._earlier_effort, copy)
+        testimony = m.Testimony(held.testimony.worker, copy.state, None, {}, is_vetted=False)  # The step was reported.
+        return self._take_part(checkpoints, replace(held, testimony=testimony), effort, ledger, found)
+
+    def _take_part(
+        self,
+        checkpoints: EmergencyCheckpoints,
+        held: HeldState,
+        effort: _Effort,
+        ledger: LedgerState,
+        found: Sequence[Contribution],
+    ) -> bool:
+        """Writes a share, and commits if the contributions are whole. Returns whether this worker has more to do."""
+        has_work, step = self._write_if_due(checkpoints, held, effort, ledger, found), held.testimony.state.step
+        contributions = checkpoints.contributions(ledger, step)
+        if manifest := checkpoints.assemble(step, contributions):
+            try:
+                checkpoints.commit(manifest, [one.testimony for one in contributions], held.history, time.time())
+                return checkpoints.ledger.last_read != ledger  # A clean-up may have aborted some shards.
+            except emergency.Rejected as rejection:
+                self.obstacle = str(rejection)
+        elif not has_work:
+            self.obstacle = f"The other workers have not stored the rest of step {step}, or their hashes differ."
+        return has_work
+
+    def _effort_for(self, held: HeldState, last: _Effort | None, copy: Copy | None = None) -> _Effort:
         own = held.testimony
-        if self._effort is None or self._effort.state != own.state:
-            turn = _replicas_in_turn(held).index(own.worker) // _WRITERS
-            self._effort = _Effort(own.state, self._system.monotonic() + turn * _RESERVES * self._timeout)
-        return self._effort
+        if last and last.state == own.state and last.copy is copy:
+            return last
+        turn = _replicas_in_turn(held).index(own.worker) // _WRITERS
+        return _Effort(own.state, self._system.monotonic() + turn * _RESERVES * self._timeout, copy)
 
     def _confirm(self, checkpoints: EmergencyCheckpoints, state: m.StateHashes) -> None:
         """The ledger has a checkpoint of this state or a later one. It is reported once its entry is durable."""
@@ -213,25 +253,37 @@ class EmergencyWriter:
         self.obstacle = ""
 
     def _write_if_due(
-        self, checkpoints: EmergencyCheckpoints, held: HeldState, ledger: LedgerState, found: Sequence[Contribution]
+        self,
+        checkpoints: EmergencyCheckpoints,
+        held: HeldState,
+        effort: _Effort,
+        ledger: LedgerState,
+        found: Sequence[Contribution],
     ) -> bool:
         """Writes one share of the missing shards, with a contribution. Returns whether this worker has more to do."""
         own, began = held.testimony, self._system.monotonic()
-        effort, has_testified = self._effort_for(held), any(contribution.testimony == own for contribution in found)
-        stored = {shard for contribution in found for shard, _ in contribution.shards}
+        has_testified, digests = any(one.testimony == own for one in found), own.state.digests
+        stored = emergency.shards_with(digests, found).keys()
         if has_testified and effort.shards and effort.shards <= stored:
             return False
         self._progress, effort.idle_seconds = None, 0.0
-        if began < effort.write_at or not (shards := self._cut(own.state)):
+        if began < effort.write_at or not (by_name := self._cut(effort)):
             return True
+        shards = list(chain.from_iterable(by_name.values()))
+        changed = {name for name, own_shards in by_name.items() if _hash_of(own_shards) != digests[name].state}
+        if changed and effort.copy:
+            raise Unreadable
+        if changed:
+            self.obstacle = f"A pass that has changed the state of {describe_state(min(changed))} has not ended."
+            self._access.end_the_task()  # Or the next pass would change it again at once.
 
         effort.shards, replicas = frozenset(shard.id for shard in shards), _replicas_in_turn(held)
         place, writers = replicas.index(own.worker), min(len(replicas), _WRITERS)
         shares = [shards[(place + offset) % writers :: writers] for offset in range(writers)]
-        missing = [[shard for shard in share if shard.hash and shard.id not in stored] for share in shares]
+        missing = [[one for one in share if one.id[0] not in changed and one.id not in stored] for share in shares]
         share = next(filter(None, missing), []) if has_testified else missing[0]
         if share or not has_testified:
-            prefix = f"{emergency.new_prefix(ledger, own.state.step, held.seq)}{own.worker}{emergency.FILE_TAG}"
+            prefix = f"{emergency.new_prefix(ledger, own.state.step, held.seq)}{own.worker}{EMERGENCY_TAG}"
             for batch in _batches([shard for shard in share if (prefix, shard.id) not in effort.uploads]):
                 if not all(side_by_side(self._system, partial(self._upload, effort, prefix), batch)):
                     return True
@@ -243,36 +295,38 @@ class EmergencyWriter:
             effort.write_at = now + (now - began) / 2 + _PEERS * self._timeout
         return has_more
 
-    def _cut(self, state: m.StateHashes) -> list[_LiveShard]:
-        """Empty if an update is changing the state, or has changed it."""
-        shards = []
+    def _cut(self, effort: _Effort) -> dict[str, list[_HeldShard]]:
+        """By layer state. Empty if an update is changing the live state, or has changed it."""
+        if effort.copy:
+            return _cut_copy(effort.copy)
         with self._access.reading() as is_readable:
             if not is_readable:
-                self.obstacle = f"The optimizer's update of step {state.step + 1} has not ended."
+                self.obstacle = f"The optimizer's update of step {effort.state.step + 1} has not ended."
             layer_states = dict(self._trainer.replica.model.layer_states)
-            for name in sorted(state.digests) if is_readable and self._still_holds(state) else ():
-                tensors = layer_states[name].state()
-                hashes = {key: tensor_digest(dense(tensor)) for key, tensor in tensors.items()}
-                if not (is_intact := state_hash(hashes) == state.digests[name].state):
-                    self.obstacle = f"A pass that has changed the state of {describe_state(name)} has not ended."
-                    self._access.end_the_task()  # Or the next pass would change it again at once.
-                for index, shard in enumerate(cut({name: tensors}, writers=1)[0]):
-                    agreed = state_hash({key: hashes[key] for key in shard[name]}) if is_intact else ""
-                    shards.append(_LiveShard((name, index), shard, agreed))
-        return shards
+            names = sorted(effort.state.digests) if is_readable and self._still_holds(effort.state) else ()
+            return {name: list(self._live_shards(name, layer_states[name].state())) for name in names}
 
-    def _upload(self, effort: _Effort, prefix: str, live: _LiveShard) -> bool:
+    def _live_shards(self, name: str, tensors: State) -> Iterator[_HeldShard]:
+        for shard_id, shard in shards_of(name, tensors):
+            hashes = {key: tensor_digest(dense(tensor)) for key, tensor in shard[name].items()}
+            size = sum(tensor.nbytes for tensor in shard[name].values())
+            yield _HeldShard(shard_id, size, hashes, partial(self._copy, shard))
+
+    def _copy(self, shard: LayerStates) -> tuple[spill.Payload, Contents]:
+        parts, contents = encode(shard)
+        return self._spiller.spill(parts) if max(map(len, parts)) > SHARD_BYTES else join(parts), contents
+
+    def _upload(self, effort: _Effort, prefix: str, held: _HeldShard) -> bool:
         """False if the checkpoint is no longer wanted, or if the tensors have changed since they were cut."""
-        parts, contents = encode(live.tensors)
-        copy = self._spiller.spill(parts) if max(map(len, parts)) > SHARD_BYTES else join(parts)
+        copy, contents = held.copy()
         try:
-            data = copy if isinstance(copy, Data) else spill.read(copy)
+            data = spill.read(copy)
             shard = describe_shard(f"{prefix}{next(self._file_numbers)}.safetensors", data, contents)
             is_wanted = self._held and self._still_holds(effort.state)
-            if not (is_wanted and state_hash(shard.tensors[live.id[0]]) == live.hash):
+            if not (is_wanted and state_hash(shard.tensors[held.id[0]]) == _hash_of([held])):
                 return False
             self._store.put(shard.path, data)
-            effort.uploads[prefix, live.id] = shard
+            effort.uploads[prefix, held.id] = shard
             return True
         finally:
             spill.free(copy)
@@ -282,9 +336,26 @@ class EmergencyWriter:
         return now.step == state.step and state.digests.items() <= now.digests.items()
 
 
-def _batches(shards: Sequence[_LiveShard]) -> Iterator[list[_LiveShard]]:
+def _cut_copy(copy: Copy) -> dict[str, list[_HeldShard]]:
+    data, by_name = memoryview(spill.read(copy.data)), dict[str, list[_HeldShard]]()
+
+    def read(contents: Contents, place: slice) -> tuple[spill.Payload, Contents]:
+        return data[place], contents
+
+    for (name, index), (contents, place) in sorted(copy.shards.items()):
+        found = describe_shard("", data[place], contents)
+        shard = _HeldShard((name, index), found.size, found.tensors[name], partial(read, contents, place))
+        by_name.setdefault(name, []).append(shard)
+    return by_name
+
+
+def _hash_of(shards: Sequence[_HeldShard]) -> str:
+    return state_hash({key: value for shard in shards for key, value in shard.hashes.items()})
+
+
+def _batches(shards: Sequence[_HeldShard]) -> Iterator[list[_HeldShard]]:
     """Groups small shards, so that those which are uploaded together need no more memory than a large one."""
-    batch, size = list[_LiveShard](), 0
+    batch, size = list[_HeldShard](), 0
     for shard in shards:
         if batch and size + shard.size > SHARD_BYTES:
             yield batch

@@ -22,7 +22,7 @@ class StateAccess:
         self._lock = threading.Lock()
         """A reader holds it, which keeps the training thread from beginning or ending a call into the user's code."""
         self._reader = 0
-        self._is_updating = self._is_reseeded = False
+        self.is_updating = self._is_reseeded = False
 
     @contextmanager
     def reading(self) -> Iterator[bool]:
@@ -31,7 +31,7 @@ class StateAccess:
         with self._lock:
             self._reader = threading.get_ident()
             try:
-                yield not self._is_updating
+                yield not self.is_updating
             finally:
                 self._reader = 0
 
@@ -39,9 +39,9 @@ class StateAccess:
     def running(self, task: Task) -> Iterator[None]:
         """Wraps each task of the training thread."""
         with self._lock:
-            self._is_updating, self._is_reseeded = isinstance(task, Apply | CatchUp), False
+            self.is_updating, self._is_reseeded = isinstance(task, Apply | CatchUp), False
         yield
-        self._is_updating = False
+        self.is_updating = False
 
     def end_the_task(self) -> None:
         """For a reader. The running task then ends after its present call into the user's code."""

@@ -20,6 +20,7 @@ from unbroken.errors import CallRaised, Damaged, UnbrokenError
 from unbroken.numerics.step_result import StepStats
 from unbroken.worker.attempt import for_vote
 from unbroken.worker.catch_up import StateTransfer, advance_learner, become_learner
+from unbroken.worker.earlier_state import EarlierState
 from unbroken.worker.loading import CheckpointReader, LayoutLoader
 from unbroken.worker.pipeline import StageRuntime
 from unbroken.worker.protocol import (
@@ -61,6 +62,7 @@ class Trainer:
 
     def __post_init__(self) -> None:
         self.trace = Trace()
+        self.earlier_state = EarlierState(self.settings.deadline)
         self.data = DataWatch()
         """A real worker replaces it with one that has begun."""
         self.stage: StageRuntime | None = None
@@ -168,6 +170,7 @@ class Trainer:
             return
         with self.trace("save") if self.writer.reads_the_state else nullcontext():
             self.writer.stop_copying()
+        self.earlier_state.copy_if_due(self.replica, self.stage.spare_memory if self.stage else 0)
         with suppress(StopIteration):
             step.send(decision)
         number, intervals = decision.result.step, self.trace.take()
@@ -297,4 +300,5 @@ class Trainer:
         self.spot_checks.settle_updates(kept=False)
         self._leave_stage()
         self._prepared = None
+        self.earlier_state.drop()
         self.replica.clear()
