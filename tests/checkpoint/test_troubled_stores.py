@@ -197,6 +197,24 @@ def test_a_run_outlasts_a_server_of_its_token_shards_that_fails_or_hangs(store: 
         assert not host.all("evicted") and not host.all("restored")
 
 
+@pytest.mark.parametrize("store", ["s3"], indirect=True)
+@pytest.mark.parametrize("command", ["run", "reference"])
+def test_an_outage_of_the_token_shards_is_reported_and_holds_up_no_stop(
+    store: TroubledS3, command: str, tmp_path: Path
+) -> None:
+    open_store(store.location).put("0.bin", bytes([1, 0, 2, 0, 3, 0]) * 1000)
+    shards = dict.fromkeys(("first", "second"), f"{store.location}/*.bin")
+    words = (JOBS / "mixed.py", "--json", "--dir", tmp_path / "run", *sets(**shards, steps=5000))
+    flags = ("--workers", 1, "--stop-timeout", "1h") if command == "run" else ()
+    with Command(command, *words, *flags) as host:
+        step_on(host, 12)
+        store.set(TROUBLES["away"])
+        host.wait_for("warning", lambda event: "store of the data" in event["message"])
+        if command == "run":
+            host.process.terminate()
+            assert last(host.wait(128 + signal.SIGTERM), "saved") == last(host, "step")
+
+
 @pytest.mark.parametrize("sign", ["status", "beacon"])
 def test_a_second_run_is_refused_although_a_slow_store_delays_the_signs_of_life(
     sign: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch

@@ -6,6 +6,7 @@ import secrets
 import signal
 import subprocess
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -116,6 +117,24 @@ def test_wrong_credentials_get_one_sentence(
 
     said = eventually(complaint, "a refusal")
     assert re.search(remedy, said) and ". " not in said and PASSWORD not in said
+
+
+def test_a_renewed_certificate_is_used_without_a_restart(
+    guarded: Guarded, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def install(name: str) -> None:
+        for variable, suffix in ("CERT", "pem"), ("KEY", "key"):
+            (tmp_path / suffix).write_bytes((guarded.folder / f"{name}.{suffix}").read_bytes())
+            monkeypatch.setenv(f"ETCDCTL_{variable}", str(tmp_path / suffix))
+
+    install("stranger")
+    etcd = Etcd(guarded.url, PATIENCE)
+    with pytest.raises(EtcdAway):
+        etcd.get(KEY)
+    install("host")
+    with suppress(EtcdAway):
+        etcd.get(KEY)
+    assert etcd.get(f"{KEY}-absent") is None
 
 
 def test_the_wrong_name_or_no_tls_is_turned_down(guarded: Guarded) -> None:

@@ -125,6 +125,7 @@ def reference(
         warned = False
         model = empty_model(job)
         model.allowed_uses, model.rates = preflight.profile.allowed_uses, preflight.rates
+        model.on_data_away = lambda error: warn(f"Waiting for the store of the data. {error}")
         model.loading = data.loading
         model.sparse_dims = preflight.profile.sparse_dims
         record_mixture(store, record_of(model))

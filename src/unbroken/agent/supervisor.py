@@ -184,7 +184,10 @@ class Supervisor:
         def is_moot() -> bool:
             return self._doubts_as_far_as(self.checkers.state.due)
 
-        self._run_until(lambda: is_moot() or self.checkers.hurry(), limit)
+        def is_hopeless() -> bool:
+            return bool(self.signals.received) and self.checkers.has_awaited_data(self._deadline)
+
+        self._run_until(lambda: is_moot() or self.checkers.hurry() or is_hopeless(), limit)
         if self.checkers.state.due and not is_moot():
             self.feed.warn("Exiting before the last spot checks have an answer, so a wrong result could go unnoticed.")
         self.marker.take(self.checkers.finding, self._step)

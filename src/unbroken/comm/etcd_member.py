@@ -74,7 +74,6 @@ class Member:
         self._tls: ssl.SSLContext | None = None
         if found[1]:
             self._tls = token_certificate.client_context(run_token) if self._is_private else _tls_context()
-            self._tls.sslsocket_class = _TimedTlsSocket
         self._credentials = _credentials() if found[1] == "https://" else None
         self.login = ""
         """What etcd has given for the password, and takes in its place."""
@@ -131,7 +130,7 @@ class Member:
         # With the first header, a member that is cut off from the leader says so at once.
         headers = {"Grpc-Metadata-Hasleader": "true"} | ({"Authorization": token} if token else {})
         try:
-            with self._connection(timeout) as stream:
+            with self._reloading_certificates(), self._connection(timeout) as stream:
                 connection = http.client.HTTPConnection(*self.address)
                 connection.sock = stream
                 connection.request("POST", f"/v3/{path}", body, headers)
@@ -156,6 +155,17 @@ class Member:
             if said in answer:  # Keys and values come in base64, so they cannot say this.
                 raise Denied(remedy)
         return answer
+
+    @contextmanager
+    def _reloading_certificates(self) -> Iterator[None]:
+        """A run can outlast a certificate. So after a connection is turned down, the files are read again."""
+        try:
+            yield
+        except (ssl.SSLError, ConnectionResetError, BrokenPipeError):
+            if self._tls and not self._is_private:
+                with suppress(Refused):  # They may be half renewed.
+                    self._tls = _tls_context()
+            raise
 
     @contextmanager
     def _connection(self, timeout: float) -> Iterator[socket.socket]:
@@ -188,8 +198,9 @@ class Member:
             stream.settimeout(timeout)
             stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             stream.connect((_resolve(self.address[0], timeout), self.address[1]))
-            if self._tls:
-                stream = self._tls.wrap_socket(stream, server_hostname=self.address[0].rstrip("."))
+            if tls := self._tls:
+                tls.sslsocket_class = _TimedTlsSocket
+                stream = tls.wrap_socket(stream, server_hostname=self.address[0].rstrip("."))
         except BaseException:
             stream.close()
             raise

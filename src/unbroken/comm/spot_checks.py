@@ -57,6 +57,10 @@ class PrioritizeChecks(msgspec.Struct, frozen=True, tag=True):
     """From a worker to its agent: training is about to wait for the spot checks."""
 
 
+class AwaitsData(msgspec.Struct, frozen=True, tag=True):
+    """From a checker to its agent: it can give no answer until the store of the data is back."""
+
+
 class Unchecked(msgspec.Struct, frozen=True, tag=True):
     """To the agent, which warns the user that spot checks are being skipped."""
 

@@ -4,11 +4,14 @@ S3's client hangs in a fork of a process that has used it, and the checks before
 """
 
 import os
-from typing import Any, NamedTuple
+from collections.abc import Callable
+from typing import Any, NamedTuple, TypeVar
 
 from unbroken.data.helper_process import Channel, start_helper
 from unbroken.errors import DataAway, Refused
 from unbroken.retrying import keep_trying
+
+T = TypeVar("T")
 
 _LIST_SECONDS = 90.0
 """For how long the job's load waits for a server that is away."""
@@ -21,17 +24,21 @@ class StoredFile(NamedTuple):
     """On S3, the ETag."""
 
 
+def outwait_outage(request: Callable[[], T]) -> T:
+    """For the requests that are made while the job loads, when no coordinator can repeat them."""
+    try:
+        return keep_trying(request, lambda error: type(error) is DataAway, _LIST_SECONDS)
+    except OSError as error:
+        raise Refused(str(error)) from None
+
+
 class S3Objects:
     def __init__(self) -> None:
         self._idle: dict[int, list[Channel]] = {}
         """By the process that started them: the readers that no request is using."""
 
     def matching(self, pattern: str) -> list[StoredFile]:
-        try:
-            listed = keep_trying(lambda: self._ask("matching", pattern), lambda e: type(e) is DataAway, _LIST_SECONDS)
-            return [StoredFile(*found) for found in listed]
-        except OSError as error:
-            raise Refused(str(error)) from None
+        return [StoredFile(*found) for found in outwait_outage(lambda: self._ask("matching", pattern))]
 
     def read(self, file: StoredFile, start: int, stop: int) -> bytes:
         """Empty if the object is no longer that version."""

@@ -3,6 +3,7 @@
 import os
 from bisect import bisect_right
 from contextlib import suppress
+from functools import partial
 from itertools import accumulate
 from string import digits
 from typing import Any
@@ -15,7 +16,7 @@ from unbroken.data.audit import reading_part
 from unbroken.data.flat_tokens import HEAD_BYTES, refuse_unless_flat
 from unbroken.data.patterns import advice_if_none_matches, matching_files
 from unbroken.data.pins import PinsItself
-from unbroken.data.s3_objects import S3Objects, StoredFile
+from unbroken.data.s3_objects import S3Objects, StoredFile, outwait_outage
 from unbroken.errors import Refused
 from unbroken.numerics.digests import digest
 
@@ -57,7 +58,7 @@ class _Shards(PinsItself):
         every = len(self._unchecked) // (_HEADS_ON_S3 if self._s3 else _HEADS_ON_A_DISK) + 1
         of_each_suffix = {os.path.splitext(file.path)[1].strip(digits): file for file in sorted(self._unchecked)}
         for file in [*sorted(self._unchecked)[::every], *list(of_each_suffix.values())[:_HEADS_ON_S3]]:
-            self._check_head(file)
+            outwait_outage(partial(self._check_head, file))
         for file in self._files:
             refuse_unless_flat(file.path, file.size, dtype)
         windows = (max(file.size - dtype.itemsize, 0) // self._stride for file in self._files)

@@ -82,9 +82,9 @@ def _load(model: Model, dataset: Reading, index: int, name: str, when: str, *key
 
     for pause in _RETRY_PAUSES if model.calls.retries_loads else ():
         with suppress(CallRaised):
-            return keep_trying(load, is_awaited)
+            return keep_trying(load, is_awaited, warn=model.on_data_away)
         time.sleep(pause)
-    return keep_trying(load, is_awaited)
+    return keep_trying(load, is_awaited, warn=model.on_data_away)
 
 
 def _collate(model: Model, examples: Any, indices: list[int], when: str, *key: int | str) -> Batch:

@@ -61,6 +61,8 @@ class Model:
         self.hash_batch = batch_hash
         self.on_collated: Callable[[object, object], None] = lambda examples, collated: None
         """Lets the preflight measure a load."""
+        self.on_data_away: Callable[[str], None] = lambda error: None
+        """Is called when a load begins to wait for the store of the data."""
         self.loading: Callable[[], AbstractContextManager[None]] = nullcontext
         """Goes around the calls of the data sets and of `collate`, for `DataWatch` to see which files they read."""
         self.loads_into_zeros = False

@@ -3,7 +3,7 @@
 from typing import TYPE_CHECKING
 
 from tests.simulation.world import Violation
-from unbroken.checkpoint.manifest import attempt_of
+from unbroken.checkpoint.manifest import attempt_of, step_of
 from unbroken.comm.messages import SequenceNumber
 from unbroken.comm.settings import KEPT
 
@@ -19,6 +19,8 @@ class CapacityCheck:
         self._run = run
         self._seq = SequenceNumber(0, 0)
         """Of the latest checkpoint attempt that has asked for a clean-up."""
+        self._saved = 0
+        """The newest step that had been reported as saved by then."""
         self._awaited: set[str] = set()
         """That attempt's writers, which must have stopped their uploads for earlier attempts."""
         self._late: set[str] = set()
@@ -29,7 +31,7 @@ class CapacityCheck:
     def asked(self, leader: "Leader", seq: SequenceNumber) -> None:
         if seq > self._seq:
             self._seq, self._late, self._urgent, live = seq, set(), set(), leader.machine.membership.live
-            self._run.storage.faults.was_stale = False
+            self._run.storage.faults.was_stale, self._saved = False, self._run.checks.saved
             writings = {worker: live[worker].writing for worker in leader.machine.checkpointing.checkpoint.writers}
             self._awaited = {worker for worker, writing in writings.items() if not (writing and writing.silent)}
 
@@ -55,7 +57,7 @@ class CapacityCheck:
             self._check_room(KEPT + 2, self._late)
 
     def _check_room(self, limit: int, exempt: set[str]) -> None:
-        if len(folders := self._folders_with_shards(exempt)) > limit:
+        if len(folders := self._folders(exempt)) > limit:
             self._run.world.paths["saved in a store that cannot be cleaned up"] += 1
             # Nobody can delete what a listing for this attempt's clean-up has left out.
             if self._seq not in self.refused and not self._run.storage.faults.was_stale:
@@ -64,7 +66,8 @@ class CapacityCheck:
     def _is_from_a_worker(self) -> bool:
         return self._run.storage.client.name in self._run.workers
 
-    def _folders_with_shards(self, exempt: set[str]) -> set[str]:
-        """The manifest of a commit that was cut short stays by itself, until the run has saved that step."""
+    def _folders(self, exempt: set[str]) -> set[str]:
+        """The manifest of a commit that was cut short may stay by itself, but only until the run has saved as far."""
         paths = set(self._run.storage.files.list("saves")) - exempt
-        return {path.split("/")[1] for path in paths if not path.endswith("/manifest.json")}
+        counted = (path for path in paths if not path.endswith("/manifest.json") or step_of(path) <= self._saved)
+        return {path.split("/")[1] for path in counted}

@@ -17,7 +17,7 @@ from unbroken.agent.linux import adopt_orphans, die_with_parent
 from unbroken.comm import frames
 from unbroken.comm.sample_files import read_samples
 from unbroken.comm.sockets import encode
-from unbroken.comm.spot_checks import SpotCheck, SpotCheckResult, Unchecked, receive_with_file
+from unbroken.comm.spot_checks import AwaitsData, SpotCheck, SpotCheckResult, Unchecked, receive_with_file
 from unbroken.data.watch import DataWatch
 from unbroken.errors import UnbrokenError
 from unbroken.job import Job
@@ -55,6 +55,7 @@ def check_samples(
                 except UnbrokenError as error:
                     host.send(encode(Unchecked(f"the job cannot be loaded again. {error}"[:2000])))
                     return
+                model.on_data_away = lambda _: host.sendall(encode(AwaitsData()))
                 recomputer, loading = Recomputer(model, profile, memory), _unqueued_seconds() - began
             known = set(recomputer.side_effects)
             answer = _check(recomputer, data, file, model.device.torch_device)

@@ -21,6 +21,7 @@ from unbroken.comm.messages import Finding, HostChecks, most_serious
 from unbroken.comm.settings import CHECK_SECONDS, Settings
 from unbroken.comm.sockets import encode
 from unbroken.comm.spot_checks import (
+    AwaitsData,
     PrioritizeChecks,
     SpotCheck,
     SpotCheckResult,
@@ -42,7 +43,7 @@ _MAX_FAILURES = 3  # This many lost checkers in a row, or errors in a row in one
 _LATE_SECONDS = CHECK_SECONDS / 2  # The coordinator must know of a late check before training goes on without it.
 
 _FROM_WORKER = msgspec.msgpack.Decoder(SpotCheck | PrioritizeChecks | Unchecked | Finding)
-_FROM_CHECKER = msgspec.msgpack.Decoder(SpotCheckResult | Unchecked)
+_FROM_CHECKER = msgspec.msgpack.Decoder(SpotCheckResult | Unchecked | AwaitsData)
 
 
 @dataclass
@@ -66,6 +67,7 @@ class _Checker:
     replaced: bool = False
     """It was killed because its priority could not be raised. It may die slowly, so its requests move at once."""
     setup_seconds: float = 0.0
+    awaits_data_since: float = math.inf
     pending: list[_Request] = field(default_factory=list)  # In the order in which it will answer.
 
 
@@ -113,6 +115,10 @@ class CheckDispatcher:
         if min(arrivals, default=math.inf) < time.monotonic() - _HURRY_SECONDS:
             self._prioritize()
         return not arrivals
+
+    def has_awaited_data(self, seconds: float) -> bool:
+        """Whether all open checks have been held up for so long by an outage of the store of the data."""
+        return all(self._now - checker.awaits_data_since > seconds for checker in self._checkers if checker.pending)
 
     def tend(self, now: float, workers: Sequence[Child], ready: Container[object]) -> None:
         """Call after each poll, once the agent has started and reaped its workers."""
@@ -209,7 +215,10 @@ class CheckDispatcher:
             answer = _FROM_CHECKER.decode(received[0])
             if isinstance(answer, Unchecked):
                 self._warn_skipped(answer.reason)
+            elif isinstance(answer, AwaitsData):
+                checker.awaits_data_since = self._now
             elif checker.pending:
+                checker.awaits_data_since = math.inf
                 checker.heard, checker.setup_seconds = self._now, answer.setup_seconds
                 self._take_answer(checker.pending.pop(0), answer)
         if checker.pending and self._is_stuck(checker):
