@@ -15,7 +15,7 @@ The usual stop is unchanged: the last `Work` asks for a checkpoint, as at the en
 - The coordinator only asks for it, outside its rounds, and learns of the result from the reports. A leaving worker that hears no coordinator asks itself.
 
 The usual last state is one that no worker has seen reported: the `step` event reaches the workers a step later, and the history up to a second later.
-So the committer applies the rule of a failover. The update counts if a report has its hash. Otherwise every layer state needs the hashes of two parties if two began the update, no contribution may differ,
+So the committer applies the rule of a failover. The update counts if a report has its hash. Otherwise every layer state needs the hashes of two parties if two began the update, those must be the majority's,
 and the ledger may have no mismatch from that step on. The committer then writes the missing steps and their pins to a log of its own, before the entry.
 
 ## Options
@@ -37,9 +37,8 @@ and the ledger may have no mismatch from that step on. The committer then writes
 - An independent tester stopped a host whose wrong update had lost its witness. Rightly nothing was saved, but the host had written its evidence, and `verify` failed the exact run that followed.
   `verify` now passes over an update that no coordinator reported and that the run has replaced. In a variant the steps were left unsaved without a warning, which the coordinator now gives.
 
-## What remains
+## Later additions
 
-- A stop inside an update that outlasts the timeout [saves nothing](bugs/stop-in-a-long-update-saves-nothing.md).
-- One contribution with other hashes blocks the commit, even against a majority.
+- A stop inside a long update [saves a copy of an earlier step](bugs/stop-in-a-long-update-saves-nothing.md).
+- [The majority decides](bugs/gaps-in-emergency-checkpoints.md), and `history` and `status` take the checkpoint from the ledger.
 - Each layer state takes a file. A worker uploads up to 16 small ones at a time.
-- Without a coordinator, the history gets no `saved` event, and the status does not say `stopped`. The ledger has the checkpoint.

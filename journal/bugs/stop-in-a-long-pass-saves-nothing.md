@@ -14,4 +14,4 @@ An independent audit found that the copy could change the pass's bits. It calls 
 
 **Test.** `tests/agent/test_stopping.py::test_a_stop_checkpoints_although_the_step_outlasts_the_stop_timeout`, and `tests/agent/test_stopping.py::test_a_host_that_leaves_saves_although_another_hosts_pass_lasts_and_that_one_goes_on`.
 
-**Cost.** One idle thread in each worker. [An update that outlasts the timeout](stop-in-a-long-update-saves-nothing.md) still prevents the save.
+**Cost.** One idle thread in each worker. [An update that outlasts the timeout](stop-in-a-long-update-saves-nothing.md) needed a fix of its own.

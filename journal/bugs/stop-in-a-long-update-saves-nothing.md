@@ -1,8 +1,6 @@
 # A stop saves nothing if one optimizer update outlasts --stop-timeout
 
-Severity: lost work. Status: open.
-
-Fixed for a run whose updates are regularly that long. The status is that of the rest.
+Severity: lost work. Status: fixed.
 
 **How it showed.** An update took an hour, within `--call-timeout`, when SIGTERM came. The host warned and exited after `--stop-timeout`, with no checkpoint.
 
@@ -10,15 +8,20 @@ Fixed for a run whose updates are regularly that long. The status is that of the
 
 **Cause.** An update changes the state in place, on all replicas at once. Until it ends, nobody holds a whole step.
 
-**Fix.** An update that outlasts both `--stop-timeout` and the deadline makes a checkpoint due. So such a run saves its steps as they come, and a stop loses only those since the last checkpoint could start.
+**Fix.** Before an update, each worker copies its state to a temporary file: before every update if that runs any of the job's code, and otherwise before every 32nd.
+A worker whose update has taken a twentieth of `--stop-timeout` writes that copy for the emergency checkpoint, and the other stages then write theirs. They try their live state first, so a stop with no long update takes no longer.
+An update that outlasts both `--stop-timeout` and the deadline also makes a checkpoint due.
 
-**What remains.** An update that is long without warning. The optimizer has overwritten part of the state, and no arithmetic undoes that bit for bit. So the old state must be copied before every update, since any may be the long one.
-A fork, which copies only the pages that change, was tried on 384 MiB of AdamW state. It came to hold 387 MiB, and the update took 2.8 times as long. A job that fills its workers today would no longer fit.
-Letting one replica update after the others needs a second replica. The steps since the last checkpoint are computed again, with the same bits. Set `--stop-timeout` above the longest update plus the time for a checkpoint.
+| option | why not |
+|---|---|
+| A fork, which copies only the pages that change | On 384 MiB of AdamW state it came to hold 387 MiB, and the update took 2.8 times as long. A job that fills its workers would no longer fit. |
+| One replica updates after the others | It needs a second replica, and doubles each update's time. |
+| Wait for the update | A scheduler's SIGKILL follows `--stop-timeout`. |
+| A copy before each of PyTorch's own updates too | Those take about the same time in every step. Every job would pay the whole cost below, to save up to 31 steps. |
+| Each worker copies as often as its own speed allows | The stages would hold different steps. |
 
-**Left to try.** This shows a cost, and does not rule out a fix. The state could be copied to a local disk before each update, which takes time but no memory. Or, in a stage with replicas, one could update after the others.
+**Test.** `tests/agent/test_stopping.py::test_a_stop_checkpoints_although_an_update_outlasts_the_stop_timeout`, `tests/agent/test_stopping.py::test_a_stop_saves_the_step_before_an_update_that_hangs_in_one_stage`,
+`tests/simulation/test_emergency.py::test_an_update_that_does_not_end_leaves_an_earlier_step_to_save`, `tests/agent/test_stopping.py::test_a_run_whose_updates_outlast_the_stop_timeout_does_not_wait_for_a_stop_to_save`.
 
-**Test.** `tests/agent/test_stopping.py::test_a_run_whose_updates_outlast_the_stop_timeout_does_not_wait_for_a_stop_to_save`.
-`tests/agent/test_stopping.py::test_a_stop_checkpoints_although_an_update_outlasts_the_stop_timeout` is expected to fail.
-
-**Cost.** Such a run writes more checkpoints than `--save-every` asks for.
+**Cost.** COST
+`TMPDIR` holds each worker's stage all the time. Without that room no copy is made, and such a stop still saves nothing.
