@@ -73,14 +73,17 @@ def test_a_disk_that_stays_full_keeps_every_listed_checkpoint_whole() -> None:
     assert _whole_steps(files) == [10, 20, 30]
 
 
-def test_a_store_that_stays_over_its_quota_loses_one_checkpoint_and_the_ledger_learns_of_it_later() -> None:
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_a_store_that_stays_over_its_quota_loses_one_checkpoint_and_the_ledger_learns_of_it_later(
+    is_resumed: bool,
+) -> None:
     _refuse_writes(files := _saved(10, 20, 30), OverQuota, 0)
     ledger = Ledger(files)
     for _ in range(3):
         with pytest.raises(NoRoom):
             attempts.clean_up(ledger, seq(0, 31), attempts.Retention(at_most=2))
     del files.put
-    attempts.clean_up(ledger, seq(0, 31))
+    attempts.clean_up(Ledger(files) if is_resumed else ledger, seq(0, 31))
     assert _whole_steps(files) == [20, 30]
 
 

@@ -152,6 +152,7 @@ def clean_up(
     earlier = sorted({one for one in map(attempt_of, files) if one and one[1] < current}.union(given_up))
 
     def decide(state: LedgerState) -> list[c.Change]:
+        ledger.deleted.update(save.manifest for save in deleted_for_room(ledger.store, state, files))
         aborts = [c.Abort(step, seq) for step, seq in earlier if may_be_committed(state, step, seq)]
         return [] if state.doubt else [*aborts, *_pruning(ledger, state, retention)]
 
@@ -187,6 +188,17 @@ def _append_to_a_full_store(ledger: Ledger, decide: Decide, files: list[str]) ->
         with suppress(NoRoom):
             return ledger.update(decide)
     return ledger.update(decide)
+
+
+def deleted_for_room(store: Store, state: LedgerState, files: Collection[str]) -> list[c.Save]:
+    """The checkpoint that `_append_to_a_full_store` has deleted, if its process ended before there was room.
+
+    That is only ever one, which is neither the newest nor kept for good, and has no file left among the `files`.
+    """
+    listed = {step_of(path) for path in files if is_own_file(path)}
+    gone = [save for save in state.checkpoints if save.step not in listed]
+    is_spare = len(gone) == 1 and gone[0].step in prunable_steps(state) and gone[0].step != state.newest_step
+    return gone if is_spare and store.get(gone[0].manifest, LARGEST_MANIFEST) is None else []
 
 
 def retention_for_a_worker(state: LedgerState) -> Retention:
