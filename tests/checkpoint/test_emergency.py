@@ -83,6 +83,16 @@ def test_which_side_counts(held: dict[str, str], is_reported: bool, is_saved: bo
     assert not is_saved or manifest.layer_states == _DIGESTS
 
 
+@pytest.mark.parametrize("writer", ["-first", "last"])
+def test_a_file_with_several_layers_replaces_the_files_of_each(writer: str) -> None:
+    contribute(checkpoints := launched(Files(), "first"), "0")
+    prefix = shard_prefix(1, m.SequenceNumber(1, 0)) + writer
+    block = m.Shard(f"{prefix}.safetensors", 2, digest(b"xx"), {name: {name: digest(b"x")} for name in _DIGESTS})
+    testimony = m.Testimony(writer, m.StateHashes(1, _DIGESTS), None, {}, is_vetted=True)
+    checkpoints.contribute(prefix, testimony, [(("0", 0), block)], _HISTORY)
+    assert contribute(checkpoints, "1").shards == (block,)
+
+
 def test_a_worker_of_a_superseded_launch_commits_nothing_and_writes_no_history() -> None:
     checkpoints = launched(files := Files(), "first")
     assert contribute(checkpoints, "0") is None

@@ -293,6 +293,17 @@ def test_no_worker_exits_in_the_middle_of_a_commit_to_a_slow_store(seed: int, st
     assert _stop_as_processes_do(script, 59) == [5]
 
 
+def test_small_layers_share_files_since_each_file_costs_a_request(seed: int) -> None:
+    script = Script(scenario((0, 2), Shape(70, False, 2), LayoutConfig(1, 1), cadence=Cadence(1000)), seed)
+    script.until_event(events.Stepped, step=1)
+    script.declare("kill_coordinator", "partition", "leave")
+    script.wait(0.1)
+    _lose_the_coordinator(script)
+    assert _stop(script) == [1]
+    shards = catalog.read_manifest(script.run.storage.files, 1).shards
+    assert sorted(int(name) for shard in shards for name in shard.tensors) == list(range(70)) and len(shards) == 8
+
+
 def test_replicas_that_take_a_decision_from_the_store_also_record_the_step_before(seed: int) -> None:
     script = _training(seed, (1, 1, 1), 1)
     hears, *deaf = script.run.workers.values()

@@ -48,7 +48,7 @@ class Contribution(msgspec.Struct, frozen=True):
     launch: str | None
     testimony: m.Testimony
     shards: tuple[tuple[m.ShardId, m.Shard], ...]
-    """Each has tensors of only one layer state."""
+    """A file with several layer states has all of each, and is listed under one: see worker/emergency_files.py."""
     history: m.RecentHistory
     """For a worker that has missed the last command, and with it the report of the step before."""
 
@@ -105,7 +105,7 @@ class EmergencyCheckpoints:
         digests = _majority_state(testimonies)
         if _dissenters(digests, testimonies):
             digests = self._reported_state(step, contributions) or digests
-        shards = shards_with(digests, contributions).values()
+        shards = {shard.path: shard for shard in shards_with(digests, contributions).values()}.values()
         if digests.keys() != self._run.layer_states or not is_complete(digests, shards):
             return None
         by_path = tuple(sorted(shards, key=lambda shard: shard.path))
@@ -196,13 +196,13 @@ def new_prefix(state: LedgerState, step: int, seq: m.SequenceNumber) -> str:
 
 
 def shards_with(digests: Mapping[str, Digests], contributions: Iterable[Contribution]) -> dict[m.ShardId, m.Shard]:
-    """The stored shards of these very layer states."""
-    return {
-        (name, index): shard
-        for one in contributions
-        for (name, index), shard in one.shards
-        if one.testimony.state.digests[name] == digests.get(name)
-    }
+    """The stored shards of these very layer states. A file with a block of layers replaces those with one of them."""
+    found = []
+    for one in contributions:
+        wrong = {name for name, own in one.testimony.state.digests.items() if digests.get(name, own) != own}
+        sound = ((index, file) for (_, index), file in one.shards if wrong.isdisjoint(file.tensors))
+        found += [((name, index), file) for index, file in sound for name in file.tensors if name in digests]
+    return dict(sorted(found, key=lambda item: len(item[1].tensors)))
 
 
 def _majority_state(testimonies: Sequence[m.Testimony]) -> dict[str, Digests]:

@@ -127,7 +127,7 @@ def read_tensors(store: Store, shard: Shard, constants: State | None = None) -> 
         return {names[0]: large_shards.read(store, shard, names[0], constants.get(names[0]))}
     data = read_shard(store, shard)
     try:
-        tensors = _decode(data)
+        tensors = decode(data)
     except (safetensors.SafetensorError, KeyError, RuntimeError, ValueError):
         raise damaged(shard.path, "is not a safetensors file") from None
     if set(tensors) != set(names):
@@ -139,7 +139,7 @@ def read_tensors(store: Store, shard: Shard, constants: State | None = None) -> 
     return tensors
 
 
-def _decode(data: bytes) -> State:
+def decode(data: bytes) -> State:
     """`safetensors.torch.load` knows fewer types than `save` writes."""
     tensors = {}
     for name, entry in safetensors.deserialize(data):
@@ -156,7 +156,7 @@ def check_round_trip(states: Mapping[str, State]) -> None:
             sample = tensor[:1] if tensor.nbytes > SHARD_BYTES else tensor
             try:
                 ((data, _),) = serialise({owner: {name: sample}})
-                intact = _form(_decode(bytes(data))[name]) == _form(sample)
+                intact = _form(decode(bytes(data))[name]) == _form(sample)
             except (safetensors.SafetensorError, KeyError, RuntimeError, TypeError, ValueError):
                 intact = False
             if not intact:

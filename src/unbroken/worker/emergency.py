@@ -12,17 +12,16 @@ that they can for their live state then join in with theirs.
 
 import math
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import chain, count, zip_longest
-from typing import NamedTuple
 
 from unbroken.checkpoint import catalog, emergency, spill
 from unbroken.checkpoint.emergency import Contribution, EmergencyCheckpoints
 from unbroken.checkpoint.ledger import LedgerState
 from unbroken.checkpoint.manifest import EMERGENCY_TAG
-from unbroken.checkpoint.shards import SHARD_BYTES, Contents, LayerStates, describe_shard, encode, join
+from unbroken.checkpoint.shards import describe_shard
 from unbroken.checkpoint.store import NoRoom, Store
 from unbroken.checkpoint.store.base import Unreadable
 from unbroken.checkpoint.store.side_by_side import side_by_side
@@ -30,13 +29,11 @@ from unbroken.checkpoint.store.timeouts import ReadThreads, RepeatingStore, requ
 from unbroken.comm import messages as m
 from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.comm.timings import timeout_scale
-from unbroken.device.host import tensor_digest
 from unbroken.errors import UnbrokenError
 from unbroken.numerics.digests import state_hash
 from unbroken.numerics.names import describe_state
-from unbroken.numerics.state import State
-from unbroken.numerics.tensors import dense
-from unbroken.worker.earlier_state import Copy, shards_of
+from unbroken.worker.earlier_state import Copy
+from unbroken.worker.emergency_files import File, HeldShard, as_files, batches, copy_of, cut_copy, cut_live, hash_of
 from unbroken.worker.protocol import HeldState, WorkerProtocol
 from unbroken.worker.state_access import StateAccess
 from unbroken.worker.trainer import Trainer
@@ -71,14 +68,6 @@ class _Effort:
     """From then to the beginning of the last look at the store that left nothing to do."""
     uploads: dict[tuple[str, m.ShardId], m.Shard] = field(default_factory=dict)
     """By the prefix of their paths. A retry after an error uses these again, or a full store would never have room."""
-
-
-class _HeldShard(NamedTuple):
-    id: m.ShardId
-    size: int
-    hashes: dict[str, str]
-    """By tensor."""
-    copy: Callable[[], tuple[spill.Payload, Contents]]
 
 
 class EmergencyWriter:
@@ -269,64 +258,57 @@ class EmergencyWriter:
         self._progress, effort.idle_seconds = None, 0.0
         if began < effort.write_at or not (by_name := self._cut(effort)):
             return True
-        shards = list(chain.from_iterable(by_name.values()))
-        changed = {name for name, own_shards in by_name.items() if _hash_of(own_shards) != digests[name].state}
+        changed = {name for name, shards in by_name.items() if hash_of(shards) != digests[name].state}
         if changed and effort.copy:
             raise Unreadable
         if changed:
             self.obstacle = f"A pass that has changed the state of {describe_state(min(changed))} has not ended."
             self._access.end_the_task()  # Or the next pass would change it again at once.
 
-        effort.shards, replicas = frozenset(shard.id for shard in shards), _replicas_in_turn(held)
+        files, replicas = as_files(by_name), _replicas_in_turn(held)
+        effort.shards = frozenset(shard.id for file in files for shard in file)
+
+        def is_due(file: File) -> bool:
+            return any(one.id not in stored for one in file) and changed.isdisjoint(one.id[0] for one in file)
+
         place, writers = replicas.index(own.worker), min(len(replicas), _WRITERS)
-        shares = [shards[(place + offset) % writers :: writers] for offset in range(writers)]
-        missing = [[one for one in share if one.id[0] not in changed and one.id not in stored] for share in shares]
+        missing = [list(filter(is_due, files[(place + offset) % writers :: writers])) for offset in range(writers)]
         share = next(filter(None, missing), []) if has_testified else missing[0]
         if share or not has_testified:
             prefix = f"{emergency.new_prefix(ledger, own.state.step, held.seq)}{own.worker}{EMERGENCY_TAG}"
-            for batch in _batches([shard for shard in share if (prefix, shard.id) not in effort.uploads]):
+            for batch in batches([file for file in share if (prefix, file[0].id) not in effort.uploads]):
                 if not all(side_by_side(self._system, partial(self._upload, effort, prefix), batch)):
                     return True
-            written = [(shard.id, effort.uploads[prefix, shard.id]) for shard in share]
+            written = [(file[0].id, effort.uploads[prefix, file[0].id]) for file in share]
             checkpoints.contribute(f"{prefix}{next(self._file_numbers)}", own, written, held.history)
 
-        now, has_more = self._system.monotonic(), len(effort.shards - stored) > len(share)
+        now, has_more = self._system.monotonic(), len(effort.shards - stored) > sum(map(len, share))
         if has_more and not has_testified:
             effort.write_at = now + (now - began) / 2 + _PEERS * self._timeout
         return has_more
 
-    def _cut(self, effort: _Effort) -> dict[str, list[_HeldShard]]:
+    def _cut(self, effort: _Effort) -> dict[str, list[HeldShard]]:
         """By layer state. Empty if an update is changing the live state, or has changed it."""
         if effort.copy:
-            return _cut_copy(effort.copy)
+            return cut_copy(effort.copy)
         with self._access.reading() as is_readable:
             if not is_readable:
                 self.obstacle = f"The optimizer's update of step {effort.state.step + 1} has not ended."
             layer_states = dict(self._trainer.replica.model.layer_states)
             names = sorted(effort.state.digests) if is_readable and self._still_holds(effort.state) else ()
-            return {name: list(self._live_shards(name, layer_states[name].state())) for name in names}
+            return {name: list(cut_live(name, layer_states[name].state(), self._spiller)) for name in names}
 
-    def _live_shards(self, name: str, tensors: State) -> Iterator[_HeldShard]:
-        for shard_id, shard in shards_of(name, tensors):
-            hashes = {key: tensor_digest(dense(tensor)) for key, tensor in shard[name].items()}
-            size = sum(tensor.nbytes for tensor in shard[name].values())
-            yield _HeldShard(shard_id, size, hashes, partial(self._copy, shard))
-
-    def _copy(self, shard: LayerStates) -> tuple[spill.Payload, Contents]:
-        parts, contents = encode(shard)
-        return self._spiller.spill(parts) if max(map(len, parts)) > SHARD_BYTES else join(parts), contents
-
-    def _upload(self, effort: _Effort, prefix: str, held: _HeldShard) -> bool:
+    def _upload(self, effort: _Effort, prefix: str, file: File) -> bool:
         """False if the checkpoint is no longer wanted, or if the tensors have changed since they were cut."""
-        copy, contents = held.copy()
+        copy, contents = copy_of(file)
         try:
             data = spill.read(copy)
             shard = describe_shard(f"{prefix}{next(self._file_numbers)}.safetensors", data, contents)
             is_wanted = self._held and self._still_holds(effort.state)
-            if not (is_wanted and state_hash(shard.tensors[held.id[0]]) == _hash_of([held])):
+            if not (is_wanted and all(state_hash(shard.tensors[one.id[0]]) == hash_of([one]) for one in file)):
                 return False
             self._store.put(shard.path, data)
-            effort.uploads[prefix, held.id] = shard
+            effort.uploads[prefix, file[0].id] = shard
             return True
         finally:
             spill.free(copy)
@@ -334,35 +316,6 @@ class EmergencyWriter:
     def _still_holds(self, state: m.StateHashes) -> bool:
         now = self._trainer.replica.state_hashes
         return now.step == state.step and state.digests.items() <= now.digests.items()
-
-
-def _cut_copy(copy: Copy) -> dict[str, list[_HeldShard]]:
-    data, by_name = memoryview(spill.read(copy.data)), dict[str, list[_HeldShard]]()
-
-    def read(contents: Contents, place: slice) -> tuple[spill.Payload, Contents]:
-        return data[place], contents
-
-    for (name, index), (contents, place) in sorted(copy.shards.items()):
-        found = describe_shard("", data[place], contents)
-        shard = _HeldShard((name, index), found.size, found.tensors[name], partial(read, contents, place))
-        by_name.setdefault(name, []).append(shard)
-    return by_name
-
-
-def _hash_of(shards: Sequence[_HeldShard]) -> str:
-    return state_hash({key: value for shard in shards for key, value in shard.hashes.items()})
-
-
-def _batches(shards: Sequence[_HeldShard]) -> Iterator[list[_HeldShard]]:
-    """Groups small shards, so that those which are uploaded together need no more memory than a large one."""
-    batch, size = list[_HeldShard](), 0
-    for shard in shards:
-        if batch and size + shard.size > SHARD_BYTES:
-            yield batch
-            batch, size = [], 0
-        batch.append(shard)
-        size += shard.size
-    yield batch
 
 
 def _replicas_in_turn(held: HeldState) -> list[str]:
