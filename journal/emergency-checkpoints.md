@@ -41,4 +41,4 @@ and the ledger may have no mismatch from that step on. The committer then writes
 
 - A stop inside a long update [saves a copy of an earlier step](bugs/stop-in-a-long-update-saves-nothing.md).
 - [The majority decides](bugs/gaps-in-emergency-checkpoints.md), and `history` and `status` take the checkpoint from the ledger.
-- Each layer state takes a file. A worker uploads up to 16 small ones at a time.
+- [Small layers share files](bugs/many-layers-outlast-a-stop.md), and a worker uploads up to 16 at a time.
