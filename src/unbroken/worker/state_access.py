@@ -44,8 +44,9 @@ class StateAccess:
         self.is_updating = False
 
     def end_the_task(self) -> None:
-        """For a reader. The running task then ends after its present call into the user's code."""
-        self._is_reseeded = True
+        """The running task then ends after its present call into the user's code, unless it is an update."""
+        with self._lock:
+            self._is_reseeded |= not self.is_updating
 
     def is_reader_s_call(self) -> bool:
         """Runs before and after each call into the user's code. In a task, it may raise `TaskSpoilt`."""
