@@ -53,6 +53,15 @@ def test_a_resume_may_add_a_metric(tmp_path: Path) -> None:
     unbroken("verify", tmp_path / "run")
 
 
+def test_a_resume_may_redefine_a_metric(tmp_path: Path) -> None:
+    text = WITH_METRIC.replace("micro_batch=2,", "micro_batch=2, eval_dataset=[(rows[0], rows[1])], eval_every=3,")
+    train(tmp_path, text, steps=3)
+    train(tmp_path, in_percent := text.replace("(error.sum(), 1)", "(100 * error.sum(), 1)"), steps=5)
+    train(tmp_path, in_percent, "--from-save", 0, steps=5)
+    unbroken("replay", tmp_path / "run", "--step", 2)
+    unbroken("verify", tmp_path / "run")
+
+
 def test_a_run_may_go_back_and_end_before_its_batch_has_grown(tmp_path: Path) -> None:
     train(tmp_path, JOB, steps=4, grow_from=8)
     train(tmp_path, JOB, grow_from=8)

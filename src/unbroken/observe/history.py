@@ -12,7 +12,9 @@ from unbroken.checkpoint import ledger
 from unbroken.checkpoint.catalog import newest_step
 from unbroken.checkpoint.ledger.changes import Save
 from unbroken.checkpoint.records.logs import changed_results, read_terms
+from unbroken.checkpoint.records.results import without_metrics
 from unbroken.checkpoint.records.run import RunRecord, read_run
+from unbroken.checkpoint.records.texts import has_changed_metrics
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.errors import Damaged, Refused
 from unbroken.events import Event, Evicted, Forked, Saved, SeenEvictions, Stepped, is_overtaken, is_repeated
@@ -65,6 +67,12 @@ def terms_with_examples(store: Store, run: RunRecord) -> list[list[Event]]:
         return event
 
     return [list(map(completed, term)) for term in read_terms(store)]
+
+
+def comparable_terms(store: Store, run: RunRecord) -> list[list[Event]]:
+    """As `terms_with_examples`, but with only those metrics that must come out the same again."""
+    terms = terms_with_examples(store, run)
+    return [list(map(without_metrics, term)) for term in terms] if has_changed_metrics(store) else terms
 
 
 def refuse_changed_results(store: Store) -> None:

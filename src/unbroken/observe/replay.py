@@ -27,14 +27,14 @@ from unbroken.numerics.planned_optimizer import with_plan
 from unbroken.numerics.reference import build_whole, train
 from unbroken.numerics.step import Step
 from unbroken.observe import history_checks
-from unbroken.observe.history import lineage, open_run, refuse_changed_results, terms_with_examples
+from unbroken.observe.history import comparable_terms, lineage, open_run, refuse_changed_results
 from unbroken.preflight.fingerprint import PreflightResult, bits_differences, job_differences
 
 
 def replay(directory: str, file: JobFile, number: int, from_save: int | None, show: Callable[[str], None]) -> bool:
     """Replays up to step `number` or the first step that differs from the history. Returns whether all matched."""
     store, run = open_run(directory)
-    terms = terms_with_examples(store, run)
+    terms = comparable_terms(store, run)
     refuse_changed_results(store)
     reports = history_checks.first_reports(terms)
     if run.origin and min(number - 1, number if from_save is None else from_save) < run.first_step:

@@ -20,7 +20,7 @@ from unbroken.numerics.digests import Digests
 from unbroken.observe import history_checks
 from unbroken.observe.checked_tensors import read_checked
 from unbroken.observe.evidence_checks import EvidenceCheck
-from unbroken.observe.history import lineage, open_run, terms_with_examples
+from unbroken.observe.history import comparable_terms, lineage, open_run
 from unbroken.observe.promises import Finding, Promise, Verification
 from unbroken.observe.record_checks import damaged_records
 
@@ -41,11 +41,11 @@ def verify(directory: str, against: str | None = None) -> Verification:
 
 def _verify(directory: str, against: str | None) -> Verification:
     store, run = open_run(directory)
-    other_terms = terms_with_examples(*open_run(against)) if against is not None else []
+    other_terms = comparable_terms(*open_run(against)) if against is not None else []
     other_steps, other_evaluations = history_checks.first_reports(other_terms), history_checks.evaluations(other_terms)
     saved = catalog.newest_step(store)  # A live run completes its history before it saves.
     # The history is read next: everything that it refers to is then already in the store.
-    terms = terms_with_examples(store, run)
+    terms = comparable_terms(store, run)
     events = [event for term in terms for event in term]
     steps = history_checks.first_reports(terms)
     evidence = EvidenceCheck(run, events, steps, evidence_from := first_kept_step(store))
