@@ -72,6 +72,9 @@ class Host(Process):
     def _silence(self) -> float:
         return self.awake - self._heard
 
+    def has_frozen_worker(self) -> bool:
+        return not all(worker.running for worker in self.workers)
+
     def kill(self, quietly: bool = False) -> None:
         for process in (*self.workers, *self.leaders):
             process.kill(quietly)
@@ -151,7 +154,9 @@ class Host(Process):
         self.standing.note_workers(self.watcher.pulse.silences.keys())
         if self._reaches_the_coordinator():
             self._heard = self.awake
-            heartbeat = m.HostHeartbeat(self.name, len(self.workers), m.SequenceNumber(0, 0))
+            heartbeat = m.HostHeartbeat(
+                self.name, len(self.workers), m.SequenceNumber(0, 0), has_frozen_worker=self.has_frozen_worker()
+            )
             line.watched_by(self, self.watcher.add_to(heartbeat, self.name, is_lost=line is not self.followed))
             if line is not self.followed:
                 self.followed = line

@@ -26,7 +26,6 @@ def steps_beside_a_stalling_host(wakes: bool) -> int:
     return len(script.events(events.Stepped))
 
 
-@open_bug("stuttering-host-holds-the-run-back")
 def test_a_host_that_keeps_stalling_costs_little_more_than_one_that_is_gone() -> None:
     stuttering, gone = map(steps_beside_a_stalling_host, (True, False))
     expect(stuttering > 0.6 * gone, f"{stuttering} simulated steps with that host, and {gone} without it")

@@ -331,7 +331,8 @@ class Supervisor:
         heartbeat = HostHeartbeat(
             self.workers.name, len(self.workers.children), self.client.seen, tuple(self._incidents)
         )
-        heartbeat = replace(heartbeat, setbacks=self.workers.setbacks.current)
+        is_frozen = self.workers.has_frozen_worker(now)
+        heartbeat = replace(heartbeat, setbacks=self.workers.setbacks.current, has_frozen_worker=is_frozen)
         self.client.connections.send(replace(heartbeat, checks=self._checks), now, self.client.is_lost)
 
 

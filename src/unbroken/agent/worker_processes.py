@@ -16,6 +16,7 @@ from unbroken.agent.setbacks import Setbacks
 from unbroken.comm.messages import Incident, Route, Setback
 from unbroken.comm.settings import Settings
 from unbroken.comm.sockets import encode
+from unbroken.comm.timings import heartbeat
 from unbroken.errors import OUT_OF_MEMORY, JobFailed, UnbrokenError
 from unbroken.numerics.names import BETWEEN_CALLS
 from unbroken.worker.watchdog import Call, CallWatchdog
@@ -98,6 +99,10 @@ class WorkerProcesses:
     def silences(self, now: float) -> dict[str, float]:
         """For `Pulse.silences`. A dying process closes its socket well before it can be reaped."""
         return {slot.worker: now - slot.ran_at for slot in self._slots if slot.child and not slot.child.has_hung_up}
+
+    def has_frozen_worker(self, now: float) -> bool:
+        late = now - heartbeat(self._settings.deadline, 1)
+        return any(slot.child.frozen for slot in self._slots if slot.child and slot.ran_at < late)
 
     def hung_calls(self) -> dict[str, str]:
         """By worker, the call that has exceeded its timeout."""

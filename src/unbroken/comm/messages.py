@@ -930,6 +930,7 @@ class HostHeartbeat(_Message, frozen=True, omit_defaults=True):
     """The edition of the `RouteTable` that it has."""
     checks: HostChecks = HostChecks()
     setbacks: tuple[Setback, ...] = ()
+    has_frozen_worker: bool = False
     sent: float = 0.0
     """By the host's clock. The answer echoes it."""
     pulse: Pulse = Pulse()

@@ -195,8 +195,7 @@ class Coordinator:
             return
         self._checked_at = now
         self._detect_failures(unread)
-        self.commit.hurry_stop()
-        self.ending.fail_if_overdue()
+        self.check_stop()
         if isinstance(self.command, m.Work) and self.command.compute and now >= self._plan_at:
             self._plan_ahead()
         self.commit.feed_learners()
@@ -205,11 +204,18 @@ class Coordinator:
         elif self.commit.paused:
             self.recovery.restore.poll(now, _PAUSED_POLL_INTERVAL * deadline)
         self._find_writers()
+        self._leave_out_the_stalling()
         if seq := self.checkpointing.try_if_due():
             self.out.send({worker for _ in range(_TRIERS) if (worker := self._next_on_another_host())}, m.TryStore(seq))
         self.commit.advance()
         waits_for_store = self.recovery.restore.lacks_store or self.recovery.evidence.lacks_store
         self.rank = self.side.rank(self.commit.paused is not None, waits_for_store)
+
+    def check_stop(self) -> None:
+        """The part of `check_timeouts` that judges no worker, and that --stop-timeout leaves no time to put off."""
+        if not self.ended:
+            self.commit.hurry_stop()
+            self.ending.fail_if_overdue()
 
     def _find_writers(self) -> None:
         """Changes the layout if a checkpoint waits for a stage in which no worker can write."""
@@ -226,6 +232,15 @@ class Coordinator:
         elif unable and (newcomers := self.membership.outsiders(self.round.members) - unable):
             # The last checkpoint lacks a writer, and no step will come at which these newcomers could join.
             self.round.members |= newcomers
+            self.commit.quiesce()
+
+    def _leave_out_the_stalling(self) -> None:
+        if not (stalling := self.recovery.stalls.review()):
+            return
+        left_out = stalling & self.recovery.avoided(self.round.members | stalling)
+        remedy = "It gets no work until that ends" if left_out else "The run cannot do without it, and is slower"
+        self.out.warn("stalls", f"Worker {min(stalling)} keeps stalling. {remedy}. Check its host's load and network.")
+        if left_out & self.round.members and isinstance(self.command, m.Work) and self.command.compute:
             self.commit.quiesce()
 
     def _detect_failures(self, unread: float) -> None:
@@ -315,6 +330,7 @@ class Coordinator:
     def _hear_in_full(self, report: m.Report) -> None:
         worker, membership = report.peer.id, self.membership
         was_live, was_suspected = worker in membership.live, worker in membership.suspected
+        heard_before = membership.last_heard(worker)
         if self._resign_for_rival(report.seq.generation):
             return
         self.side.hear_of(report.seq.generation)
@@ -326,7 +342,9 @@ class Coordinator:
             self.out.send([worker], m.Shutdown())
         elif membership.hear(report, needed=self.commit.paused is not None):
             self.stop.hear(report)
-            if not was_live:
+            if was_live:
+                self.recovery.stalls.hear(worker, heard_before)
+            else:
                 self.rendezvous.arrived(report)
             if was_suspected and worker not in membership.suspected and self.round.is_quiesce:
                 # The others have not moved on yet, so the worker keeps its place and its finished passes.
@@ -358,6 +376,7 @@ class Coordinator:
         """Takes what a host's heartbeat says about the workers."""
         self.mandate.hear_host(heartbeat.host)
         self.watchers.hear(heartbeat)
+        self.recovery.stalls.hear_host(heartbeat)
         self.membership.hear_host(heartbeat.pulse)
         if heartbeat.sightings and not self.ended:
             # A host that has not heard this coordinator yet made its copy at some time after the election.

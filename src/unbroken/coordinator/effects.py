@@ -28,6 +28,7 @@ Topic = Literal[
     "finding",
     "evidence",
     "kills",
+    "stalls",
     "minority",
 ]
 """What a warning is about. Each topic has its own rate limit, so that one cause does not hide another."""

@@ -30,6 +30,7 @@ from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.repair import RepairPlan, plan_repair
 from unbroken.coordinator.restore import Restore
 from unbroken.coordinator.round import Round
+from unbroken.coordinator.stalls import Stalls
 from unbroken.coordinator.step_log import StepLog
 from unbroken.coordinator.ties import Culprits, Results, Risk, Ties, summarise
 from unbroken.coordinator.witnesses import add_witnesses, checks_all, has_stage_on_one_machine
@@ -146,6 +147,7 @@ class Recovery:
     ) -> None:
         self.restore = Restore(log, out)
         self.blame = Blame(config.deadline, lambda: membership.now)
+        self.stalls = Stalls(config.deadline, membership)
         self.evidence = Evidence(self.blame, log, out)
         self.failures = FailureCounter(config.deadline, self.blame, self._is_replaceable)
         warn = partial(out.warn, "kills")
@@ -389,7 +391,13 @@ class Recovery:
         """The `workers` that get no place because of their faults. They still send their state."""
         staying = workers - self._membership.leaving
         avoided = self.blame.avoided(staying, self._suffice)
-        return avoided | self._search.left_out(staying - avoided)
+        return avoided | (self._search.left_out(staying - avoided) or self._stalling(staying - avoided))
+
+    def _stalling(self, workers: Set[str]) -> set[str]:
+        """Stalls cost only time. So none counts while the run may need every worker, to get past a fault."""
+        if not (stalling := self.stalls.workers & workers) or any(f.status == m.OPEN for f in self.blame.faults):
+            return set()
+        return stalling if self._suffice(workers - stalling - self.blame.doubted(workers)) else set()
 
     def _suffice(self, workers: Set[str]) -> bool:
         usable = self._balancer.usable(workers)

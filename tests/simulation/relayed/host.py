@@ -249,7 +249,9 @@ class RelayedHost(Host):
                 self.world.after(0, worker, worker.follow, route)
         if now >= self._heartbeat_due or connections.heartbeat_due:
             self._heartbeat_due = now + coordinator_client.heartbeat_seconds
-            heartbeat = m.HostHeartbeat(self.name, len(self.workers), coordinator_client.seen)
+            heartbeat = m.HostHeartbeat(
+                self.name, len(self.workers), coordinator_client.seen, has_frozen_worker=self.has_frozen_worker()
+            )
             connections.send(heartbeat, now, coordinator_client.is_lost)
         if next(self._life, True):
             self.world.note(self.name, "host exited")
