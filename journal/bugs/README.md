@@ -475,7 +475,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A quota that stays exceeded leaves a listed checkpoint without its files](exceeded-quota-leaves-a-checkpoint-without-files.md) | **open** |
 | [A compiled layer makes a float64 of a mask times a number from `random`](compiled-mask-times-a-random-float.md) | fixed |
 | [The job's own optimizer is refused if its groups come from a configuration](own-optimizer-with-configured-groups.md) | fixed |
-| [A host that keeps stalling for less than the deadline holds the whole run back](stuttering-host-holds-the-run-back.md) | **open** |
+| [A host that kept stalling for less than the deadline held the whole run back](stuttering-host-holds-the-run-back.md) | fixed |
 | [Sound uint16 shards are refused if every other id is below 8](pairs-look-like-wider-tokens.md) | **open** |
 | [A file that another program wrote beside shards that are read in C stopped the run](bystander-beside-shards-read-in-c.md) | fixed |
 | [CI passed although its fault tests were skipped](ci-passes-without-its-fault-tests.md) | fixed |

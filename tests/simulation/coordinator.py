@@ -164,6 +164,8 @@ class Leader(Process):
         self.eviction_check.tick()
         if self.machine.membership.now > CHECK_SECONDS / 2 and self.storage_thread.reaches_the_store:
             self.run.storage.latest_status = max(self.run.storage.latest_status, self.machine.config.generation)
+        if self._ticks % 20 == 10:
+            self.storage_thread.encode_unsimulated_records()
         if self._ticks % 4 == 0 and self.home.timeline < self.run.checks.timelines.current:
             self.storage_thread.write_status()
         self.lease.rank, self.lease.predecessor = self.machine.rank, self.machine.side.predecessor

@@ -6,17 +6,19 @@ from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from tests.simulation.scenario import HUNG_REQUESTS
-from tests.simulation.store import Client
+from tests.simulation.store import Client, Files
 from tests.simulation.system import SimulatedSystem
-from tests.simulation.world import DEADLINE, Process, Thread
+from tests.simulation.world import DEADLINE, Process, Thread, Violation
 from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.ledger import FencedStore, Ledger
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import history_log, read_recorded_results
+from unbroken.checkpoint.records.open_checks import read_open_checks, write_open_checks
+from unbroken.checkpoint.records.run import _read_status_file, write_status
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.timeouts import ReadThreads, RepeatingStore, request_seconds
-from unbroken.comm.messages import Permit, SequenceNumber, timeline_of
+from unbroken.comm.messages import Permit, RouteTable, SequenceNumber, timeline_of
 from unbroken.comm.settings import KEPT
 from unbroken.coordinator.effects import (
     CleanUp,
@@ -27,6 +29,7 @@ from unbroken.coordinator.effects import (
     RecordEvidence,
 )
 from unbroken.coordinator.evidence import missing_from
+from unbroken.coordinator.status import describe
 from unbroken.errors import UnbrokenError, WentBack
 from unbroken.events import Event, Evicted, Stepped
 
@@ -108,6 +111,15 @@ class StorageThread:
                 self._ledger.through(Client(self._storage, self._leader)).read()
             except WentBack:
                 self._leader.post(self._machine.went_back)
+
+    def encode_unsimulated_records(self) -> None:
+        """No simulated process reads the status or the open checks. They must still survive their real encoding."""
+        files, open_checks = Files(), self._machine.open_checks.current()
+        status = describe(self._machine, self._leader.world.now, RouteTable(), "", stopped=False)
+        write_status(files, status)
+        write_open_checks(files, open_checks)
+        if (_read_status_file(files), read_open_checks(files)) != (status, open_checks):
+            raise Violation("encoding", f"a record is not read as it was written: {files.data}")
 
     def close(self, seconds: float) -> None:
         self.closing = True

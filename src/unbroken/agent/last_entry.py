@@ -15,6 +15,7 @@ from contextlib import suppress
 import msgspec
 from msgspec.structs import replace
 
+from unbroken import strict_json
 from unbroken.agent.mounts import mount_of
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger import Head, LedgerState
@@ -92,7 +93,7 @@ class _Slot:
         return None
 
     def swap(self, revision: int, entry: LastEntry) -> bool:
-        return self._etcd.swap(self.key, revision, self._keys.seal(_KIND, msgspec.json.encode(entry)))
+        return self._etcd.swap(self.key, revision, self._keys.seal(_KIND, strict_json.encode(entry)))
 
 
 class Memory:
@@ -187,7 +188,7 @@ class Memory:
                 slot.swap(revision, wanted)
 
     def note(self, own: LastEntry, mount: str, has_left: bool = False) -> None:
-        note = msgspec.json.encode(_Note(self._with_flag(own), mount, self._cluster, has_left))
+        note = strict_json.encode(_Note(self._with_flag(own), mount, self._cluster, has_left))
         _NOTES_BY_RUN.write(self._name_by_run(own.run), note)
         _NOTES.write(self._note_name, note)
 

@@ -4,7 +4,6 @@ A gap in a worker's reports is no proof: a call of the job that holds the GIL ca
 worker. So its host must also have missed heartbeats, or have found a worker's process stopped.
 """
 
-import math
 import statistics
 from collections import Counter, defaultdict
 

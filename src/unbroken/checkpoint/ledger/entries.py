@@ -17,6 +17,7 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from unbroken import strict_json
 from unbroken.checkpoint.ledger import older_entries, older_formats
 from unbroken.checkpoint.ledger.changes import Change
 from unbroken.checkpoint.ledger.state import Forbidden, Head, LedgerState, apply
@@ -56,7 +57,7 @@ def entry_path(number: int) -> str:
 
 def seal(record: Entry | LedgerState) -> tuple[str, bytes]:
     """The record's hash, and the contents of its file."""
-    body = msgspec.json.encode(record)
+    body = strict_json.encode(record)
     return digest(body), b'{"hash":"%s","body":%s}\n' % (digest(body).encode(), body)
 
 

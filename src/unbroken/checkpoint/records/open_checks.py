@@ -9,6 +9,7 @@ from contextlib import suppress
 
 import msgspec
 
+from unbroken import strict_json
 from unbroken.checkpoint.retention import reserve_for
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm.messages import OpenChecks
@@ -32,7 +33,7 @@ def read_open_checks(store: Store) -> tuple[OpenChecks, ...]:
 def write_open_checks(store: Store, entries: tuple[OpenChecks, ...]) -> bool:
     """False on failure. A full store must be cleaned up all the same, by what the coordinator remembers."""
     with suppress(StoreError):
-        store.put(_PATH, msgspec.json.encode(entries))
+        store.put(_PATH, strict_json.encode(entries))
         return True
     return False
 
@@ -47,7 +48,7 @@ def read_reserve(store: Store, saved: Sequence[int] = (), given_up: Collection[i
 def choose_reserve(store: Store, saved: Sequence[int], given_up: Collection[int]) -> None:
     if (reserve := read_reserve(store, saved, given_up)) != _stored_reserve(store):
         with suppress(StoreError):
-            store.put(_RESERVE, msgspec.json.encode(reserve))
+            store.put(_RESERVE, strict_json.encode(reserve))
 
 
 def _stored_reserve(store: Store) -> int | None:

@@ -10,6 +10,7 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+from unbroken import strict_json
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.notes import HostNotes, Notes
 from unbroken.checkpoint.records import in_doubt, logs
@@ -64,14 +65,14 @@ class NotesOfOtherPaths:
 
     def read(self) -> dict[str, bytes]:
         self._found = {name: unmarked for name, unmarked in _read(self._notes) if self._applies(name, unmarked)}
-        return {name: msgspec.json.encode(unmarked) for name, unmarked in self._found.items()}
+        return {name: strict_json.encode(unmarked) for name, unmarked in self._found.items()}
 
     def write(self, name: str, data: bytes) -> None:
         self._notes.write(name, data)
 
     def delete(self, name: str) -> None:
         unmarked = self._found[name]
-        self.write(name, msgspec.json.encode(replace(unmarked, delivered=(*unmarked.delivered, self._topic))))
+        self.write(name, strict_json.encode(replace(unmarked, delivered=(*unmarked.delivered, self._topic))))
 
     def _applies(self, name: str, unmarked: Unmarked) -> bool:
         if unmarked.run != self._run or self._topic in (name.partition("/")[0], *unmarked.delivered):
@@ -92,7 +93,7 @@ def _topic(run: str, directory: str) -> str:
 
 def note(places: Sequence[Notes], unmarked: Unmarked) -> Callable[[], None]:
     """Starts to write the notes, each on a thread since any place may hang. Returns the function that deletes them."""
-    data, is_marked = msgspec.json.encode(unmarked), threading.Event()
+    data, is_marked = strict_json.encode(unmarked), threading.Event()
 
     def keep(notes: Notes) -> None:
         notes.write(name := digest(data), data)
