@@ -759,6 +759,8 @@ def test_a_cut_is_ended_although_one_end_keeps_stalling(seed: int, stall: float,
     script = _training(seed, (0, 1, 1, 1), stages=stages)
     script.declare("freeze_worker", "partition")
     workers = [worker for group in script.dp_groups() for worker in group]
+    for host in script.run.hosts:  # As if its calls held the GIL. Otherwise it would be left out before the cut.
+        host.has_frozen_worker = lambda: False
 
     def stutter(times: int) -> None:
         for _ in range(times):

@@ -63,6 +63,8 @@ class Dispatcher:
             self._membership.resumed_at = self._membership.now
         if frozen > _LONG_TURN * deadline or not self._backlog.is_being_read(now):
             coordinator.check_timeouts(unread=max(frozen, excused))
+        else:
+            coordinator.check_stop()
 
     def take_messages(self, now: float, most: int = _MESSAGES_PER_TURN) -> int:
         """Handles up to `most` waiting messages, and returns their number."""

@@ -38,6 +38,8 @@ class SidesCheck:
         has_elected, self._elections = elections > self._elections, elections
         if now - self._changed_at < SETTLING or run.checks.ending:
             return
+        if has_elected and len(run.hosts) == 2:  # With more, sides that cannot train must find out if they have met.
+            raise Violation("elections", f"nothing has changed since {self._changed_at:.0f} s, but elections go on")
         is_owed = steps - self._steps_at_save > _SAVES_APART * (run.scenario.cadence.steps or 1)
         is_late = now - self._saved_at > max(SETTLING, _SAVES_APART * (run.scenario.cadence.seconds or 0))
         failures = (
@@ -67,6 +69,7 @@ class SidesCheck:
                 if host is not first and all(connects(host, other) for other in side):
                     side.append(host)
             workers = [worker for host in side for worker in host.workers if worker.running]
+            workers = [worker for worker in workers if all(connects(worker, other) for other in workers)]
             if len(workers) >= run.scenario.layout_config.stages and len(side) >= machines_needed:
                 return [host.name for host in side]
         return []
