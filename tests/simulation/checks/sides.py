@@ -1,8 +1,9 @@
-"""Checks who leads while nothing changes: a side that can train and save does so, and elections end.
+"""Checks who leads in a lasting cut between hosts: a side that can train and save does so, and elections end.
 
 It looks only at the faults and at what the run reports, and never at a claim or a rank.
 """
 
+from itertools import combinations, starmap
 from typing import TYPE_CHECKING
 
 from tests.simulation.scenario import CORRUPTING
@@ -36,9 +37,10 @@ class SidesCheck:
         if saved != self._saved:
             self._saved, self._saved_at, self._steps_at_save = saved, now, steps
         has_elected, self._elections = elections > self._elections, elections
-        if now - self._changed_at < SETTLING or run.checks.ending:
+        if now - self._changed_at < SETTLING or run.checks.ending or not self._is_split():
             return
-        if has_elected and len(run.hosts) == 2:  # With more, sides that cannot train must find out if they have met.
+        # With more than two hosts, sides that cannot train need elections to find out whether they have met.
+        if has_elected and len(run.hosts) == 2 and all(map(self._is_sound, run.hosts)):
             raise Violation("elections", f"nothing has changed since {self._changed_at:.0f} s, but elections go on")
         is_owed = steps - self._steps_at_save > _SAVES_APART * (run.scenario.cadence.steps or 1)
         is_late = now - self._saved_at > max(SETTLING, _SAVES_APART * (run.scenario.cadence.seconds or 0))
@@ -57,6 +59,10 @@ class SidesCheck:
         frozen = [leader.name for leader in run.leaders.values() if leader.alive and not leader.running]
         services = storage.latency, storage.failures, sorted(storage.silent_to), network.loss, network.lateness
         return run.faults.injected.total(), list(network.cuts), processes, frozen, services
+
+    def _is_split(self) -> bool:
+        hosts = [host for host in self._run.hosts if host.alive] if self._run.network.cuts else []
+        return not all(starmap(self._run.network.connects, combinations(hosts, 2)))
 
     def _able_side(self) -> list[str]:
         """Hosts that have a pipeline, and reach each other, etcd and the store. Empty if there are none."""
