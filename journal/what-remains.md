@@ -54,7 +54,7 @@ The design's list of what may remain has none of these.
 | A whole cluster is frozen for [twelve deadlines](bugs/frozen-cluster-loses-the-run.md) while another host starts. | It loses its unsaved steps, but no save. | Yes. The design names this cost. |
 | A launch is paused or has no coordinator for as long, and a larger host that it cannot reach starts. | The same. | No. |
 | A fork of a run that only 11de66a has trained cannot compare the layers' code or an own optimizer's first values. [Any other fork does](bugs/fork-ignores-changed-code.md). | It warns. | Yes, with forks. |
-| The check of shifted labels skips a wrapped first layer and a loss that does not call `cross_entropy`. | Wrong labels. | No. Nothing was checked before. |
+| The check of shifted labels skips a loss that does not call `cross_entropy`. | Wrong labels. | No. Nothing was checked before. |
 | A replica dies just before its call of `after_update`, and [the run then stops without a coordinator](bugs/after-update-is-lost-with-its-replica.md). | That step's log or snapshot is missing. | Yes, with that callback. A hook ran on every replica. |
 
 ## Proofs

@@ -13,7 +13,8 @@ For counts that cannot hold the stand-in, or that are looked up in a set or dict
 
 What is left is a layer that acts on some function of its count, such as a hash, or that keeps the count where no trial looks: in a file or a C library. Lengths other than a list's are also not tried in a job that compiles.
 No trial can close that. Whether a program ever acts on its count is undecidable, so a pass would have to run at every count, and counts depend on the layout. Refusing every layer that keeps anything would refuse sound layers that log.
-The spot checks find a layer that acts often.
+The run can notice it only by computing the very pass again with another count, since until then the layer equals one that only logs. The spot checks do so for one micro-batch of every layer in every step, and `--checks all` for every pass, at less than half the speed.
+The same holds for a layer that passes on a value, or acts on an alias, only on a rare input, except that those checks are always sampled.
 An independent reader has checked this argument. The preflight prints a warning that names every number which a pass changes.
 
 **Test.** The cases "a count" of `tests/preflight/test_hidden_state.py::test_each_is_refused_with_the_layer_and_the_reason`, with their sound twins. `test_a_layer_that_acts_on_a_hash_of_its_count_is_refused` is expected to fail.

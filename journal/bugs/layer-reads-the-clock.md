@@ -18,7 +18,11 @@ An independent reader has checked this argument.
 An independent audit agrees that no check can find every such layer, since one that acts at a single instant computes what a sound layer does at all others.
 One part is now found: a layer that keeps a reading of `time.time`, `time.monotonic` or `time.perf_counter` as a float. The preflight moves it back by a minute, an hour, a day
 and a year, and refuses the layer if a result changes (the cases "a start time" of `test_each_is_refused_with_the_layer_and_the_reason`).
-A start also compares [the variables that a layer reads, and the files of its first pass](changed-environment-is-accepted.md). A file that only a later pass reads could be pinned like data. That has not been tried.
+A start also compares [the variables that a layer reads, and the files of its first pass](changed-environment-is-accepted.md). Pinning every file that a pass opens [stopped a sound job](file-of-a-later-pass-is-not-pinned.md).
+
+Nor can the run notice it before the step counts. All that it can observe is the reads and the results of the passes that it makes. Take a layer that doubles its output on one day, and a sound one that logs
+the date and doubles its output in just the steps that fall on that day. Every pass made that day has the same reads and results for both. Only another clock would tell them apart, and no finite number of
+false clocks finds every instant. Where two passes do disagree, the spot checks compare one micro-batch of every layer in every step, and `--checks all` compares all before the vote.
 
 **Test.** `tests/preflight/test_hidden_state.py::test_a_layer_that_will_act_on_the_clock_is_refused`, which is expected to fail.
 

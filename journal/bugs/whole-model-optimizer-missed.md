@@ -16,5 +16,6 @@ A change of values that is made only above some absolute size does not show on c
 The calls on the stand-ins then differ, and a warning says that the comparison could not be made. So it does if `optimizer` fails on the cut parameters.
 
 **Test.** The code and its test went with the trials. See [the sealed update](../sealed-update.md), and `tests/numerics/test_sealed_update.py`.
+The gap for large sizes went with them, since stand-ins have the real sizes: `tests/preflight/test_ordinary_jobs.py::test_an_optimizer_that_scales_only_large_weights_by_the_model_s_depth_trains_as_in_a_plain_loop`.
 
 **Cost.** For such an `optimizer`, the preflight builds each layer about six more times, and more often if it chooses by layer. Earlier runs that trained wrongly are refused.

@@ -12,7 +12,9 @@ HELD_OUT_STEP = 0
 _step: ContextVar[int | None] = ContextVar("step", default=None)
 enter_step, leave_step = _step.set, _step.reset
 """The two halves of `at_step`, for passes: a context manager costs them 20 microseconds."""
-_was_asked = ContextVar("was_asked", default=False)
+_asked = ContextVar("asked", default=0)
+times_asked = _asked.get
+"""How often this thread has called `current_step`."""
 
 
 def current_step() -> int:
@@ -27,7 +29,7 @@ def current_step() -> int:
             "a data set's __getitem__ or `collate`, and not in a thread that those start. To call such code yourself, "
             "put the call in `with unbroken.at_step(N):`."
         )
-    _was_asked.set(True)
+    _asked.set(_asked.get() + 1)
     return step
 
 
@@ -43,7 +45,11 @@ def at_step(step: int) -> Iterator[None]:
 
 def steps_to_try(last: int) -> Iterator[int]:
     """For a check of the job's code: step 1, and steps all over the run if the code then asks for `current_step()`."""
-    _was_asked.set(False)
+    before = times_asked()
     yield 1
-    if _was_asked.get():
-        yield from (last >> halvings for halvings in reversed(range(last.bit_length() - 1)))
+    if times_asked() > before:
+        yield from later_steps(last)
+
+
+def later_steps(last: int) -> list[int]:
+    return [last >> halvings for halvings in reversed(range(last.bit_length() - 1))]

@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from datetime import timedelta
-from functools import cache
+from functools import cache, partial
 from operator import attrgetter
 from typing import Any
 
@@ -71,6 +71,21 @@ def hook_numbers(weight: Tensor) -> set[int]:
 
 def gradient_hooks(weight: Tensor) -> list[Callable[..., Any]]:
     return [*(weight._backward_hooks or {}).values(), *(weight._post_accumulate_grad_hooks or {}).values()]
+
+
+@contextmanager
+def wrapping_gradient_hooks(weight: Tensor, wrapper: Callable[..., Any]) -> Iterator[None]:
+    """Meanwhile `wrapper` is called in place of each hook, with the hook and its argument."""
+    tables = filter(None, (weight._backward_hooks, weight._post_accumulate_grad_hooks))
+    places = [(table, number, hook) for table in tables for number, hook in table.items()]
+    for table, number, hook in places:
+        table[number] = partial(wrapper, hook)
+    try:
+        yield
+    finally:
+        for table, number, hook in places:
+            if number in table:
+                table[number] = hook
 
 
 def remove_hooks(weight: Tensor, numbers: set[int]) -> None:

@@ -15,7 +15,7 @@ from unbroken.device.arithmetic import Arithmetic
 from unbroken.events import Failed
 from unbroken.numerics.job_file import JobFile
 from unbroken.preflight.fingerprint import FORMAT
-from unbroken.preflight.texts.changes import JobTexts
+from unbroken.preflight.texts.changes import Inputs, JobTexts
 from unbroken.preflight.texts.collect import collect
 
 JOB = """
@@ -54,3 +54,12 @@ def test_the_first_pin_is_void_if_a_recorded_step_differs(tmp_path: Path, step: 
     TextPin(store := opened("2-finished", tmp_path)).create(JobTexts(steps=20), unproven_until=9)
     Ledger(store).append(End("failed", 5.0, 1, step, 20, 6, failure=Failed(5.0, "It differs.", status)))
     assert bool(TextPin(store).job) == stays
+
+
+def test_a_wrong_variable_at_an_upgrade_leaves_the_earlier_pin(tmp_path: Path) -> None:
+    TextPin(store := opened("2-finished", tmp_path)).create(earlier := JobTexts(steps=20))
+    wrong = JobTexts(steps=20, inputs=Inputs({}, {"SMOOTHING": ""}, {}))
+    assert TextPin(store).pins_less_than(wrong)
+    TextPin(store).create(wrong, unproven_until=9)
+    Ledger(store).append(End("failed", 5.0, 1, 7, 20, 6, failure=Failed(5.0, "It differs.", 2)))
+    assert TextPin(store).job == earlier

@@ -1,6 +1,8 @@
 """Models of many kinds train as in transformers' own loop, or are refused. all_types.py tries all the other kinds."""
 
+import contextlib
 import copy
+import dataclasses
 from pathlib import Path
 from typing import Any
 
@@ -159,6 +161,7 @@ def _own_cross_entropy(logits: torch.Tensor, labels: torch.Tensor) -> tuple[torc
 
 
 _SAME = [(row, row) for row in TOKENS]
+_NOISY = [(torch.cat([row[:1] ^ number % 2, row[1:]]), row) for number, row in enumerate(TOKENS)]
 _NEXT = [(row[:-1], row[1:]) for row in TOKENS]
 
 
@@ -170,6 +173,7 @@ _NEXT = [(row[:-1], row[1:]) for row in TOKENS]
         (_NEXT, None, "Use `loss=token_loss`"),
         (_SAME, _own_cross_entropy, "learn to copy its input"),
         (_NEXT, _own_cross_entropy, None),
+        (_NOISY, _own_cross_entropy, None),
         (_SAME, lambda logits, labels: _own_cross_entropy(logits[:, :-1], labels[:, 1:]), None),
         (_NEXT, token_loss, None),
         (_SAME, None, None),
@@ -189,6 +193,18 @@ def test_labels_must_be_shifted_exactly_once(dataset: Any, loss: Any, complaint:
     else:
         with pytest.raises(Refused, match=complaint):
             probe(job)
+
+
+@pytest.mark.parametrize("dataset", [_SAME, _NEXT])
+def test_labels_are_compared_with_what_a_wrapped_first_layer_passes_on(dataset: Any) -> None:
+    class Flipping(torch.nn.Sequential):
+        def forward(self, tokens: torch.Tensor) -> Any:
+            return self[0](tokens.flip(1))
+
+    model = CausalLM(tiny_config("llama", depth=1))
+    job = job_of(model, dataset=[(tokens.flip(0), labels) for tokens, labels in dataset], loss=token_loss)
+    with pytest.raises(Refused, match="learn to copy") if dataset is _SAME else contextlib.nullcontext():
+        probe(dataclasses.replace(job, layers=[lambda: Flipping(job.layers[0]()), *job.layers[1:]], tied=()))
 
 
 def test_experts_on_packed_documents_have_the_reference_s_bits_and_export(tmp_path: Path) -> None:

@@ -1,5 +1,7 @@
 """Jobs as people write them: the sound ones train as in a plain loop, and what starts to act late is still seen."""
 
+import collections
+import configparser
 import functools
 import math
 from dataclasses import replace
@@ -12,7 +14,7 @@ import torch
 from torch import Tensor, nn
 from torch.utils.data import TensorDataset
 
-from tests.support import inprocess
+from tests.support import inprocess, plain_loop
 from tests.support.harness import JOBS, ROOT, sets, unbroken
 from unbroken import Job, current_step
 from unbroken.errors import Refused
@@ -90,6 +92,18 @@ def test_a_group_that_the_job_keeps_is_still_the_optimizer_s() -> None:
     assert vars(made)["kept"] is made.param_groups[0]
 
 
+def test_an_optimizer_that_scales_only_large_weights_by_the_model_s_depth_trains_as_in_a_plain_loop() -> None:
+    def optimizer(named: list[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
+        for _, parameter in named:
+            if parameter.numel() > 4_000_000:
+                parameter.data.div_(len(named))
+        return torch.optim.SGD([p for _, p in named], lr=0.001)
+
+    sizes = (4, 3000), (3000, 3000), (3000, 4)
+    job = job_with(layers=[functools.partial(nn.Linear, *size) for size in sizes], optimizer=optimizer, steps=2)
+    assert not plain_loop.disagreements(inprocess.train(job)[0], plain_loop.train(job))
+
+
 class AddLoss(torch.autograd.Function):
     @staticmethod
     def forward(context: Any, x: Tensor, loss: Tensor) -> Tensor:
@@ -126,10 +140,31 @@ def test_a_gradient_that_is_changed_only_after_a_warm_up_is_refused(build: Any, 
             check_hooks(model)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/gradient-that-is-added-between-the-trials.md")
-def test_a_gradient_that_is_added_for_a_short_while_is_refused() -> None:
-    with pytest.raises(Refused, match="adds a gradient"):
-        inprocess.probe(job_with(layers=[linear, functools.partial(Balanced, range(600, 700))], steps=1000))
+@pytest.mark.parametrize(
+    ("command", "case", "message"),
+    [
+        ("run", "function", "adds a gradient"),
+        ("reference", "activation", "adds a gradient"),
+        ("reference", "parameter", "is not linear"),
+    ],
+)
+def test_a_gradient_that_is_changed_in_one_step_is_refused(
+    command: str, case: str, message: str, tmp_path: Path
+) -> None:
+    flags = ("--workers", 2, "--stages", 2, "--deadline", 60) if command == "run" else ()
+    ended = unbroken(
+        command, JOBS / "brief_gradients.py", "--dir", tmp_path, "--json", *flags, *sets(case=case), status=2
+    )
+    assert message in ended.errors and ended.all("step")[-1]["step"] == ended.all("saved")[-1]["step"] == 4
+
+
+def test_hooks_that_scale_or_only_look_are_accepted_and_see_real_gradients(tmp_path: Path) -> None:
+    line = JOBS / "brief_gradients.py", "--json", *sets(case="sound")
+    alone = unbroken("reference", *line, "--dir", tmp_path / "alone")
+    run = unbroken("run", *line, "--dir", tmp_path / "run", "--workers", 2, "--stages", 2, "--deadline", 60)
+    assert run.all("step")[7]["hash"] == alone.all("step")[7]["hash"]
+    seen = {text for text in alone.errors.splitlines() if text.startswith("seen in step 5")}
+    assert len(seen) == 4  # By two hooks, in two micro-batches.
 
 
 def scheduled_by(form: str, steps: int) -> Job:
@@ -147,7 +182,12 @@ def scheduled_by(form: str, steps: int) -> Job:
         return layer
 
     cached, settings = functools.cache(lambda: steps // 2), Settings()
+    (parser := configparser.ConfigParser()).read_dict({"train": {"steps": steps, "width": 4}})
+    chained = collections.ChainMap({"steps": steps})
     fields = {
+        "ini": {"loss": lambda output, _: (output.sum() * (current_step() < parser.getint("train", "steps")), 1)},
+        "mapping": {"loss": lambda output, _: (output.sum() * (current_step() < chained["steps"]), 1)},
+        "nothing": {"loss": lambda output, _: (output.sum() / int(parser["train"]["width"]), 1)},
         "cache": {"loss": lambda output, _: (output.sum() * (current_step() < cached()), 1)},
         "property": {"loss": lambda output, _: (output.sum() * (current_step() < settings.warm_up), 1)},
         "hook": {"layers": [linear, hooked]},
@@ -156,7 +196,7 @@ def scheduled_by(form: str, steps: int) -> Job:
     return job_with(steps=steps, **fields.get(form, {}))
 
 
-@pytest.mark.parametrize("form", ["cache", "property", "hook", "module's hook", "nothing"])
+@pytest.mark.parametrize("form", ["cache", "property", "ini", "mapping", "hook", "module's hook", "nothing"])
 def test_a_schedule_that_follows_steps_changes_what_a_resume_compares(form: str) -> None:
     short, long = ([one.definition for one in inprocess.probe(scheduled_by(form, steps))] for steps in (6, 12))
     assert (short == long) == (form == "nothing")

@@ -14,6 +14,7 @@ import os, pathlib, shutil, time, torch, unbroken
 from safetensors.torch import load_file
 
 SCALE = float(os.environ.get("SCALE_AT_IMPORT", 1))
+STAGES = os.environ.get("STAGES", "100,200")
 BEGAN = time.time(), time.monotonic(), os.getpid(), time.strftime('%H%M%S')
 
 class Block(torch.nn.Linear):
@@ -28,6 +29,11 @@ class Block(torch.nn.Linear):
         late += load_file(f"{self.folder}/each.safetensors")["bias"].sum()
         if unbroken.current_step() > 1:
             x = x * SCALE * float(os.environ.get("RARE_FACTOR", 1)) + late
+            x = x + float(pathlib.Path(self.folder, "later.txt").read_text())
+        if unbroken.current_step() > int(STAGES.split(",")[0]):
+            x = 2 * x
+        if unbroken.current_step() == 5:
+            x = x + float(pathlib.Path(self.folder, "once.txt").read_text())
         return super().forward(x)
 
 def job(steps=2):
@@ -46,7 +52,8 @@ Resume = Callable[..., str]
 
 def write_files(folder: Path, value: float) -> str:
     folder.mkdir()
-    (folder / "shift.txt").write_text(str(value))
+    for name in ("shift.txt", "later.txt", "once.txt"):
+        (folder / name).write_text(str(value))
     for number, name in enumerate(("teacher", "table", "each")):
         tensors = {"weight": torch.full((4, 4), value), "bias": torch.full((4,), value * number)}
         save_file(tensors, folder / f"{name}.safetensors")
@@ -70,6 +77,7 @@ def test_a_variable_that_acts_after_step_1_is_refused(resume: Resume) -> None:
     assert "variable RARE_FACTOR, which" in errors and "variable COMPUTED_4, which" in errors
     assert "--init-from" in errors
     assert "variable SCALE_AT_IMPORT has changed" in resume(2, SCALE_AT_IMPORT="2")
+    assert "variable STAGES has changed" in resume(2, STAGES="1,200")
 
 
 def test_a_file_that_acts_after_step_1_is_refused(resume: Resume, tmp_path: Path) -> None:
@@ -79,6 +87,17 @@ def test_a_file_that_acts_after_step_1_is_refused(resume: Resume, tmp_path: Path
         folder = write_files(tmp_path / name.partition(".")[0], 0.125)
         Path(folder, name).write_bytes((tmp_path / "other" / name).read_bytes())
         assert f"a file that layer 0 reads ({name})" in resume(2, FOLDER=folder)
+
+
+def test_a_file_that_is_read_only_after_step_1_is_refused(resume: Resume, tmp_path: Path) -> None:
+    (tmp_path / "first" / "later.txt").write_text("1")
+    assert "(later.txt) has other contents" in resume(2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/file-of-a-later-pass-is-not-pinned.md")
+def test_a_file_that_only_one_step_reads_is_refused(resume: Resume, tmp_path: Path) -> None:
+    (tmp_path / "first" / "once.txt").write_text("1")
+    assert "once.txt" in resume(2, steps=6)
 
 
 def test_another_host_launch_or_folder_is_accepted(resume: Resume, tmp_path: Path) -> None:

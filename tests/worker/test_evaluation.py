@@ -157,7 +157,6 @@ def test_a_run_whose_steps_are_lowered_to_a_checkpoint_evaluates_it_once(tmp_pat
     assert "lacks the evaluation of step 2" in unbroken("verify", tmp_path / "single", status=1).output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/evaluation-sees-the-next-step.md")
 def test_an_evaluation_has_the_values_that_its_own_step_has_left(tmp_path: Path) -> None:
     flags = "--dir", tmp_path, "--workers", 2, "--stages", 2, "--deadline", 60, "--json"
     evaluations = unbroken("run", JOBS / "annealed.py", *flags).all("evaluated")

@@ -47,6 +47,7 @@ from unbroken.numerics.digests import model_hash
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.reference import build_whole, evaluate, train
+from unbroken.preflight.checks.each_step import check_pass
 from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.torch_private import forbid_eager_fallback
 
@@ -127,6 +128,7 @@ def reference(
         model.allowed_uses, model.rates = preflight.profile.allowed_uses, preflight.rates
         model.on_data_away = lambda error: warn(f"Waiting for the store of the data. {error}")
         model.loading = data.loading
+        model.step_readers, model.check_pass = preflight.profile.step_readers, check_pass
         model.sparse_dims = preflight.profile.sparse_dims
         record_mixture(store, record_of(model))
         build_whole(model)

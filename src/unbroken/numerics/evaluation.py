@@ -4,7 +4,7 @@ The seeds leave out the step, so every evaluation sees the same examples and the
 """
 
 from collections.abc import Iterator, Sequence, Set
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from typing import Any
 
 import torch
@@ -12,7 +12,8 @@ from torch import Tensor, nn
 
 from unbroken.errors import CallRaised
 from unbroken.numerics import new_memory, split_backward
-from unbroken.numerics.batches import Batch, load_held_out
+from unbroken.numerics.batches import Batch, load_batch, load_held_out
+from unbroken.numerics.fork_start import ForkStart, fork_start_of
 from unbroken.numerics.metrics import MetricSums
 from unbroken.numerics.model import Model
 from unbroken.numerics.outputs import checked_loss, checked_metrics, checked_outputs
@@ -57,13 +58,16 @@ class Evaluation:
         name, module, guard = model.name(index), model.layers[index], self._guards[index]
         inputs, relations = split_relations(inputs) if guard else (inputs, UNRELATED)
         arguments: Sequence[Any] = [t if t is None else t.clone() for t in inputs]
+        if index in model.step_readers and model.evaluated_at.get(index) != self._step:
+            self._return_to_step(index, micro_batch, arguments, where)
+            batch = self._load(micro_batch) if index in (0, last) else batch  # No load may come before its pass.
+        elif model.evaluated_at.get(index, self._step) != self._step:
+            # A layer may cache its weights until its next training pass, and a worker may have had none since it
+            # last evaluated. The first layer may change an object in its batch, which cannot be copied.
+            _training_pass(model, index, arguments if index else self._load(micro_batch).inputs, None, where)
+        model.evaluated_at[index] = self._step
         if batch and index == 0:
             arguments, relations = batch.inputs, batch.relations
-        if model.evaluated_at.get(index, self._step) != self._step:
-            # The first layer may change an object in its batch, which `drop_caches` cannot copy.
-            spare = arguments if index else self._load(micro_batch).inputs
-            drop_caches(model, index, spare, where)
-        model.evaluated_at[index] = self._step
         watch = Watch(RelatedInputs(arguments, relations), inputs) if guard and relations else None
         with model.calls(f"the forward pass of {name}", where, "evaluate", index, micro_batch), eval_mode(module):
             output = model.forward(index)(*arguments)
@@ -84,6 +88,22 @@ class Evaluation:
         passed = guard.with_relations(outputs, watch) if guard else outputs
         return tuple(t if t is None else dense(t) for t in passed)
 
+    def _return_to_step(self, index: int, micro_batch: int, arguments: Sequence[Any], where: str) -> None:
+        """Brings back what training sets from `current_step()`. This process may have trained the next step, or none.
+
+        The first layer repeats the step's last micro-batch. The others have only held-out inputs.
+        """
+        model, step, last = self._model, max(self._step, 1), len(self._model.job.layers) - 1
+        batch = self._load(micro_batch) if index in (0, last) else None
+        if batch and model.order.position_after(step - 1) >= 0:
+            may_lack_examples = self._step == 0 or fork_start_of(model.job) != ForkStart()
+            with suppress(CallRaised) if may_lack_examples else nullcontext():
+                trained = load_batch(model, model.order, step, model.order.micro_batches_of(step) - 1)
+                batch = batch if index else trained
+        # A graph that is compiled for held-out shapes could later serve real training passes.
+        with at_step(step), torch.compiler.set_stance("force_eager"):
+            _training_pass(model, index, batch.inputs if batch and index == 0 else arguments, batch, where)
+
     def _load(self, micro_batch: int) -> Batch:
         with new_memory.filled_with(0):  # Uninitialised padding must have the same hash in every evaluation.
             batch = load_held_out(self._model, micro_batch, f"in the evaluation of step {self._step}")
@@ -91,20 +111,18 @@ class Evaluation:
         return batch
 
 
-def drop_caches(model: Model, index: int, arguments: Sequence[Any], where: str) -> None:
-    """Runs a training pass, and discards its results.
-
-    A layer may cache its weights in eval mode until its next training pass. A plain loop has one between any two
-    evaluations. A worker may have had none, since it evaluates step N-1 after the passes of step N.
-    """
+def _training_pass(model: Model, index: int, arguments: Sequence[Any], batch: Batch | None, where: str) -> None:
+    """Discards its results. With a `batch`, that of the last layer includes the loss."""
     layer, name = model.layers[index], f"the forward pass of {model.name(index)}"
 
     def copy(tensor: Tensor) -> Tensor:
         return tensor.detach().requires_grad_(tensor.is_floating_point() if index else tensor.requires_grad).clone()
 
     with suppress(CallRaised), model.calls(name, where, "between evaluations", index):
-        leaves = tree_leaves(model.forward(index)(*tree_map_only(Tensor, copy, tuple(arguments))))
-        roots = [t for t in leaves if isinstance(t, Tensor) and t.requires_grad]
+        output = model.forward(index)(*tree_map_only(Tensor, copy, tuple(arguments)))
+        if batch and index == len(model.job.layers) - 1:
+            output = model.loss(output, batch.target)[0]
+        roots = [t for t in tree_leaves(output) if isinstance(t, Tensor) and t.requires_grad]
         split_backward.backward(roots, [torch.zeros_like(t) for t in roots])
     layer.zero_grad()
 

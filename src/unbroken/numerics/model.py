@@ -27,6 +27,7 @@ from unbroken.numerics.names import BUILDING, describe_state, layer_name
 from unbroken.numerics.planned_optimizer import plain_names, plan_of
 from unbroken.numerics.rate_hashes import CarriedRates, RateHashes
 from unbroken.numerics.state import State
+from unbroken.numerics.tensors import FinishedPass
 from unbroken.numerics.update.building import NO_PARAMETERS, naming
 from unbroken.numerics.update.frozen import Frozen
 from unbroken.numerics.update.reach import Reach
@@ -84,6 +85,10 @@ class Model:
         """`JobProfile.sparse_dims`. Set it before building a layer whose gradients will be summed."""
         self.evaluated_at: dict[int, int] = {}
         """The layers whose latest call was an evaluation, with the step that it evaluated."""
+        self.step_readers: Collection[int] = ()
+        """`JobProfile.step_readers`."""
+        self.check_pass: Callable[[Model, FinishedPass], None] | None = None
+        """If there are any such layers, it gets one pass of every layer in each step."""
         self.is_planning = False
         """Set by the preflight until it has the plan. `optimizer` may then fail on a layer by itself."""
         self.checkpoints_activations = job.activation_checkpointing

@@ -1,12 +1,27 @@
 """The memory layout that every layer's inputs are given, whether or not they crossed the network."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import torch
 from torch import Tensor
 
 Tensors = tuple[Tensor | None, ...]
 """What passes between two layers, forward or backward."""
+
+
+class FinishedPass(NamedTuple):
+    """One layer's forward and backward pass of one micro-batch."""
+
+    layer: int
+    step: int
+    micro_batch: int
+    inputs: Tensors
+    outputs: Tensors
+    gradients: Tensors
+    """Of the outputs. Empty for the last layer."""
+    has_hooks: bool
+    """Whether one of the step's forward passes has registered a hook."""
 
 
 def is_dense(shape: Sequence[int], strides: Sequence[int]) -> bool:

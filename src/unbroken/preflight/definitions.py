@@ -11,10 +11,11 @@ import re
 import socket
 import time
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping, MutableSequence
 from contextlib import suppress
 from enum import Enum
 from functools import cache, cached_property, partial, partialmethod
+from itertools import islice
 from pathlib import PurePath
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
@@ -33,6 +34,8 @@ from unbroken.numerics.update.contents import attributes_of, by_class, is_value
 from unbroken.numerics.update.libraries import is_standard, package_of
 from unbroken.numerics.update.sealed import SealedUpdate
 from unbroken.preflight.fingerprint import Definition
+from unbroken.preflight.texts.changes import HELD_BY_THE_LOSS
+from unbroken.preflight.texts.variables import values_of_variables
 from unbroken.torch_private import gradient_hooks, is_persistent
 
 AS_BUILT = "definition_as_built"
@@ -66,6 +69,7 @@ def describe_functions(job: Job) -> dict[str, str]:
     """The hash of the code and the settings of all but the layers and the data set."""
     parts = {"the loss": job.loss, "`collate`": job.collate, "`optimizer`": optimizer_function(job)}
     indirect = {f"a function that {name} calls": _IndirectText(part).hash() for name, part in parts.items()}
+    indirect[HELD_BY_THE_LOSS] = _HeldValues(job.loss).hash()
     return {name: _FunctionText(part).hash() for name, part in parts.items()} | indirect
 
 
@@ -215,6 +219,40 @@ class _IndirectText(_FunctionText):
             yield from (value.func, value.args, sorted(value.keywords.items()))
         elif callable(value) and not isinstance(value, FunctionType | MethodType | type):
             yield attributes_of(value).get("__wrapped__")
+        elif _is_a_configuration(type(value)) and value is not os.environ:
+            with suppress(Exception):
+                named = [name for name in sorted(self._names) if name in value]
+                for key in named or (sorted(value.keys()) if len(value) <= _FEW_NUMBERS else ()):
+                    with suppress(Exception):  # As for an interpolation that cannot be resolved.
+                        yield key, value[key]
+        elif isinstance(value, MutableSequence) and not isinstance(value, list) and _has_library_settings(type(value)):
+            with suppress(Exception):
+                yield from islice(value, _MOST_OBJECTS)
+
+
+class _HeldValues(_IndirectText):
+    """Only the values that a function can reach, without its code."""
+
+    def __init__(self, function: object) -> None:
+        super().__init__(function)
+        self._values: list[str] = []
+
+    def hash(self) -> str:
+        super().hash()  # It finds all names.
+        self._values.clear()
+        super().hash()
+        return digest(" ".join(self._values).encode(errors="replace"))[:8]
+
+    def _text(self, value: Any, depth: int) -> str:
+        if value is None or (isinstance(value, FunctionType | ModuleType | type) and not is_the_job_s(value)):
+            return ""
+        text = super()._text(value, depth)
+        if is_value(value) or isinstance(value, Enum | Tensor | numpy.ndarray):
+            self._values.append(text)
+        return text
+
+    def _function_parts(self, function: FunctionType) -> Iterator[Any]:
+        return islice(super()._function_parts(function), 1, None)
 
 
 class Holdings(_IndirectText):
@@ -225,7 +263,7 @@ class Holdings(_IndirectText):
         self.arrays: dict[int, Any] = {}
         """Tensors and NumPy's arrays, by `id`."""
         self.words: set[str] = set()
-        self.reads_variables = False
+        self.reads_variables, self._given = False, values_of_variables()
         self.settings = self.hash()
         """Without the arrays, and without what seems to name this host or this start."""
 
@@ -237,7 +275,7 @@ class Holdings(_IndirectText):
             self.arrays |= {id(one): one for one in (*value.parameters(recurse=False), *value.buffers(recurse=False))}
         elif isinstance(value, str | PurePath):
             self.words.add(str(value))
-        return "" if value is os.environ or _names_a_start(value) else super()._text(value, depth)
+        return "" if value is os.environ or _names_a_start(value, self._given) else super()._text(value, depth)
 
     def _function_parts(self, function: FunctionType) -> Iterator[Any]:
         found = names_in(function.__code__)
@@ -246,10 +284,11 @@ class Holdings(_IndirectText):
         return super()._function_parts(function)
 
 
-def _names_a_start(value: object) -> bool:
+def _names_a_start(value: object, given: Container[str]) -> bool:
     """Whether it looks like a time, the id of the process that has loaded the job, or a name with one of those."""
     if isinstance(value, str):
-        return socket.gethostname() in value or (sum(map(str.isdigit, value)) > 2 and not _DECIMAL.fullmatch(value))
+        has_digits = sum(map(str.isdigit, value)) > 2 and not _DECIMAL.fullmatch(value)
+        return (socket.gethostname() in value or has_digits) and value not in given
     if isinstance(value, bool) or not isinstance(value, int | float):
         return False
     is_a_date = any((time.time() - _DAY) * unit < value <= time.time() * unit for unit in (1, 1e3, 1e6, 1e9))
@@ -284,6 +323,13 @@ def is_the_job_s(code: object) -> bool:
 def _has_library_settings(kind: type) -> bool:
     packages = {package_of(base) for base in kind.__mro__ if base is not nn.Module and not is_the_job_s(base)}
     return any(not is_standard(package) and not package.startswith("unbroken.") for package in packages)
+
+
+@by_class
+def _is_a_configuration(kind: type) -> bool:
+    """A library's mapping that is no dictionary, and no open file."""
+    is_mapping = all(hasattr(kind, name) for name in ("keys", "__contains__", "__getitem__"))
+    return is_mapping and not (hasattr(kind, "close") or hasattr(kind, "shape") or is_the_job_s(kind))
 
 
 def _patches(kind: type) -> list[object]:

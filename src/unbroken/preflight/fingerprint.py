@@ -70,6 +70,8 @@ class BitsIdentity(msgspec.Struct, frozen=True):
     """By index, for as many examples as loaded in a fraction of a second. Held-out example i has the key -1 - i."""
     layers: dict[str, str]
     """By name, for each layer's initial weights, outputs, gradients and update."""
+    without_ramp: dict[str, str] = {}
+    """If `global_batch` is a function, the `layers` that a number would give. Their trial sums at another scale."""
 
 
 class Definition(msgspec.Struct, frozen=True):
@@ -183,7 +185,9 @@ def bits_differences(run: BitsIdentity, here: BitsIdentity) -> Iterator[str]:
         )
     elif examples := _unequal(run.examples, here.examples):
         yield "{1} differs, first in example {0}".format(*example_of(examples[0][0]))
-    elif layers := _unequal(run.layers, here.layers):
+    elif (layers := _unequal(run.layers, here.layers)) and _unequal(
+        run.without_ramp or run.layers, here.without_ramp or here.layers
+    ):
         yield f"{layers[0][0]} computes something else: its code or arguments, the loss or the optimizer differ"
 
 

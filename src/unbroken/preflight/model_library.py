@@ -6,6 +6,7 @@ from functools import partial
 from itertools import islice
 from typing import Any
 
+import torch
 from torch import nn
 
 from unbroken.errors import JobFailed
@@ -22,8 +23,8 @@ _MOST_MICRO_BATCHES = 16
 class LibraryModel:
     """A module of the first layer has one as its attribute `library_model`."""
 
-    def check_batches(self, loss: Any, batches: Batches) -> None:
-        """Refuses data that does not suit the job's `loss`."""
+    def check_batches(self, loss: Any, batches: Batches, is_unchanged: bool) -> None:
+        """Refuses data that does not suit the job's `loss`. `is_unchanged` is about all layers but the first."""
         raise NotImplementedError
 
     def record(self) -> bytes:
@@ -51,14 +52,29 @@ def library_of(builder: object) -> LibraryModel | None:
 @at_step(1)
 def examine(model: Model) -> tuple[bytes, dict[str, str]]:
     """Applies any library's checks, and returns its record and its settings. `model` holds the first layer."""
-    for module in model.layers[0].modules():
+    for path, module in model.layers[0].named_modules():
         if isinstance(library := vars(module).get("library_model"), LibraryModel):
-            # A layer of the user's own around the library's may take other inputs.
-            if module is model.layers[0]:
-                library.check_batches(model.job.loss, _training_batches(model))
-                library.check_batches(model.job.loss, _held_out_batches(model))
+            is_unchanged = all(map(library_of, model.job.layers[1:]))
+            for batches in (_training_batches(model), _held_out_batches(model)) if is_unchanged or not path else ():
+                library.check_batches(
+                    model.job.loss, _passed_on(model, path, batches) if path else batches, is_unchanged
+                )
             return library.record(), library.settings()
     return b"", {}
+
+
+def _passed_on(model: Model, path: str, batches: Batches) -> Batches:
+    """With the arguments that the job's own first layer gives to the library's module at `path`."""
+    layer, calls = model.new_module(0), list[tuple[Any, ...]]()
+    layer.get_submodule(path).register_forward_pre_hook(lambda _, arguments: calls.append(arguments))
+    for inputs, target in batches:
+        calls.clear()
+        name = f"the forward pass of {model.name(0)}"
+        with suppress(JobFailed), model.calls(name, "at set-up", "labels"), torch.no_grad():
+            layer(*inputs)
+        if len(calls) != 1 or not calls[0]:
+            return
+        yield calls[0], target
 
 
 def _training_batches(model: Model) -> Iterator[tuple[tuple[Any, ...], Any]]:

@@ -81,6 +81,8 @@ class JobProfile(msgspec.Struct, frozen=True):
     footprint: int
     """Bytes that a process uses before it holds any layer."""
     held_out: HeldOut | None = None
+    step_readers: tuple[int, ...] = ()
+    """The layers whose passes call `current_step()`. The first and the last include the load and the loss."""
     allowed_uses: dict[int, InputUses] = {}
     """By layer: the uses of related inputs that the preflight saw, and that gave the plain loop's results."""
     sparse_dims: dict[str, int] = {}

@@ -43,6 +43,7 @@ from unbroken.job import Job
 from unbroken.numerics.calls import Calls
 from unbroken.numerics.model import Model
 from unbroken.numerics.names import BETWEEN_CALLS, BUILDING, DATA_FILES, LOADING
+from unbroken.preflight.checks.each_step import check_pass
 from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.worker.call_timer import CallTimer
 from unbroken.worker.coordinator_connection import CoordinatorConnection
@@ -111,7 +112,7 @@ def work(
     device = default_device()
     model = Model(job, Calls(job.seed, device, training.announce_call), device)
     model.calls.retries_loads = model.calls.awaits_data = False
-    model.allowed_uses = profile.allowed_uses
+    model.allowed_uses, model.step_readers, model.check_pass = profile.allowed_uses, profile.step_readers, check_pass
     model.rates, model.rates_file = preflight.rates, rates_file
     model.loading, model.loads_into_zeros = data.loading, data.plan.loads_into_zeros
     data.each_block = partial(model.calls, DATA_FILES, "in a step", "pins")

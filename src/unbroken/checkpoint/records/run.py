@@ -328,7 +328,7 @@ def _match_texts(
         is_current = pin.job and not (changes.may_reach_the_data and pin.job.steps != preflight.texts.steps)
         if is_current and not (pin.job and pin.job.is_outdated_by(preflight.texts)):
             return
-        if pin.create(preflight.texts, _last_step(store, run)[0] if pin.is_missing else 0):
+        if pin.create(preflight.texts, _last_step(store, run)[0] if pin.pins_less_than(preflight.texts) else 0):
             return
 
 

@@ -51,12 +51,12 @@ class TextPin:
     """What the store holds as a host starts."""
 
     def __init__(self, store: Store) -> None:
-        self._store, newest = store, None
+        self._store, newest, proven = store, None, None
         for number in count():
             self._free_path = texts_path(number)
             if not (found := checked_json.read(store, self._free_path, _Pinned)):
                 break
-            newest = found
+            newest, proven = found, proven if found.unproven_until else found.job
         state = ledger.read(store)
         ending = state.ending or state.failure
         self._ended = ending.time if ending else 0.0
@@ -64,7 +64,7 @@ class TextPin:
         self.job = newest.job if newest and (self._has_checkpoints or newest.after == self._ended) else None
         refusal = end if (end := state.failure) and end.failure and end.failure.status == Refused.status else None
         if newest and refusal and newest.after != self._ended and refusal.step < newest.unproven_until:
-            self.job = None
+            self.job = proven
 
     def compare(self, here: PreflightResult, first: JobFile | None, steps: int) -> Changes:
         """A run of an earlier version has only the arguments of its `first` host, and its latest `steps`."""
@@ -75,10 +75,9 @@ class TextPin:
         was, now = _as_typed(first, here.texts, is_older=True), _as_typed(here.file, here.texts, is_older=False)
         return compare(JobTexts(was, steps or here.texts.steps), JobTexts(now, here.texts.steps))
 
-    @property
-    def is_missing(self) -> bool:
-        """Whether an earlier version has trained the run without pinning any code."""
-        return self._has_checkpoints and not self.job
+    def pins_less_than(self, here: JobTexts) -> bool:
+        """Whether an earlier version has trained the run without pinning any code, or what else the job reads."""
+        return bool(here.inputs and not self.job.inputs) if self.job else self._has_checkpoints
 
     def create(self, job: JobTexts, unproven_until: int = 0) -> bool:
         """False if another host was first."""

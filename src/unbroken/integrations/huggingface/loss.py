@@ -29,7 +29,10 @@ _SHIFTED_TWICE = (
 
 
 class _Seen(BaseException):
-    """Carries the logits, the target and whether it was shifted here out of the job's loss, which may wrap ours."""
+    """Carries the logits, the target and whether it was shifted here out of the job's loss, which may wrap ours.
+
+    The last is None if it does not.
+    """
 
 
 class _SeeingCrossEntropy(TorchFunctionMode):
@@ -38,7 +41,7 @@ class _SeeingCrossEntropy(TorchFunctionMode):
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         if func is nn.functional.cross_entropy:
             logits, target = args
-            raise _Seen(logits, target.masked_fill(target == kwargs["ignore_index"], _IGNORED), False)
+            raise _Seen(logits, target.masked_fill(target == kwargs["ignore_index"], _IGNORED), None)
         return func(*args, **kwargs or {})
 
 
@@ -68,10 +71,15 @@ def _cross_entropy(output: Output, target: Tensor, was_shifted: bool) -> tuple[T
     return loss if added is None else loss + added * count, count
 
 
-def check_labels(loss: Callable[[Any, Any], Any], batches: Iterable[tuple[Tensor, Any]], adds_loss: bool) -> None:
-    """Refuses labels that are shifted never or twice. Reads more `batches` of tokens and targets only if in doubt."""
+def check_labels(
+    loss: Callable[[Any, Any], Any], batches: Iterable[tuple[Tensor, Any]], adds_loss: bool, is_unchanged: bool
+) -> None:
+    """Refuses labels that are shifted never or twice. Reads more `batches` of tokens and targets only if in doubt.
+
+    A loss of the job's own may be meant to restore the input, from noise in the data or after a layer of the job's.
+    """
     wrong = telling = 0
-    was_shifted = False
+    was_shifted: bool | None = False
     for tokens, labels in batches:
         if (seen := _targets_by_position(loss, tokens, labels, adds_loss)) is None:
             return
@@ -82,13 +90,15 @@ def check_labels(loss: Callable[[Any, Any], Any], batches: Iterable[tuple[Tensor
         tells = (targets != _IGNORED) & (mistaken != following) & (mistaken != _IGNORED) & (following != _IGNORED)
         wrong += int((tells & (targets == mistaken)).sum())
         telling += int(tells.sum())
+        if was_shifted is None and (wrong < telling or not is_unchanged):
+            return
         if telling >= _FEWEST_TARGETS and wrong < _SHARE * telling:
             return
     if wrong >= _FEWEST_TARGETS:
         raise Refused(_SHIFTED_TWICE if was_shifted else _UNSHIFTED)
 
 
-def _targets_by_position(loss: Any, tokens: Tensor, labels: Any, adds_loss: bool) -> tuple[Tensor, bool] | None:
+def _targets_by_position(loss: Any, tokens: Tensor, labels: Any, adds_loss: bool) -> tuple[Tensor, bool | None] | None:
     """The token that the job trains each position to predict, and whether `labels_loss` shifted it. None if unknown.
 
     The job's loss may cut or shift its arguments before it calls ours, so the logits that it gets hold their positions.

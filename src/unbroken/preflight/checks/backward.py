@@ -4,7 +4,7 @@ import math
 import random
 import warnings
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from typing import Any
 
@@ -14,7 +14,7 @@ from torch import Tensor
 from torch.autograd.function import BackwardCFunction
 
 from unbroken.errors import JobFailed, Refused
-from unbroken.numerics.batches import data_order, load_batch
+from unbroken.numerics.batches import load_batch
 from unbroken.numerics.model import Model
 from unbroken.numerics.relations import edges_below
 from unbroken.numerics.tensors import Tensors
@@ -23,7 +23,7 @@ from unbroken.preflight.checks.single_graph import backward_in_graph, copies, fo
 from unbroken.preflight.checks.sketches import sketch
 from unbroken.preflight.profiling.passes import LayerRunner
 from unbroken.step_number import steps_to_try
-from unbroken.torch_private import version_of
+from unbroken.torch_private import version_of, wrapping_gradient_hooks
 
 
 def check_overlap(
@@ -62,9 +62,13 @@ def check_overlap(
 def check_no_injected_gradient(model: Model, index: int, inputs: Tensors) -> None:
     """Gradients of zero must stay zero. What a function or hook adds would be divided by the step's count too."""
     for step in steps_to_try(model.job.steps):
-        culprit, size = _injected(model, index, inputs, step)
-        if not (culprit and size):  # An auxiliary loss with the weight 0 reaches nothing.
-            continue
+        refuse_injected(model, index, inputs, step, (1, 0))
+
+
+def refuse_injected(model: Model, index: int, inputs: Tensors, step: int, source: tuple[int, int]) -> None:
+    """Tries `step`. `source` has the step and the micro-batch that the inputs are from."""
+    culprit, size = _injected(model, index, inputs, step, source)
+    if culprit and size:  # An auxiliary loss with the weight 0 reaches nothing.
         raise Refused(
             f"{model.name(index)} would not train as in a plain PyTorch loop: the backward pass of {culprit} adds "
             "a gradient of its own, as for an auxiliary loss. The backward pass starts from the summed loss, and all "
@@ -73,13 +77,29 @@ def check_no_injected_gradient(model: Model, index: int, inputs: Tensors) -> Non
         )
 
 
-def _injected(model: Model, index: int, inputs: Tensors, step: int) -> tuple[str, float]:
+def trial_forward(
+    model: Model, index: int, leaves: Tensors, step: int, source: tuple[int, int]
+) -> Callable[[], Tensors]:
+    """Loads any batch that the layer needs, and returns its forward pass."""
+    batch = load_batch(model, model.order, *source) if index in (0, len(model.job.layers) - 1) else None
+    arguments = batch.inputs if batch and index == 0 else [t if t is None else t.clone() for t in leaves]
+    return lambda: forward_in_graph(model, index, arguments, batch, step, source[1])[0]
+
+
+def custom_nodes(outputs: Tensors) -> set[Any]:
+    """Those of the outputs' graph that are from an `autograd.Function`."""
+    roots = [(t.grad_fn, t.output_nr) for t in outputs if t is not None and t.grad_fn is not None]
+    return {node for node, _ in edges_below(*roots) if isinstance(node, BackwardCFunction)}
+
+
+def _injected(model: Model, index: int, inputs: Tensors, step: int, source: tuple[int, int]) -> tuple[str, float]:
     """What adds a gradient, and the size of what arrives. 0 after an error."""
-    culprits: list[str] = []
+    culprits, cleared = list[str](), list[float]()
     leaves, undrawn = copies(inputs), list[tuple[float, ...]]()
 
     def clear(incoming: Tensors) -> Tensors:
         """Takes away any noise that came before, and prepares to see whether the function draws its own."""
+        cleared.extend(sketch(t).norm for t in incoming if culprits and _is_nonzero(t))
         model.device.seed(0)
         undrawn[:] = [next_draws()]
         model.device.seed(0)
@@ -97,22 +117,20 @@ def _injected(model: Model, index: int, inputs: Tensors, step: int) -> tuple[str
         result = None if zero is None else hook(zero)
         return note("a hook on an activation", (zero if result is None else result,), ())[0]
 
-    with suppress(JobFailed, Refused):  # A later step need not suit the inputs of the first.
-        at_an_end = index in (0, len(model.job.layers) - 1)
-        batch = load_batch(model, data_order(model.job), 1, 0) if at_an_end else None
-        arguments = batch.inputs if batch and index == 0 else [t if t is None else t.clone() for t in leaves]
-        with _wrapping_hooks(judged) as hooks:
-            outputs, _ = forward_in_graph(model, index, arguments, batch, step, 0)
-        roots = [(t.grad_fn, t.output_nr) for t in outputs if t is not None and t.grad_fn is not None]
-        custom = {node for node, _ in edges_below(*roots) if isinstance(node, BackwardCFunction)}
+    with suppress(JobFailed, Refused), ExitStack() as stack:  # A later step need not suit the inputs of the first.
+        forward = trial_forward(model, index, leaves, step, source)
+        with wrapping_hooks(judged) as hooks:
+            custom = custom_nodes(outputs := forward())
         for node in custom:
             node.register_prehook(clear)
             node.register_hook(partial(note, node.name().removesuffix("Backward")))
         if custom or hooks:
+            for parameter in model.layers[index].parameters():  # Their hooks may log the gradients.
+                stack.enter_context(wrapping_gradient_hooks(parameter, lambda hook, tensor: None))
             backward_in_graph(model, outputs, is_loss=True, scale=0.0, step=step, micro_batch=0)
     of_inputs, of_weights = _norm(leaves), _norm(model.layers[index].parameters())
     model.layers[index].zero_grad()
-    return next(iter(culprits), ""), math.hypot(of_inputs, of_weights)
+    return next(iter(culprits), ""), math.hypot(of_inputs, of_weights, *cleared)
 
 
 def _norm(tensors: Iterable[Tensor | None]) -> float:
@@ -121,7 +139,7 @@ def _norm(tensors: Iterable[Tensor | None]) -> float:
 
 
 @contextmanager
-def _wrapping_hooks(wrapper: Callable[..., object]) -> Iterator[list[object]]:
+def wrapping_hooks(wrapper: Callable[..., object]) -> Iterator[list[object]]:
     """Yields the hooks that are put on activations meanwhile. Each is called through `wrapper`."""
     register, hooks = Tensor.register_hook, list[object]()
 

@@ -4,6 +4,7 @@ In Unbroken a hook sees one micro-batch's gradient, before the division by the c
 Only for a linear hook does the sum of those results equal the hook's result on the whole step's gradient.
 """
 
+from collections.abc import Iterable
 from contextlib import suppress
 
 import torch
@@ -22,18 +23,21 @@ _TOLERANCE_ULPS = 8
 def check_hooks(model: Model) -> None:
     for index, layer in model.layers.items():
         for name, parameter in layer.named_parameters(prefix=str(index)):
-            if not (parameter.requires_grad and has_hook(parameter)):
-                continue
-            with suppress(JobFailed):  # A hook may take only the kind of gradient that its layer gives, such as sparse.
-                if not all(_is_linear(model, parameter, step) for step in steps_to_try(model.job.steps)):
-                    raise Refused(
-                        f"{model.name(index)} cannot be made exact: the gradient hook on {name} is not linear, or "
-                        "changes the accumulated gradient. It would act on each micro-batch's gradient before the "
-                        "division by the count, and not on the step's gradient. Clip with clip_norm, or change `.grad` "
-                        "in the optimizer's `step` or in a hook from `register_step_pre_hook`. A hook that multiplies "
-                        "by a fixed mask is allowed."
-                    )
-            parameter.grad = None
+            if parameter.requires_grad and has_hook(parameter):
+                refuse_unless_linear(model, index, name, parameter, steps_to_try(model.job.steps))
+
+
+def refuse_unless_linear(model: Model, index: int, name: str, parameter: nn.Parameter, steps: Iterable[int]) -> None:
+    with suppress(JobFailed):  # A hook may take only the kind of gradient that its layer gives, such as sparse.
+        if not all(_is_linear(model, parameter, step) for step in steps):
+            raise Refused(
+                f"{model.name(index)} cannot be made exact: the gradient hook on {name} is not linear, or "
+                "changes the accumulated gradient. It would act on each micro-batch's gradient before the "
+                "division by the count, and not on the step's gradient. Clip with clip_norm, or change `.grad` "
+                "in the optimizer's `step` or in a hook from `register_step_pre_hook`. A hook that multiplies "
+                "by a fixed mask is allowed."
+            )
+    parameter.grad = None
 
 
 def _is_linear(model: Model, parameter: nn.Parameter, step: int) -> bool:

@@ -48,14 +48,17 @@ def assemble(
         check_one_rate([(f"{g} of {name}", rate) for name, p in by_name.items() for g, rate in p.initial_rates.items()])
     aliases = {alias: name for probe in probes for alias, name in probe.aliases.items()}
     layers, ties, held = layer_profiles(probes, job.layers), _ties(job, probes), held_out(job)
+    readers = tuple(index for index, probe in enumerate(probes) if probe.reads_step)
     profile = JobProfile(layers, ties, data_order(job), job.steps, job.clip_norm, aliases, footprint, held)
-    profile = msgspec.structs.replace(profile, sparse_dims=sparse_dims(probes))
+    profile = msgspec.structs.replace(profile, sparse_dims=sparse_dims(probes), step_readers=readers)
     profile = msgspec.structs.replace(profile, skips_nonfinite=job.on_nonfinite == "skip")
     runs_job_code = job.after_update is not None or any(probe.runs_job_code for probe in probes)
     profile = msgspec.structs.replace(profile, updates_run_job_code=runs_job_code)
     settings = _settings(job, probes) | dict.fromkeys(_reordered_mixtures(model), "read whole")
     identity = JobIdentity(FORMAT, file.arithmetic, profile.order, settings, rates, held, first_revision=REVISION)
     bits = BitsIdentity(*model.device.describe(), kernels, examples, {name: p.digest for name, p in by_name.items()})
+    without_ramp = {name: probe.digest_without_ramp for name, probe in by_name.items() if probe.digest_without_ramp}
+    bits = msgspec.structs.replace(bits, without_ramp=without_ramp)
     record, defined = probes[0].model_record, tuple(probe.definition for probe in probes)
     return PreflightResult(profile, identity, bits, file=file, model_record=record, definitions=defined)
 

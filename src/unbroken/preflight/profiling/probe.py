@@ -1,6 +1,6 @@
 """Probes one layer by itself: measures it, hashes what it computes, and runs the checks that need only that layer."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 import msgspec
@@ -46,6 +46,7 @@ from unbroken.preflight.profiling.passes import (
 )
 from unbroken.preflight.profiling.signatures import is_repeat, keeps_second_input, layer_signature, type_of, types_of
 from unbroken.preflight.profiling.survey import LayerSurvey
+from unbroken.step_number import times_asked
 from unbroken.torch_private import has_compiled, tree_leaves
 
 _LONG_PASS_SECONDS = 0.05
@@ -98,6 +99,8 @@ class LayerProbe(msgspec.Struct, frozen=True):
     """Whether a pass changes a number that it can reach, or it keeps a time. If so, `check_counters` must be run."""
     runs_job_code: bool = False
     """Whether an update lets any of the job's code see a parameter."""
+    reads_step: bool = False
+    digest_without_ramp: str = ""
 
 
 def probe_layer(
@@ -151,6 +154,7 @@ def _probe(
     only_measures: bool,
 ) -> tuple[LayerProbe, Activations]:
     settings = process_settings()
+    constant_digest = _digest_without_ramp(model, index, inputs) if model.order.ramp else ""
     build_layer(model, index)
     model_record, configuration = model_library.examine(model) if index == 0 else (b"", {})
     signature, definition = layer_signature(model, index, inputs), definitions.define(model, index)
@@ -161,13 +165,13 @@ def _probe(
     states = list(model.layer_states.values())
     optimizer, parameters = describe_optimizer(states), parameter_specs(model, index)
     numbers = {f"`{label}` for layer {index}": value for label, value in own_numbers(states).items()}
-    fingerprints = [state.fingerprinter() for state in states]
-    initial = checks.tensor_hashes([fingerprint(False) for fingerprint in fingerprints])
+    initial, digest_after_update = _fingerprint(model)
     before = checks.state_hashes(model) if any(state.has_own_optimizer for state in states) else initial
     rates = {group: rate for state in states for group, rate in initial_rates(state).items()}
 
-    runner = LayerRunner(model, index, inputs)
+    runner, asked = LayerRunner(model, index, inputs), times_asked()
     passes = [first := runner.first()]
+    reads_step = times_asked() > asked
     checks.check_state_unchanged(model, index, before)
     if has_compiled():
         definition = msgspec.structs.replace(definition, compiled_hooks=definitions.hooks_by_place(model.layers[index]))
@@ -201,15 +205,15 @@ def _probe(
         largest=max(first.largest_bytes, largest_recomputed),
         recomputed=recomputed,
     )
-    updated = checks.tensor_hashes([fingerprint(True) for fingerprint in fingerprints])
-    hashes = {"initial": combine(initial), "pass": first.digest, "next": combine(updated)}
+    digest = digest_after_update(first.digest)
     scheduled = scheduled_kinds(model, states, known={kind for probe in earlier for kind in probe.schedules})
     schedules = {kind: scheduler_hashes(model, state) for kind, state in scheduled.items()}
     probe = LayerProbe(
         profile=profile,
         signature=signature,
         is_full=is_full,
-        digest=combine(hashes),
+        digest=digest,
+        digest_without_ramp=constant_digest,
         first_pass=first.digest,
         outputs=outputs_digest(first.outputs, first.step.losses),
         split_differs=is_full and (split is None or split.digest != first.digest),
@@ -227,12 +231,39 @@ def _probe(
         has_random_rates=model.has_random_rates,
         model_record=model_record,
         definition=definition,
+        reads_step=reads_step,
         sparse_dims=dict(model.sparse_dims),
         runs_job_code=any(state.update and state.update.runs_job_code for state in states),
     )
     if is_full:
         probe = msgspec.structs.replace(probe, counts=_check_updated(model, index, runner, (inputs, second_inputs)))
     return probe, (first.outputs, second_outputs)
+
+
+def _fingerprint(model: Model) -> tuple[dict[str, str], Callable[[str], str]]:
+    """The hashes of the state as built, and what makes `LayerProbe.digest` from the first pass's after the update."""
+    fingerprints = [state.fingerprinter() for state in model.layer_states.values()]
+    initial = checks.tensor_hashes([fingerprint(False) for fingerprint in fingerprints])
+
+    def digest(first_pass: str) -> str:
+        updated = checks.tensor_hashes([fingerprint(True) for fingerprint in fingerprints])
+        return combine({"initial": combine(initial), "pass": first_pass, "next": combine(updated)})
+
+    return initial, digest
+
+
+def _digest_without_ramp(model: Model, index: int, inputs: Tensors) -> str:
+    """For `BitsIdentity.without_ramp`. Leaves the model empty."""
+    order = model.order
+    model.order = msgspec.structs.replace(order, ramp=(), global_batch=len(order.positions_of(1)))
+    try:
+        build_layer(model, index)
+        digest, runner = _fingerprint(model)[1], LayerRunner(model, index, inputs)
+        runner.update((first := runner.first()).step)
+        return digest(first.digest)
+    finally:
+        model.order = order
+        model.keep(())
 
 
 def _check_updated(model: Model, index: int, runner: LayerRunner, inputs: Activations) -> bool:

@@ -13,8 +13,10 @@ from unbroken.numerics.digests import digest
 from unbroken.numerics.model import Model
 from unbroken.numerics.planned_optimizer import plan_of
 from unbroken.preflight.checks.all_rates import scheduled_kinds
+from unbroken.preflight.checks.backward import trial_forward
 from unbroken.preflight.checks.lr_schedules import rate_at
 from unbroken.preflight.checks.optimizer_settings import describe_optimizer
+from unbroken.preflight.checks.single_graph import copies
 from unbroken.preflight.checks.sketches import outputs_digest
 from unbroken.preflight.definitions import define
 from unbroken.preflight.fingerprint import Definition
@@ -26,8 +28,9 @@ from unbroken.preflight.profiling.passes import (
 )
 from unbroken.preflight.profiling.signatures import keeps_second_input, layer_signature, types_of
 from unbroken.preflight.texts.collect import LateTexts, collect_late
-from unbroken.preflight.texts.pass_inputs import PassInputs, noting_pass_inputs
+from unbroken.preflight.texts.pass_inputs import PassInputs, files_of_later_steps, noting_pass_inputs
 from unbroken.preflight.texts.variables import noting_variables
+from unbroken.step_number import times_asked
 
 
 class LayerSurvey(msgspec.Struct, frozen=True):
@@ -94,7 +97,7 @@ def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[st
     settings = describe_optimizer(list(states)), rate_at(model, 0) if index == 0 else None
     initial = digest(repr((model.device.hash_tensors(weights), settings)).encode())
     with noting_pass_inputs(model, index) as passes:
-        began = time.process_time()
+        began, asked = time.process_time(), times_asked()
         first, losses, activation_bytes = forward_first_micro_batch(model, index, inputs[0])
         forward_seconds = time.process_time() - began
     passes = passes._replace(variables=dict.fromkeys(of_builder, False) | passes.variables)
@@ -104,6 +107,12 @@ def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[st
         second = forward_second_micro_batch(model, index, inputs[1])[0]
     classes = {base for module in model.layers[index].modules() for base in type(module).__mro__}
     used = (sys.modules.keys() - modules) | {one.__module__ for one in classes if not is_own_module(one.__module__)}
+    if times_asked() > asked and signature not in earlier:
+        passes.constants.update(
+            files_of_later_steps(
+                model, index, lambda step: trial_forward(model, index, copies(inputs[0]), step, (1, 0))()
+            )
+        )
     survey = LayerSurvey(
         signature=signature,
         definition=definition,

@@ -56,7 +56,7 @@ class Recomputer:
         self._model, self._profile, self._memory = model, profile, memory
         # Use the libraries' own seeding, so that the workers' faster seeding is checked too.
         model.calls.seed_generators = model.device.seed
-        model.sparse_dims = profile.sparse_dims
+        model.sparse_dims, model.step_readers = profile.sparse_dims, profile.step_readers
         self._shared: dict[int, SharedState] = {}
         self._lifetimes: dict[int, float] = {}
         """Seconds of samples that each layer may still compute before it is rebuilt."""

@@ -7,7 +7,12 @@ import msgspec
 
 Kind = Literal["argument", "module", "file", "library"]
 Constants = dict[str, dict[str, str]]
-"""By a phrase such as "a weight that the loss holds": the hash of each such thing, with a few words about it."""
+"""By a phrase such as "a weight that the loss holds": the hash of each such thing, with a few words about it.
+
+Messages leave out what follows a comma in the phrase.
+"""
+HELD_BY_THE_LOSS = "what the loss holds"
+"""One of `JobTexts.parts`. Unlike the other two for the loss, it stays the same if a metric is added."""
 
 
 class Text(msgspec.Struct, frozen=True):
@@ -94,7 +99,8 @@ def compare(run: JobTexts, here: JobTexts) -> Changes:
         texts = {name: text.stricter or text for name, text in texts.items()}
     pairs, has_other_files = _paired(run.texts, texts)
     edited = [pair for pair in pairs if pair.was.essence != pair.now.essence]
-    other_inputs, moved = list(_other_inputs(run.inputs, here.inputs)), _moved_variables(run.inputs, here.inputs)
+    other_inputs = list(dict.fromkeys(_other_inputs(run.inputs, here.inputs)))
+    moved = _moved_variables(run.inputs, here.inputs)
     if not (edited or has_other_files or moved or other_inputs):
         return Changes([])
     # One file has two names if both job() and a builder read it.
@@ -106,6 +112,8 @@ def compare(run: JobTexts, here: JobTexts) -> Changes:
     if other_inputs:
         return Changes(other_inputs)
     was, now = run.parts, here.parts
+    if HELD_BY_THE_LOSS in was and run.has_other_metrics_than(here):
+        was = {part: was[part] for part in was if part not in ("the loss", "a function that the loss calls")}
     if run.inputs and here.inputs and not (edited or has_other_files):
         was, now = run.inputs.settings, here.inputs.settings
     for part, hashed in was.items():
@@ -127,7 +135,7 @@ def _other_inputs(run: Inputs | None, here: Inputs | None) -> Iterator[str]:
         pinned = run.constants.get(kind, {})
         if pinned.keys() - constants.keys() and (new := constants.keys() - pinned.keys()):
             remedy = ". If no step depends on it, name it in `unpinned_files`" * kind.startswith("a file")
-            yield f"{kind} ({constants[min(new)]}) has other contents than the run began with{remedy}"
+            yield f"{kind.partition(',')[0]} ({constants[min(new)]}) has other contents than the run began with{remedy}"
 
 
 def _moved_variables(run: Inputs | None, here: Inputs | None) -> str:

@@ -4,7 +4,8 @@ A trial of step 1 cannot vouch for these, since they may act only later, as a te
 """
 
 import os
-from collections.abc import Iterable, Iterator
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from itertools import islice
 from pathlib import Path
@@ -22,12 +23,14 @@ from unbroken.data.modules import is_own_module
 from unbroken.data.names import printable
 from unbroken.data.pins import BLOCK_BYTES
 from unbroken.device.host import tensor_digest
+from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.digests import digest, keyed
 from unbroken.numerics.model import Model
 from unbroken.numerics.planned_optimizer import optimizer_function
 from unbroken.preflight.definitions import Holdings
 from unbroken.preflight.texts.changes import Constants
 from unbroken.preflight.texts.variables import calling_modules, noting_variables
+from unbroken.step_number import later_steps
 from unbroken.torch_private import is_persistent
 
 _MOST_BYTES = 256 << 20
@@ -67,18 +70,36 @@ def noting_pass_inputs(model: Model, index: int) -> Iterator[PassInputs]:
             kind, table = ("weight", found.constants) if isinstance(array, nn.Parameter) else ("tensor", found.tensors)
             if hashed := _hash_array(array):
                 table.setdefault(f"a {kind} that {name} holds", {})[hashed] = f"of shape {list(array.shape)}"
+    with _watching(model, words) as passes:
+        yield found
+    found.variables.update(passes.variables | found.variables)
+    for hashed, name in passes.hashed_files(model):
+        found.constants.setdefault(f"a file that layer {index} reads", {})[hashed] = name
+
+
+def files_of_later_steps(model: Model, index: int, forward_at: Callable[[int], object]) -> Constants:
+    """Other `steps` lead to other trials. So a file is compared by its name, and by the step if that is not enough."""
+    words, found = Holdings((model.layers[index], model.job.loss)).words, list[tuple[int, str, str]]()
+    for step in later_steps(model.job.steps):
+        with _watching(model, words) as passes, suppress(JobFailed, Refused):  # It need not suit step 1's inputs.
+            forward_at(step)
+        found += [(step, *file) for file in passes.hashed_files(model)]
+    contents, constants = Counter(name for _, name in {one[1:] for one in found}), Constants()
+    for step, hashed, name in found:
+        for when in (f"in step {step}", f"later as {name}") if contents[name] == 1 else (f"in step {step}",):
+            constants.setdefault(f"a file that layer {index} reads, {when}", {})[hashed] = name
+    return constants
+
+
+@contextmanager
+def _watching(model: Model, words: Iterable[str]) -> Iterator["_Passes"]:
     passes = _Passes(words)
     model.loading, usual = passes.loading, model.loading
     try:
         with listening(passes.on_audit_event), noting_variables() as passes.variables:
-            yield found
+            yield passes
     finally:
         model.loading = usual
-    found.variables.update(passes.variables | found.variables)
-    paths = passes.files()
-    for path in filter(DataPaths(model.job).may_be_data, paths) if paths else ():
-        if hashed := _hash_file(path):
-            found.constants.setdefault(f"a file that layer {index} reads", {})[hashed] = printable(Path(path).name)
 
 
 class _Passes:
@@ -112,8 +133,12 @@ class _Passes:
         elif found and not (self._is_loading or found[0].endswith(".py")) and _reads_for_the_job():
             self._read.add(found[0])
 
-    def files(self) -> list[str]:
-        return sorted(self._read.union(self._read_in_c()) - self._written)
+    def hashed_files(self, model: Model) -> Iterator[tuple[str, str]]:
+        """The hash and the name of each."""
+        paths = sorted(self._read.union(self._read_in_c()) - self._written)
+        for path in filter(DataPaths(model.job).may_be_data, paths) if paths else ():
+            if hashed := _hash_file(path):
+                yield hashed, printable(Path(path).name)
 
     def _read_in_c(self) -> list[str]:
         opened = self._accesses.take() if self._accesses else []

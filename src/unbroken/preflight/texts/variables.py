@@ -54,6 +54,12 @@ def calling_modules() -> Iterator[str]:
             yield module
 
 
+def values_of_variables() -> set[str]:
+    """Those that a run would pin, each whole and split at its commas."""
+    values = [os.environ[name] for name, hashed in hash_variables(os.environ, os.environ).items() if hashed]
+    return {*values, *",".join(values).split(",")}
+
+
 def hash_variables(names: Iterable[str], environment: Mapping[str, str]) -> dict[str, str]:
     """The hash is empty for one that is not set. So it is for a path, since a file counts by its contents."""
     hashes = {}

@@ -1,0 +1,71 @@
+"""Repeats the checks for injected gradients and for hooks that are not linear in every step, before its vote.
+
+The preflight tries only some steps, and a job that calls `current_step()` may do such a thing in any other.
+"""
+
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from functools import partial
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from unbroken.errors import JobFailed
+from unbroken.numerics import split_backward
+from unbroken.numerics.model import Model
+from unbroken.numerics.tensors import FinishedPass
+from unbroken.preflight.checks.backward import custom_nodes, refuse_injected, trial_forward, wrapping_hooks
+from unbroken.preflight.checks.hooks import refuse_unless_linear
+from unbroken.preflight.checks.single_graph import copies
+from unbroken.step_number import times_asked
+from unbroken.torch_private import has_hook, wrapping_gradient_hooks
+
+
+def check_pass(model: Model, done: FinishedPass) -> None:
+    """Call it while the layer's parameters have no gradients."""
+    is_reader = done.layer in model.step_readers
+    has_functions = any(is_reader or node.name() != "CompiledFunctionBackward" for node in custom_nodes(done.outputs))
+    named = model.layers[done.layer].named_parameters(prefix=str(done.layer)) if is_reader else ()
+    hooked = {name: parameter for name, parameter in named if parameter.requires_grad and has_hook(parameter)}
+    acting = _acting_hooks(model, done, hooked) if hooked or done.has_hooks else set()
+    if has_functions or "" in acting:
+        refuse_injected(model, done.layer, done.inputs, done.step, (done.step, done.micro_batch))
+    for name in sorted(acting - {""}):
+        refuse_unless_linear(model, done.layer, name, hooked[name], [done.step])
+
+
+def _acting_hooks(model: Model, done: FinishedPass, hooked: dict[str, Any]) -> set[str]:
+    """Repeats the pass. Returns the parameters whose hooks may change a gradient by the step, and "" for activations.
+
+    The others only look. They must not get the made-up gradients of a trial, which would end in the job's logs.
+    """
+    acting: set[str] = set()
+
+    def watched(hook: Callable[[Any], Any], tensor: Any, name: str = "") -> Any:
+        def gradient() -> Any:
+            return tensor.grad if name and tensor is hooked[name] else tensor
+
+        before = None if (given := gradient()) is None else given.to_dense().nan_to_num()
+        result = hook(tensor)
+        is_replaced = gradient() is not given or (isinstance(result, Tensor) and result is not given)
+        if before is not None and (is_replaced or not torch.equal(before, given.to_dense().nan_to_num())):
+            acting.add(name)
+        return result
+
+    asked = times_asked()
+    with suppress(JobFailed), ExitStack() as stack:
+        forward = trial_forward(model, done.layer, copies(done.inputs), done.step, (done.step, done.micro_batch))
+        asked = times_asked()  # The data set's questions do not count.
+        for name, parameter in hooked.items():
+            stack.enter_context(wrapping_gradient_hooks(parameter, partial(watched, name=name)))
+        with wrapping_hooks(watched):
+            outputs = forward()
+        gradients = done.gradients or [None if loss is None else torch.ones_like(loss) for loss in outputs]
+        pairs = zip(outputs, gradients, strict=False)
+        roots = [(t, g.clone()) for t, g in pairs if t is not None and g is not None and t.requires_grad]
+        key = "backward", done.layer, done.step, done.micro_batch
+        with model.calls(f"the backward pass of {model.name(done.layer)}", f"at step {done.step}", *key):
+            split_backward.backward([t for t, _ in roots], [g for _, g in roots])
+    model.layers[done.layer].zero_grad()
+    return acting if times_asked() > asked else acting & {""}
