@@ -135,13 +135,19 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An evaluation sees values that the next step has left](evaluation-sees-the-next-step.md) | **open** |
 | [A file that only later passes read is not pinned](file-of-a-later-pass-is-not-pinned.md) | **open** |
 | [An injected loss or a clipping hook that acts only for a short while is accepted](gradient-that-is-added-between-the-trials.md) | **open** |
+| [A `--from-save` that failed lifted all bars](failed-from-save-lifts-the-bars.md) | fixed |
+| [A `Mixture` that a wrapper read in a thread never reached some examples](mixture-in-a-thread.md) | fixed |
 | [A changed digit in the history blocked a resume](changed-digit-blocks-a-resume.md) | fixed |
 | [A failed start without `--retract` brought retracted steps back](later-start-takes-back-a-retraction.md) | fixed |
 | [A fork kept the weight decay and the momentum that its parent's scheduler had set](fork-keeps-a-scheduled-decay.md) | fixed |
+| [A fork took a damaged record of a `Mixture` for none](fork-misreads-a-damaged-record-of-a-mixture.md) | fixed |
 | [A gradient hook of a fork with --weights-only changed at a resume](hook-of-a-fork-forgets-the-parent.md) | fixed |
 | [A loss that overflowed in the division by its count was recorded as null](loss-overflows-in-the-division.md) | fixed |
+| [A metric that a resume had redefined failed `replay`, or refused that resume](redefined-metric-fails-a-replay.md) | fixed |
 | [A metric that counted no items was reported as 0](metric-without-items-is-zero.md) | fixed |
+| [A refusal brought back a checkpoint whose steps had been recomputed and put in doubt](refusal-reinstates-doubted-steps.md) | fixed |
 | [A superseded coordinator's late write could fail `verify`](late-write-of-a-superseded-coordinator.md) | fixed |
+| [An adapter's export named a model of the hub that lacked the job's edits](adapter-of-a-hub-model-loses-edited-weights.md) | fixed |
 | [Some forks into or out of a `Mixture` repeated a source's examples](fork-loses-a-source-s-place.md) | fixed |
 | [The first resume of a run of 0.2 accepted a wrong argument, or refused the right job](older-run-takes-a-changed-argument.md) | fixed |
 | [A resume accepted another variable of the environment, or another teacher, that acts after step 1](changed-environment-is-accepted.md) | fixed |
@@ -163,6 +169,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Loading ahead trained wrong bits, hung workers and leaked processes](loader-trains-wrong-bits.md) | fixed |
 | [The dashboard and `status` showed what did not happen](reports-show-what-did-not-happen.md) | fixed |
 | [The spot checks' budget let a miscalculating machine escape](budget-lets-a-bad-machine-escape.md) | fixed |
+| [The steps that a caught machine had computed alone were not always put in doubt](lone-steps-escape-a-finding.md) | fixed |
 | [The type that a refusal advised for a file of int64 read halves of its tokens](advised-token-type-is-wrong.md) | fixed |
 | [Without texts/0.json an edited job resumed, and `verify` passed](lost-pin-lets-an-edit-resume.md) | fixed |
 | [`from_pretrained` made another model of some exports than the run had trained](export-is-not-the-trained-model.md) | fixed |
@@ -328,6 +335,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [`verify DIR --against DIR` called a run exact](verify-against-itself.md) | fixed |
 | [`verify` and `export` passed a checkpoint whose weights had another shape or type](verify-passes-a-changed-shape-or-type.md) | fixed |
 | [`verify` failed sound runs, and passed a fork that could not resume](verify-misjudges-forks-and-retractions.md) | fixed |
+| [`verify` passed a damaged log of pins](verify-passes-a-damaged-pin.md) | fixed |
 | [`verify` passed a directory whose fingerprints or hint kept every host from resuming](verify-skips-the-newer-records.md) | fixed |
 | [`verify` passed a run whose arithmetic.json was damaged or missing, which no host can resume](verify-passes-a-run-that-cannot-resume.md) | fixed |
 | [`verify` passed a run whose older checkpoint had been deleted with its folder](verify-misses-a-deleted-older-checkpoint.md) | fixed |

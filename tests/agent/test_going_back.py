@@ -21,12 +21,12 @@ from unbroken.agent import going_back
 from unbroken.agent.resuming import _highest_term
 from unbroken.checkpoint import catalog, ledger, resumes
 from unbroken.checkpoint.ledger import Ledger
-from unbroken.checkpoint.ledger.changes import Bar
+from unbroken.checkpoint.ledger.changes import Bar, KeepEvery
 from unbroken.checkpoint.ledger.entries import entry_path
 from unbroken.checkpoint.records import in_doubt, logs
 from unbroken.checkpoint.records.results import RecordedResults
 from unbroken.checkpoint.store import Store
-from unbroken.comm.messages import MACHINE, first_generation, first_term
+from unbroken.comm.messages import MACHINE, Finding, first_generation, first_term
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import FindCheckpoint
 from unbroken.coordinator.storage_thread import StorageThread
@@ -365,3 +365,55 @@ def test_a_frozen_host_rejoins_without_its_state_and_the_same_line_then_resumes(
             again.process.send_signal(signal.SIGTERM)
             again.wait(128 + signal.SIGTERM)
     assert_exact(directory, tmp_path, old, new, again)
+
+
+def refused(store: Store) -> list[int]:
+    """Ends a resume with status 2, and returns the steps of the checkpoints that then count."""
+    return Ledger(store).update(partial(resumes.after_failure, was_refused=True, retracts_to=None)).saved_steps
+
+
+def test_no_refusal_brings_back_a_checkpoint_whose_steps_were_recomputed_and_doubted() -> None:
+    save(files := Files(), 0, 20, 105)
+    assert obeys(files, 0) and advice(files, 29, 129) == 0 and obeys(files, 0, timeline=2)
+    assert refused(files) == refused(files) == [20] and ledger.read(files).checkpoint(105)
+
+
+def test_such_a_checkpoint_is_like_any_other_once_the_run_has_passed_it() -> None:
+    Ledger(files := Files()).append(KeepEvery(100))
+    save(files, 0, 100)
+    assert obeys(files, 0) and advice(files, 29, 129) == 0 and obeys(files, 0, timeline=2)
+    save(files, 2, 50, 150)
+    assert obeys(files, 50) and refused(files) == [50, 100, 150]
+
+
+def test_a_going_back_that_fails_lifts_no_bar() -> None:
+    save(files := Files(), 0, 10)
+    assert in_doubt.record(files, Finding("wrong.", 150, 150, culprit="bad"), 150, 10**6) is None
+    Ledger(files).append(bar := Bar((MACHINE, "flaky"), 15, 0))
+    save(files, 1, 20, 30)
+    assert obeys(files, 20) and not ledger.read(files).barred_machines and refused(files)[-1] == 30
+    save(files, 2, 40)
+    assert ledger.read(files).barred_machines == {"bad"} and ledger.read(files).bars == (bar,)
+    assert obeys(files, 40) and not (ledger.read(files).barred_machines or ledger.read(files).bars)
+
+
+@pytest.mark.parametrize("goes_back", [False, True])
+@pytest.mark.parametrize(
+    ("finding", "first"),
+    [
+        (Finding("wrong.", 252, 252, culprit="lone"), 1),
+        (Finding("wrong.", 252, 252, is_between_machines=True), 1),
+        (Finding("its own second result differs.", 252, 252), 153),
+    ],
+)
+def test_a_machine_that_another_contradicts_puts_its_lone_steps_in_doubt(
+    finding: Finding, first: int, goes_back: bool
+) -> None:
+    """The history has no step yet in which the other took part."""
+    log = logs.history_log(files := Files(), first_generation(1, 0))
+    log.append(events.Stepped(0, 250, 1.0, 1.0, 1, "", 0, alone=(events.LoneSteps("lone", 1, 250),)))
+    log.flush()
+    save(files, 0, 150, 250)
+    assert not goes_back or obeys(files, 250)
+    failure = in_doubt.record(files, finding, 252, 10**6, current(files))
+    assert failure and failure.in_doubt == (first, 253)

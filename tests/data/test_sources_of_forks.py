@@ -66,3 +66,18 @@ def test_real_forks_leave_a_mixture_and_come_back(tmp_path: Path) -> None:
     uses = load_file(tmp_path / "out/model.safetensors")["0.count"].round()
     assert uses.sum() == 11 * BATCH
     assert all(uses[source].max() - uses[source].min() <= 1 for source in map(list, (WEB, CODE)))
+
+
+def test_no_fork_guesses_at_a_damaged_record_of_a_mixture(tmp_path: Path) -> None:
+    job, parent = JOBS / "counted_mixture.py", tmp_path / "parent"
+    unbroken("run", job, "--dir", parent, "--workers", 1, "--deadline", 60)
+    record = parent / "fingerprints/mixture.record"
+    for damage in (lambda: record.write_bytes(record.read_bytes()[:-1]), record.unlink):
+        damage()
+        assert record.name in unbroken("verify", parent, status=1).output
+        assert (
+            record.name
+            in unbroken("reference", job, "--dir", tmp_path / "fork", "--init-from", parent, status=2).errors
+        )
+    unbroken("run", job, "--dir", parent, "--workers", 1, "--deadline", 60)
+    unbroken("verify", parent)

@@ -35,6 +35,7 @@ from unbroken.checkpoint.records.logs import (
 )
 from unbroken.checkpoint.records.results import unbound
 from unbroken.checkpoint.records.run import open_registered, record_job_file, register_run, update_run_record
+from unbroken.checkpoint.records.texts import has_changed_metrics
 from unbroken.checkpoint.shards import read_layer_states, serialise, write_shard
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.checkpoint.store.timeouts import START_DEADLINES, PatientStore
@@ -89,6 +90,7 @@ def reference(
         record_job_file(store, preflight)
         stack.enter_context(beacon.Beacon(store, beacon.REFERENCE).signalling())
         recorded = read_recorded_results(store, 0, lambda message: show(events.Warned(time.time(), unbound(message))))
+        recorded.forget_metrics_if(partial(has_changed_metrics, store))
         timeline = _drop_a_damaged_checkpoint(ledger := Ledger(store), job.steps)
         generation = first_generation(max(highest_term(store), first_term(timeline)) + 1, 0)
         history, evidence = history_log(store, generation), evidence_log(store, f"reference-{generation}")

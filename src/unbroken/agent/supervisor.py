@@ -11,6 +11,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from types import FrameType
 
+import psutil
 from msgspec.structs import replace
 
 from unbroken import events
@@ -62,6 +63,9 @@ class StopSignals:
     def _exit_after(self, seconds: float) -> None:
         """Ends the waits that know of no signal, such as those for a stopped terminal or a hung mount."""
         time.sleep(seconds)
+        for process in psutil.Process().children(recursive=True):
+            with suppress(psutil.Error):
+                process.kill()
         os._exit(128 + self.received)
 
     def _handle(self, number: int, _: FrameType | None) -> None:

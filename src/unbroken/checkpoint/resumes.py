@@ -15,7 +15,18 @@ def after_failure(state: LedgerState, was_refused: bool, retracts_to: int | None
     Once a timeline has saved, its going back has succeeded. Only a refusal, as of a step that does not reproduce the
     history, then shows that the run needs the checkpoints that were set aside. But a retraction is taken back only by
     a start whose own `--retract` names that step, which is `retracts_to`.
+
+    A recomputed step that was put in doubt had the bits of the earlier timelines. Their later checkpoints may be sound,
+    so they are kept. But a refusal may mean just that they are not, so only a user may return to them.
     """
     stays_retracted = any(last.is_pending and last.start.from_step != retracts_to for last in state.timelines[-1:])
-    reinstates = state.set_aside and (was_refused or not state.has_saved) and not stays_retracted
-    return [*([c.Reinstate()] if reinstates else []), *([c.WithdrawKeep()] if state.earlier_keep else [])]
+    below = min((save.step for save in state.set_aside if _follows_a_doubted_step(state, save)), default=0)
+    has_sound_ones = any(save.step != below for save in state.set_aside[:1])
+    reinstates = has_sound_ones and (was_refused or not state.has_saved) and not stays_retracted
+    return [*([c.Reinstate(below)] if reinstates else []), *([c.WithdrawKeep()] if state.earlier_keep else [])]
+
+
+def _follows_a_doubted_step(state: LedgerState, save: c.Save) -> bool:
+    """Unless the run has got that far again since."""
+    latest = max(other.timeline for other in state.set_aside if other.step >= save.step)
+    return any(step <= save.step for later in state.timelines[latest:] for step in (later.retracted or {}).values())

@@ -177,6 +177,8 @@ class Finding(_Message, frozen=True):
     """The machine that computes wrongly, if the others' results single it out. Otherwise the job may be at fault."""
     suspect: str = ""
     """The one machine that a finding without a `culprit` is about, if it is left to the user to go back."""
+    is_between_machines: bool = False
+    """Whether two machines got other results."""
 
 
 def most_serious(*findings: Finding | None) -> Finding | None:

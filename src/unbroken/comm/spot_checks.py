@@ -33,7 +33,10 @@ class SpotCheck(msgspec.Struct, frozen=True, tag=True):
     def finding(self, result: "SpotCheckResult") -> Finding:
         """What the difference in `result` means, as far as one checker can tell."""
         described = describe_mismatch(self.worker, [(self.checked_by or self.worker, result.difference)], "")
-        return Finding(result.difference if result.certain else described, self.step, self.due)
+        between = machine_of(self.checked_by or self.worker) != machine_of(self.worker) and not result.certain
+        return Finding(
+            result.difference if result.certain else described, self.step, self.due, is_between_machines=between
+        )
 
 
 class SpotCheckResult(msgspec.Struct, frozen=True, tag=True):

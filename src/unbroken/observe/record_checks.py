@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 from functools import partial
 
-from unbroken.agent.init_from import parts
+from unbroken.agent.init_from import mixtures, parts
 from unbroken.checkpoint.ledger import LedgerState
 from unbroken.checkpoint.records import fingerprints
 from unbroken.checkpoint.records.model_record import read_definitions, read_model_record
@@ -20,6 +20,7 @@ def damaged_records(store: Store, run: RunRecord, state: LedgerState) -> Iterato
         fingerprints.check_readable,
         partial(check_pins_exist, run=run),
         partial(_read_first_weights, run=run),
+        partial(mixtures.check_record, run=run),
         read_definitions,
         read_model_record,
     ]

@@ -118,6 +118,9 @@ class GoBack(_Change, frozen=True, tag="go back"):
 class Reinstate(_Change, frozen=True, tag="reinstate"):
     """The run could not resume after going back, so the checkpoints that were set aside count again."""
 
+    below: int = 0
+    """If it is set, the checkpoints from this step on stay set aside."""
+
 
 class ConfirmRetraction(_Change, frozen=True, tag="confirm retraction"):
     """The run has loaded the checkpoint that `--retract` went back to, so the later ones are given up."""

@@ -37,6 +37,10 @@ class Timeline(msgspec.Struct, frozen=True, omit_defaults=True):
     why: str = ""
     mismatches: tuple[Claim, ...] = ()
     """Those that were open when it began. They count again if its checkpoints are reinstated."""
+    bars: tuple[c.Bar, ...] = ()
+    """Those that it lifted."""
+    has_failed: bool = False
+    """Whether it was ever `undone`. It then lifts no bar."""
     retracted: dict[int, int] | None = None
     """For earlier timelines, the first step that was given up as wrong. None means `start.retracts_from` for all."""
     is_pending: bool = False
@@ -150,7 +154,10 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
         """Those for which the run has gone back by itself, since the user last took it back."""
         machines: set[str] = set()
         for timeline in self.timelines:
-            machines = {*machines, timeline.barred} if timeline.barred else set()
+            if timeline.barred:
+                machines.add(timeline.barred)
+            elif not timeline.has_failed:
+                machines.clear()
         return frozenset(machines)
 
     @property
@@ -211,7 +218,7 @@ def apply(state: LedgerState, change: c.Change) -> LedgerState:
         case c.GoBack():
             return _go_back(state, change)
         case c.Reinstate():
-            return _reinstate(state)
+            return _reinstate(state, change.below)
         case c.ConfirmRetraction():
             return _confirm_retractions(state)
         case c.Doubt():
@@ -323,7 +330,7 @@ def _go_back(state: LedgerState, change: c.GoBack) -> LedgerState:
     _require(state.doubt is None or 0 < retracted <= state.doubt.first, "going back retracts the steps in doubt")
     state = _split_at(_withdraw_retractions(state, step), step)
     inherited = _highest_steps(state.checkpoints)
-    timeline = Timeline(start, inherited, False, change.barred, change.why, state.mismatches, retracted={})
+    timeline = Timeline(start, inherited, False, change.barred, change.why, state.mismatches, state.bars, retracted={})
     if doubt := state.doubt:
         since = min(_author(state, suspect, doubt.first) for suspect in (state.timeline, doubt.timeline))
         timeline = timeline.retracting(doubt.first if start.retract else retracted, since)
@@ -363,18 +370,27 @@ def _withdraw_retractions(state: LedgerState, step: int) -> LedgerState:
     return replace(state, timelines=tuple(timelines))
 
 
-def _reinstate(state: LedgerState) -> LedgerState:
+def _reinstate(state: LedgerState, below: int) -> LedgerState:
     _require(state.set_aside, "only checkpoints that were set aside are reinstated")
     still_retracted = (timeline.start.from_step for timeline in state.timelines[:-1] if timeline.is_pending)
-    step = min(still_retracted, default=state.set_aside[-1].step)
+    step = min([*still_retracted, *([below - 1] if below else [])], default=state.set_aside[-1].step)
     returned = _highest_steps(save for save in state.set_aside if save.step <= step)
+    is_undone = not state.has_saved
     last = (
-        replace(last, inherited=last.inherited | returned, undone=not state.has_saved, is_pending=False)
+        replace(
+            last,
+            inherited=last.inherited | returned,
+            undone=is_undone,
+            is_pending=False,
+            has_failed=last.has_failed or is_undone,
+        )
         for last in state.timelines[-1:]
     )
     reopened = (claim for timeline in state.timelines[-1:] for claim in timeline.mismatches)
     mismatches = tuple(dict.fromkeys((*state.mismatches, *reopened)))
-    return replace(_split_at(state, step), timelines=(*state.timelines[:-1], *last), mismatches=mismatches)
+    lifted = (bar for timeline in state.timelines[-1:] if is_undone for bar in timeline.bars)
+    bars = tuple({bar.scope: bar for bar in (*lifted, *state.bars)}.values())
+    return replace(_split_at(state, step), timelines=(*state.timelines[:-1], *last), mismatches=mismatches, bars=bars)
 
 
 def _highest_steps(saves: Iterable[c.Save]) -> dict[int, int]:

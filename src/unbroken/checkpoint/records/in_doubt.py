@@ -52,28 +52,31 @@ def _with_lone_steps(store: Store, finding: Finding) -> Finding:
     history = (event for event in read_backwards(store, skip=lambda _: None) if isinstance(event, Stepped))
     if (event := next((event for event in history if event.step <= finding.step), None)) is None:
         return finding
+    machine = finding.culprit or finding.suspect
     for lone in event.alone:
-        machine = finding.culprit or finding.suspect
-        is_suspect = lone.machine == machine if machine else lone.last < event.step
+        has_company = lone.last < event.step or finding.is_between_machines  # The history may lag behind.
+        is_suspect = lone.machine == machine if machine else has_company
         due = lone.first + DOUBT_STEPS - 1
         if is_suspect and due < finding.due:
             # Only a user may give up many more steps than a finding usually costs.
             culprit = finding.culprit if finding.due - due <= DOUBT_STEPS else ""
             steps = f"steps {lone.first} to {lone.last}, or some of them,"
             why = f"{lone.machine} computed {steps} with no other machine to check it."
-            finding = Finding(f"{finding.message} {why}", finding.step, due, culprit, finding.suspect)
+            finding = Finding(f"{finding.message} {why}", finding.step, due, culprit, lone.machine)
     return finding
 
 
 def first_doubted(state: LedgerState, finding: Finding, reached: int) -> int:
     """Spot checks only sample, so some steps before the one that failed are in doubt too.
 
-    Steps that survived one finding are not doubted by the next, for which no older checkpoint would be left.
+    Steps that survived one finding are not doubted by the next, for which no older checkpoint would be left. Nor are
+    those that were old when the run went back. Neither holds for lone steps, which nobody has checked.
     """
     # A finding about a suspect's lone steps comes from no sample, and its `due` gives just the first of those steps.
     due = finding.due if finding.suspect else min(finding.due, max(reached, finding.step))
     first = due - DOUBT_STEPS + 1
-    return max(first, min(state.trusted + 1, finding.step), state.first_step + 1)
+    trusted = 0 if finding.suspect else state.trusted
+    return max(first, min(trusted + 1, finding.step), state.first_step + 1)
 
 
 def _is_known(state: LedgerState, doubt: c.Doubt, finding: Finding) -> bool:
