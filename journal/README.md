@@ -54,6 +54,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [failover.md](failover.md) | Replacing the coordinator within the deadline, even when etcd's leader fails with it. |
 | [deadline.md](deadline.md) | A worker's deadline survives a failover, and a coordinator suspects itself first. |
 | [watchers.md](watchers.md) | A failure detector that outlives the coordinator. |
+| [one-clock.md](one-clock.md) | One clock for each worker, and whose word counts in an eviction. |
 | [heartbeats.md](heartbeats.md) | What heartbeats cost, and sending them in bursts. |
 | [abandoning-gloo.md](abandoning-gloo.md) | Leaving a blocked Gloo process group without ending the process. |
 | [evaluation.md](evaluation.md) | Evaluating a held-out set as part of the next step, so that it survives faults as a step does. |

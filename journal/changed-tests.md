@@ -1560,3 +1560,15 @@ By a third such reader.
 | `test_pinned_inputs.py`: the job also reads its start time and the terminal's size | Stricter. A resume must accept more, and must refuse the same. |
 | `jobs/scheduled.py`: one more optimizer and schedule | As strict. The existing cases are unchanged. |
 | `test_schedules.py`, `test_execution.py`, `test_ordinary_jobs.py`, `test_texts.py` | They only gain tests. One is an expected failure, for a recorded bug. |
+
+## Evictions are judged by the faults and the events
+
+| change | why |
+|---|---|
+| `checks/promise.py` and `checks/unreported.py` read no state of a coordinator or a watcher | They go by the faults, the events and the messages that the network delivers (`checks/terms.py`). A closing coordinator is no longer excused. |
+| A copy of a host's eviction is judged against what its coordinator had heard | Stricter. It failed 8 of 889 runs before the fix. |
+| Where `unreported` excuses an event, it demands a warning that names the worker | Stricter. |
+| A worker that is heard in touch between a cut and a stop has a new fault (seed 63673) | The check was wrong. It already allowed that between two stops, and between a cut and a stop if one of its looks fell in the gap. |
+| The five expected failures of `test_regressions.py` are scripted tests | Four causes are fixed. That of seed 26924 is still expected to fail. |
+| The expected failure for the loss of all watchers comes after 0.78 deadlines, and no longer 0.6 | The old case passes, and `test_clocks.py` has it. |
+| The test of hosts that die after their doubt allows one deadline, with all checks on | Stricter. It replaces one that allowed three, and an expected failure. |

@@ -81,13 +81,12 @@ Every relay already keeps a path to the watchers open. So a watcher now stands a
 
 | lost with the coordinator, or while etcd is away | why the event is late |
 |---|---|
-| All three watchers, while a worker's deadline is running | Only they and the coordinator knew when that silence began. The others count from the loss. |
+| All three watchers, in the last 0.3 of a dead host's deadline | The other hosts [know when that silence began](one-clock.md), but the vacancy shows only after two doubt timeouts. |
 | All three watchers, in a run with relays | Only a roll call reaches the hosts behind relays, so the other hosts judge nobody. |
 | Most hosts, while a deadline of under 5 s is running | The vacancy shows only after two doubt timeouts, which are then over 0.3 deadlines. Until then, the coordinator may be alive and seeing the worker. |
 | Most hosts and etcd together, or half of them, etcd and the store | The survivors cannot tell that from their own cut, so the event must be late or false. |
 
-We know of no sound fix for the first row. The coordinator could tell every host of each long silence, but a shorter one would still be late, and more hosts would judge from old times.
-That is how [two](bugs/notices-evict-training-workers.md) false [evictions](bugs/successor-trusts-an-old-table.md) came about. For the last row we prefer a late event to a false one.
+In the first and the last row the event must be [late or false](bugs/late-or-false-evictions.md), and we prefer late.
 
 ## What was run
 

@@ -478,7 +478,13 @@ The README lists [all open bugs](../../README.md#known-issues).
 |---|---|
 | [An outage of the data's S3 server holds up a stop, and silences `reference`](outage-of-the-data-holds-up-a-stop.md) | fixed |
 | [A host never reads a renewed certificate for etcd](renewed-certificate-is-never-read.md) | fixed |
-| [A coordinator whose link flaps reports the other hosts' workers as evicted](flapping-coordinator-evicts-the-healthy.md) | **open** |
+| [A hang is noticed late in a first call, or in one that has been slow twice](slow-call-looks-like-a-hung-one.md) | **cannot be fixed** |
+| [Where two faults look alike, an eviction is late in one or false in the other](late-or-false-evictions.md) | **cannot be fixed** |
+| [If several faults overlap, an eviction can be late, missing or false](seeds-with-late-evictions.md) | fixed |
+| [A new watcher evicted the worker of a host that had never been told of it](watcher-that-a-host-never-knew.md) | fixed |
+| [A coordinator repeated a cut-off host's evictions, which could hide true ones](verdict-counts-against-a-worker-that-is-heard.md) | fixed |
+| [Evictions are late if most hosts die just after the coordinator has made way for them](doubt-outlives-its-hosts.md) | fixed |
+| [A coordinator whose link flaps reports the other hosts' workers as evicted](flapping-coordinator-evicts-the-healthy.md) | fixed |
 | [In a cut, a larger side that trained but could not save kept the leadership](side-that-cannot-save-keeps-leading.md) | fixed |
 | [A quota that stays exceeded leaves a listed checkpoint without its files](exceeded-quota-leaves-a-checkpoint-without-files.md) | **open** |
 | [A compiled layer makes a float64 of a mask times a number from `random`](compiled-mask-times-a-random-float.md) | fixed |
@@ -491,8 +497,6 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A resume was refused for changes that the manual allows](allowed-changes-are-refused.md) | fixed |
 | [A configuration of pydantic turned off the spot checks](pydantic-turns-off-the-spot-checks.md) | fixed |
 | [A fork would not replace the export of its first checkpoint](fork-refuses-its-own-export.md) | fixed |
-| [If several faults overlap, an eviction can be late, missing or false](seeds-with-late-evictions.md) | **open** |
-| [Evictions are late if most hosts die just after the coordinator has made way for them](doubt-outlives-its-hosts.md) | **open** |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
 | [An eviction is late if the coordinator fails just before it, and no election fits in the rest of the deadline](election-outlasts-the-rest-of-a-deadline.md) | **open** |
 | [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **open** |

@@ -12,4 +12,4 @@ Severity: broken promise. Status: open.
 
 **Test.** `tests/simulation/test_watchers.py::test_a_frozen_worker_is_evicted_although_the_coordinator_died_while_etcd_is_away` and `tests/simulation/test_failovers.py::test_dead_hosts_are_reported_without_etcd_if_the_store_shows_no_rival` pass. `tests/simulation/test_known_issues.py::test_most_hosts_are_reported_although_etcd_is_lost_in_the_same_moment` and the three tests after it are expected to fail.
 
-**Cost.** The events wait until etcd is back. A live coordinator trains on meanwhile.
+**Cost.** The events wait until etcd is back. A live coordinator trains on meanwhile, and names the workers in a warning within the deadline. The event must be [late or false](late-or-false-evictions.md).

@@ -1,11 +1,15 @@
 # A coordinator whose link flaps reports the other hosts' workers as evicted
 
-Severity: broken promise. Status: open.
+Severity: broken promise. Status: fixed.
+
+**How it showed.** The coordinator's host was cut off for a quarter of a deadline at a time, five times. All hosts and the history showed the three other workers as evicted.
 
 **Found by.** An independent tester of recorded clusters.
 
-**Cause.** Probably a lease that is renewed while the link is up lets a coordinator report although it has been replaced. Thirty scripted runs of the simulation did not show it.
+**Cause.** A host's heartbeats were taken as proof that the coordinator's own network was sound, and so as authority over that host's workers. But TCP backs off for each connection by itself, so heartbeats can get through while reports do not.
 
-**Fix.** None yet.
+**Fix.** A host's word counts only if it says that the worker has stopped. The tester's script then passed.
 
-**Test.** There is none yet.
+**Test.** `tests/simulation/test_authority.py::test_the_heartbeats_of_hosts_give_no_authority_over_their_running_workers`
+
+**Cost.** If etcd is away, and most workers run but are cut off while their hosts are not, there is a warning in place of their events.

@@ -1,22 +1,25 @@
 # If several faults overlap, an eviction can be late, missing or false
 
-Severity: broken promise. Status: open.
+Severity: broken promise. Status: fixed.
 
-**How it showed.** Eight seeds of `make simulate` fail its checks of evictions. In none had a bit gone wrong or a checkpoint been lost by then.
+**How it showed.** These seeds of `make simulate` failed its checks of evictions. In none had a bit gone wrong or a checkpoint been lost.
+A seed draws other faults after any change of timing, so each cause has a scripted test whose docstring names its seeds.
 
-| seed | cause |
-|---|---|
-| 26924 | Most workers freeze as etcd goes away. The coordinator dies just after etcd is back, before it has released their events. Its successor must again rule out that it is cut off itself. |
-| 36318 | The coordinator is cut off for 2 s, and meanwhile all other hosts die. Its lease is still unconfirmed 3.5 s after the cut has ended, so it withholds their events. Why the lease stays so was not traced. |
-| 6000002030 | A worker stalls, and then all hosts are stopped. The coordinator exits before that worker's deadline, and no table of its successor names the worker. Since a commit makes fewer requests, this seed draws other faults and passes. |
-| 6000002784 | A worker's host is cut off one way during its stall. It wakes, sends a few reports with the stamp of a ping that had waited, and falls silent. Its deadline counts from that stamp, and no longer from the stall. |
-| 6000002898 | All of a run with 319 workers is stopped. A host that had stalled then wins the election, with the old layout. It has not yet given up a worker that had left properly when the check demands that. The check may be what is wrong here. It now passes too, with no fix. |
-| 57517 | In a one-way partition, a newcomer's host evicts a worker of its own side, which the coordinator has evicted already. |
-| 59981 | In a one-way partition, a host evicts the coordinator's own workers. One of them later stops, just before that verdict arrives, and gets no event of its own. |
-| 63673 | A host freezes 0.05 s after a one-way cut has ended. One of its two workers is evicted in time for the cut, and the other is not. |
+| seeds | cause | fix |
+|---|---|---|
+| 7622, 9423, 25890, 58084 | Silence and an untaken command had a clock each. [The first fix](deaf-worker-gets-a-new-deadline.md) missed a second stall. | [One clock](../one-clock.md). |
+| 41649, 42999, 6000002784 | A ping that had waited through a stall restarted the clock, and a later report could take that back. | Such a ping counts for nothing, and a fresh one counts for good. |
+| 6000000230, 6000000342 | With relays, the coordinator and all watchers were lost, and only they had current times. | Every host that uses no relay has them. |
+| 37907, 52926 | A worker that asked to leave was dropped from the table, or dismissed unheard. | It stays until it has left. |
+| 59981, 8000002292 | [Another side's verdict was taken](verdict-counts-against-a-worker-that-is-heard.md). | There. |
+| 57517, 80344, 89272 | [A host did not know a watcher](watcher-that-a-host-never-knew.md). | There. |
+| 34713 | [Notices went by old times](notices-evict-training-workers.md). | There. |
+| 21610, 26634, 39296 | [A winner that nobody had found asked the store](unfound-winner-evicts-everybody.md). | There. |
+| 12747 | [A later loss restarted a wait](later-loss-restarts-the-wait-for-a-rival.md). | There. |
+| 36318 | [A doubt outlived its hosts](doubt-outlives-its-hosts.md). | There. |
+| 8377, 44016, 63673 | The check was wrong. In the last, the worker was in touch for 0.05 s between a cut and a freeze. | [Changed tests](../changed-tests.md). |
+| 26924 | A successor that misses most workers must again rule out its own cut. | None: the event is [late or false](late-or-false-evictions.md). |
 
-The last three rows are what the transcripts show. They were not traced through the code.
+Seeds 6000002030 and 6000002898 stopped all hosts during a worker's silence. That is the case of a worker that is [lost with all who knew of it](late-or-false-evictions.md).
 
-**Fix.** None was built.
-
-**Test.** `tests/simulation/test_regressions.py::test_a_seed_with_overlapping_faults_has_its_evictions_in_time` is expected to fail. Seeds 6000002030 and 6000002898 now draw other timings and pass, so their cause has no test, although it is not fixed.
+**Test.** `tests/simulation/test_clocks.py` and `tests/simulation/test_authority.py`.

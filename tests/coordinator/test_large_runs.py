@@ -187,8 +187,19 @@ def _report(worker: str, serial: int, **fields: object) -> m.Report:
 
 
 @pytest.mark.parametrize("vacancy", [0.1, 2.6])
-@pytest.mark.parametrize("was_watcher", [True, False])
-def test_a_successor_evicts_on_time_while_a_large_run_still_gathers(vacancy: float, was_watcher: bool) -> None:
+@pytest.mark.parametrize(
+    ("was_watcher", "ticks"),
+    [
+        (True, 100),
+        (False, 189),
+        pytest.param(
+            False, 100, marks=pytest.mark.xfail(strict=True, reason="journal/bugs/late-or-false-evictions.md")
+        ),
+    ],
+)
+def test_a_successor_evicts_on_time_while_a_large_run_still_gathers(
+    vacancy: float, was_watcher: bool, ticks: int
+) -> None:
     """The watchers see all but 1, and lose 2 at the election. 3 never finds the coordinator. The rest arrive slowly."""
     generation, workers = m.first_generation(2, 0), tuple(map(str, range(1000)))
     coordinator = Coordinator(
@@ -200,7 +211,7 @@ def test_a_successor_evicts_on_time_while_a_large_run_still_gathers(vacancy: flo
         None, None, m.RecentHistory(), Layout((Chunk(0, 1, 0, 1),), (workers,), ((1,) * 1000,), "1f1b")
     )
     evicted = {}
-    for tick in range(100 if was_watcher else 189):
+    for tick in range(ticks):
         coordinator.tick(now := tick / 20, now)
         seen = dict.fromkeys(workers, now) | {"1": -vacancy, "2": 0}
         sightings = m.Sightings(now, {worker: m.Sighting(0, False, time) for worker, time in seen.items()})

@@ -46,15 +46,15 @@ def cut_off_etcd(script: Script) -> Callable[[], None]:
 # Evictions, when all watchers are lost, or etcd and half of the hosts.
 
 
-def test_an_eviction_is_in_time_although_the_coordinator_and_all_watchers_are_lost_next(seed: int) -> None:
+def test_a_dead_host_is_evicted_in_time_although_the_coordinator_and_all_watchers_die_just_before(seed: int) -> None:
     script = training(seed, (1,) * 6)
     script.declare("kill_host")
     first, *hosts = script.run.hosts
     next(host for host in hosts if not host.watcher.is_appointed).kill(quietly=True)
-    script.wait(0.6 * DEADLINE)
+    script.wait(0.78 * DEADLINE)
     for host in (first, *(host for host in hosts if host.watcher.is_appointed)):
         host.kill(quietly=True)
-    expect(happens(script, script.evicted, within=0.4 * DEADLINE), "nobody was evicted within the deadline")
+    expect(happens(script, script.evicted, within=0.22 * DEADLINE), "nobody was evicted within the deadline")
 
 
 def test_most_hosts_are_reported_although_etcd_is_lost_in_the_same_moment(seed: int) -> None:
@@ -65,25 +65,6 @@ def test_most_hosts_are_reported_although_etcd_is_lost_in_the_same_moment(seed: 
     for host in script.run.hosts[1:]:
         host.kill(quietly=True)
     expect(happens(script, lambda: len(script.evicted()) == 2, within=1.7 * DEADLINE), "they were not reported")
-
-
-def doubters_die(seed: int) -> Script:
-    """Most hosts die just after the coordinator has made way for them. The caller times their evictions."""
-    script = training(seed, (1, 1, 1))
-    script.declare("partition", "kill_host")
-    heal = script.cut(["h0"], ["h1", "h2"])
-    script.until(lambda: not script.leader.lease.confirmed)
-    for host in script.run.hosts[1:]:
-        host.kill(quietly=True)
-    heal()
-    script.run.checks.promise._judge = lambda _: None
-    script.run.checks.unreported.tick = lambda _: None
-    return script
-
-
-def test_hosts_are_evicted_in_time_although_the_coordinator_had_made_way_for_them(seed: int) -> None:
-    script = doubters_die(seed)
-    expect(happens(script, script.evicted, within=DEADLINE), "nobody was evicted within the deadline")
 
 
 def expect_that_unreported_needs_no_excuse(script: Script) -> None:
@@ -122,6 +103,70 @@ def test_a_dead_host_is_reported_without_etcd_although_it_had_become_a_rival(see
     script.wait(0.2 * DEADLINE)
     script.run.hosts[1].kill(quietly=True)
     expect(happens(script, lambda: "h1-0-0" in script.evicted(), within=DEADLINE), "it was not evicted in time")
+
+
+def test_most_workers_are_reported_soon_after_etcd_s_return_although_the_coordinator_dies_then(seed: int) -> None:
+    """The cause of seed 26924. The successor must again rule out that it is cut off."""
+    script = training(seed, (2, 3))
+    script.declare("kill_host", "etcd_away", "store_away", "kill_coordinator")
+    script.cut(["store"], ["h0"])
+    heal = cut_off_etcd(script)
+    script.run.hosts[1].kill(quietly=True)
+    script.wait(1.5 * DEADLINE)
+    heal()
+    script.wait(0.3 * DEADLINE)
+    script.leader.kill()
+    expect(happens(script, script.evicted, within=0.4 * DEADLINE), "they were not reported")
+
+
+def test_only_one_side_of_an_even_split_is_reported_if_one_lacks_etcd_and_the_other_the_store(seed: int) -> None:
+    script = training(seed, (1, 1))
+    script.declare("partition", "store_away")
+    script.cut(["h0"], ["h1", "etcd"])
+    script.cut(["h1"], ["store"])
+    expect(not happens(script, lambda: len(script.evicted()) == 2, within=3 * DEADLINE), "each side reported the other")
+
+
+# Evictions, when the inputs do not show who is at fault.
+
+
+def test_a_worker_is_reported_although_all_hosts_that_knew_of_it_are_lost_with_it(seed: int) -> None:
+    script = training(seed, (1, 1))
+    script.declare("kill_host", "join")
+    for host in script.run.hosts:
+        host.kill(quietly=True)
+    script.run.add_host(1)
+    script.until_event(events.Restored)
+    expect(happens(script, script.evicted, within=2 * DEADLINE), "the workers of the last layout were never reported")
+
+
+def test_a_host_that_gets_etcd_back_a_deadline_after_the_others_keeps_its_worker(seed: int) -> None:
+    script = training(seed, (1, 1, 1, 1))
+    script.declare("partition", "kill_coordinator")
+    script.world.after(DEADLINE, None, script.cut(["h3"], ["etcd"]))
+    script.leader.kill()
+    expect(not happens(script, script.evicted, within=2 * DEADLINE), "its worker was evicted")
+
+
+def test_a_first_cut_goes_against_the_end_that_reaches_no_peer(seed: int) -> None:
+    for broken in ("h1-0-0", "h2-0-0"):
+        script = training(seed, (0, 1, 1))
+        script.declare("cut_pair")
+        script.cut([broken], {"h1-0-0", "h2-0-0", "h3"} - {broken})
+        script.until(script.evicted, within=DEADLINE)
+        expect(script.evicted() == {broken}, "the healthy end was evicted")
+
+
+def test_a_cut_is_ended_in_time_although_one_end_keeps_stalling(seed: int) -> None:
+    script = Script(scenario((0, 1, 1, 1), _SHAPE, LayoutConfig(3, 3), steps=200), seed)
+    script.until_event(events.Saved)
+    script.declare("freeze_worker", "partition")
+    peer, worker, *_ = dict.fromkeys(worker for group in script.dp_groups() for worker in group)
+    script.cut([peer.host], [worker.host])
+    for stall in range(3):
+        script.world.after(stall * 0.37 * DEADLINE, None, worker.freeze)
+        script.world.after((stall * 0.37 + 0.3) * DEADLINE, None, worker.thaw)
+    expect(happens(script, script.evicted, within=DEADLINE), "both ends were still in after a deadline")
 
 
 # Checkpoints.

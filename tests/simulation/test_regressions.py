@@ -325,10 +325,3 @@ def test_a_seed_with_wrong_hosts_finishes_with_the_right_bits(seed: int) -> None
 def test_a_seed_with_wrong_hosts_and_witnesses_finishes(seed: int) -> None:
     """Three machines, of which the third cannot hold the whole pipeline. The other two kept repeating their tie."""
     assert not (result := simulate(seed)).check, str(result)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/seeds-with-late-evictions.md")
-@pytest.mark.parametrize("seed", [26924, 36318, 57517, 63673, 6000002784])
-def test_a_seed_with_overlapping_faults_has_its_evictions_in_time(seed: int) -> None:
-    """A seed that passes has probably drawn other faults. Find another that fails before you drop it."""
-    assert not (result := simulate(seed)).check, str(result)

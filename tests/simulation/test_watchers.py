@@ -7,7 +7,6 @@ from tests.simulation.relayed.test_regressions import relay_and_leaf, with_relay
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.test_known_issues import (
     cut_off_etcd,
-    doubters_die,
     expect,
     expect_that_unreported_needs_no_excuse,
     happens,
@@ -481,7 +480,13 @@ def test_a_restore_need_not_wait_for_the_evictions_of_hosts_that_died_with_their
     expect(happens(script, lambda: script.events(events.Restored), within=0.75 * DEADLINE), "the restore was late")
 
 
-def test_a_coordinator_does_not_make_way_for_ever_for_hosts_that_have_died(seed: int) -> None:
-    """Their evictions are still late: see test_known_issues.py."""
-    script = doubters_die(seed)
-    script.until(lambda: len(script.evicted()) == 2, within=3 * DEADLINE)
+def test_hosts_are_evicted_in_time_although_the_coordinator_had_made_way_for_them(seed: int) -> None:
+    """The cause of seed 36318."""
+    script = training(seed, (1, 1, 1))
+    script.declare("partition", "kill_host")
+    heal = script.cut(["h0"], ["h1", "h2"])
+    script.until(lambda: not script.leader.lease.confirmed)
+    for host in script.run.hosts[1:]:
+        host.kill(quietly=True)
+    heal()
+    script.until(lambda: len(script.evicted()) == 2, within=DEADLINE)

@@ -4,6 +4,8 @@ import os
 import signal
 from pathlib import Path
 
+import pytest
+
 from tests.support.fault_trial import DEADLINE, Trial, evicted_in_time, evictions, settled
 from unbroken.numerics.names import BUILDING
 from unbroken.preflight.profile import CallTimes
@@ -127,6 +129,20 @@ def test_a_call_that_is_slow_in_every_tenth_step_overruns_only_twice() -> None:
         overruns += [] if calls.survives(LAYER, 0.01 if step % 10 else 6.5) else [step]
     assert overruns == [10, 20] and calls.timer.slowest
     assert not calls.survives(LAYER, 30) and calls.timer.slowest.timeout < 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/slow-call-looks-like-a-hung-one.md")
+def test_a_third_hang_is_noticed_as_quickly_as_two_that_ended_by_themselves() -> None:
+    calls = Calls(QUICK)
+    for step in range(1, 30):
+        calls.timer.begin_update()
+        calls.survives(LAYER, 0.01 if step % 10 else 6.5)
+    assert not calls.survives(LAYER, 6.5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/slow-call-looks-like-a-hung-one.md")
+def test_a_first_call_that_hangs_is_noticed_within_the_deadline() -> None:
+    assert not Calls(QUICK).survives(LAYER, 6.5)
 
 
 def test_a_second_hang_is_evicted_as_quickly_as_the_first(tmp_path: Path) -> None:

@@ -71,7 +71,7 @@ class NoticeBoard:
         if not (self._is_recent(self._read_at, _READING_LASTS) and self._attention.may_judge(self._now)):
             return False
         notices = self._notices.values()
-        signs = [read_at - notice.silences.get(worker, notice.usual_silence) for notice, read_at in notices]
+        signs = [read_at - notice.silences.get(worker, 0.0) for notice, read_at in notices]
         return not self._is_recent(max([self._cleared_at, *signs]), _SIGN_LASTS)
 
     def _is_recent(self, time: float, deadlines: float) -> bool:

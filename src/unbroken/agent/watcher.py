@@ -36,7 +36,8 @@ _MISSING = 0.3
 RUNNING = 0.15
 """A host vouches for a worker that has run so recently."""
 _ANSWER_LASTS = 0.25
-_PROBATION = 0.6
+_OWN_TURN = TURNS[-1] + 0.012
+"""A host that has no coordinator evicts its own worker if that has not run for so long."""
 _UNANSWERED = 0.012
 """How long a host leaves the eviction of its hung worker to the coordinator. Little of the timeout is left by then."""
 _ASTRAY = 0.3
@@ -61,7 +62,7 @@ class Watcher:
         """Whether the coordinator has said that it does."""
         self.now = 0.0
         self._host, self._deadline, self._wall = host, deadline, 0.0
-        self._attention = Attention(deadline)
+        self._attention, self._wakefulness = Attention(deadline), Attention(deadline)
         self._own_silences: dict[str, float] = {}
         self._hung_since: dict[str, float] = {}
         self._evictions: list[Evicted] = []
@@ -69,8 +70,8 @@ class Watcher:
         """The coordinator that was last heard, and what its clock showed."""
         self._heard_at = self._spoken_for_at = self._appointed_at = -math.inf
         self._needs_roll_calls = self._is_whole = False
-        self._refreshed_at = self._had_relays_at = -math.inf
-        """When a coordinator last sent its sightings, and when this host last knew of relays."""
+        self._refreshed_at = self._blind_at = -math.inf
+        """When a coordinator last sent its sightings, and when watchers or relays last saw workers in its place."""
         self._news_at = self._told_at = -math.inf
         """When the table last got something that the coordinator may lack, and the last heartbeat that it answered."""
         self._called_at = -math.inf
@@ -88,10 +89,7 @@ class Watcher:
         """`now` is a monotonic clock's. `silences` says for how long each living worker of this host has not run."""
         self.now, self._wall, self._own_silences = now, wall, silences
         self._hung_since = {worker: self._hung_since.get(worker, now) for worker in hung_calls}
-        is_relayed = self._following and not self._is_whole  # A relay delays the coordinator's answers.
-        for worker, since in () if is_relayed else self._hung_since.items():
-            if worker in self.table.present and self._told_at < since < now - _UNANSWERED * self._deadline:
-                self._evict(worker, Reason.STUCK.value.format(hung_calls[worker]))
+        self._evict_own_workers(hung_calls)
         self.board.tick(now, is_astray := self._is_astray)
         if not self.is_calling:
             self._attention.note_presence(now)
@@ -102,6 +100,19 @@ class Watcher:
         if is_astray:
             self._take_pulse(self.pulse, now)
             self._evict_by_notices()
+
+    def _evict_own_workers(self, hung_calls: Mapping[str, str]) -> None:
+        """A host sees for itself that they hang or do not run, so it needs no quorum."""
+        now, deadline = self.now, self._deadline
+        is_relayed = self._following and not self._is_whole  # A relay delays the coordinator's answers.
+        for worker, since in () if is_relayed else self._hung_since.items():
+            if worker in self.table.present and self._told_at < since < now - _UNANSWERED * deadline:
+                self._evict(worker, Reason.STUCK.value.format(hung_calls[worker]))
+        self._wakefulness.note_presence(now)
+        if self.watchers and now - self._heard_at > _LOST * deadline and self._wakefulness.may_judge(now):
+            for worker, silence in self._own_silences.items():
+                if worker in self.table.present and silence > _OWN_TURN * deadline:
+                    self._evict(worker, Reason.SILENT.value.format(silence))
 
     def take_evictions(self) -> list[Evicted]:
         """Those that this host should now show."""
@@ -119,12 +130,9 @@ class Watcher:
     # The coordinator.
 
     def add_to(self, heartbeat: m.HostHeartbeat, address: str, is_lost: bool) -> m.HostHeartbeat:
-        """The heartbeat of a host that `is_lost` may reach a coordinator that knows nothing yet.
-
-        The coordinator answers a table with its own, which a host needs before it judges by notices.
-        """
+        """The heartbeat of a host that `is_lost` may reach a coordinator that knows nothing yet."""
         heartbeat = replace(heartbeat, sent=self.now, pulse=self.pulse, watcher_address=address)
-        is_due = is_lost or self._news_at > self._told_at or self._unwatched_seconds > _ASTRAY * self._deadline
+        is_due = is_lost or self._news_at > self._told_at
         if not ((self._is_whole or self.table.unwritten) and is_due):
             return heartbeat
         generation, time = self._coordinator
@@ -156,7 +164,11 @@ class Watcher:
         self._is_whole, self._refreshed_at = watch.is_whole, self._told_at
         table, copy, shift = self.table, watch.sightings, self._told_at - self._coordinator.time
         # The coordinator's stream of events brings its evictions, so they are not shown from here.
-        table.merge(copy, min(copy.time + shift, self._told_at + _UNCONFIRMED * self._deadline, self.now), self.now)
+        made_at = min(copy.time + shift, self._told_at + _UNCONFIRMED * self._deadline, self.now)
+        table.merge(copy, made_at, self.now)
+        if watch.others_seen_at is not None:
+            for worker in table.present.keys() - copy.workers.keys():
+                table.see(worker, watch.others_seen_at + made_at - copy.time)
         shift = min(shift, self.now - copy.time)
         table.charges = {worker: charge._replace(since=charge.since + shift) for worker, charge in copy.charges.items()}
         unknown = (event for event in table.unwritten if not has_ended(copy.workers.get(event.worker), event))
@@ -168,36 +180,26 @@ class Watcher:
     def notice(self, has_relays: bool) -> Notice | None:
         """The notice to post now, if one is due. `board` must get those that etcd returns."""
         if has_relays:
-            self._had_relays_at = self.now
+            self._blind_at = self.now
         return self._own_notice() if self._is_astray and self.board.take_turn() else None
 
     @property
     def _is_astray(self) -> bool:
         return self.now - self._spoken_for_at > _ASTRAY * self._deadline and self._is_whole and bool(self.watchers)
 
-    @property
-    def _unwatched_seconds(self) -> float:
-        """For how long every host has had to speak for itself. Those behind relays never do."""
-        return self.now - max(self._spoken_for_at, self._had_relays_at)
-
     def _own_notice(self) -> Notice:
-        """Only a watcher's table always has current times."""
-        silences = {worker: self.now - entry.time for worker, entry in self.table.present.items()}
-        if self.is_appointed:
-            missed = {worker: silence for worker, silence in silences.items() if silence > _MISSING * self._deadline}
-            return Notice(self._host, self.now, missed)
-        usual = self._unwatched_seconds
-        seen_since = {worker: silence for worker, silence in silences.items() if silence < usual}
-        return Notice(self._host, self.now, seen_since, usual)
+        """Only a watcher learns what a roll call finds, and only a roll call reaches the hosts behind relays."""
+        earliest = -math.inf if self.is_appointed else self._blind_at
+        silences = {worker: self.now - max(entry.time, earliest) for worker, entry in self.table.present.items()}
+        missed = {worker: silence for worker, silence in silences.items() if silence > _MISSING * self._deadline}
+        return Notice(self._host, self.now, missed)
 
     def _evict_by_notices(self) -> None:
         """A coordinator may be seeing any worker. So there must be none, or this host must have its sightings."""
         is_current = self.now - self._refreshed_at < _FOLLOWING * self._deadline
         if not (self.board.shows_vacancy() or (is_current and not self.lacks_etcd)):
             return
-        own = self._own_notice()
-        for worker in sorted(self.table.present if own.usual_silence else own.silences):
-            silence = own.silences.get(worker, own.usual_silence)
+        for worker, silence in sorted(self._own_notice().silences.items()):
             is_due = self._turn < silence / self._deadline < _OUTDATED
             if is_due and self._may_judge(worker) and self.board.shows_loss(worker):
                 self._evict(worker, Reason.SILENT.value.format(silence))
@@ -222,9 +224,8 @@ class Watcher:
         """Whether an eviction may be near, so that `tick` is needed a hundred times per deadline."""
         if self._hung_since:
             return True
-        if self.is_appointed:
-            return bool(self._unseen_for(_NEAR))
-        return self._is_astray and _NEAR < (self.now - self._spoken_for_at) / self._deadline < _OUTDATED
+        near = self._unseen_for(_NEAR)
+        return bool(near) and (self.is_appointed or len(near) > len(self._unseen_for(_OUTDATED)))
 
     @property
     def side(self) -> int:
@@ -250,7 +251,7 @@ class Watcher:
         self._callers = {at: told for at, told in self._callers.items() if at in self.watchers.values()}
         self._callers[call.watcher] = call.side, self.now
         if not self.is_appointed:
-            self._spoken_for_at = self.now
+            self._spoken_for_at = self._blind_at = self.now
         return m.Attendance(call.watcher, call.missing.time, (self.pulse,), self._excerpt_for(call))
 
     def hear(self, attendance: m.Attendance) -> None:
@@ -315,6 +316,8 @@ class Watcher:
             return
         missing = {*self._unseen_for(_MISSING), *self.table.gone}
         for worker in filter(self._may_judge, self._unseen_for(self._turn)):
+            if self.table.present[worker].time < self._appointed_at:
+                continue  # Its host may never have learned that it should answer this watcher.
             if (silence := self.now - self.table.present[worker].time) > UNSEEN * self._deadline:
                 self._evict(worker, Reason.SILENT.value.format(silence))
             elif (charge := self.table.charges[worker]).peer not in missing:
@@ -325,12 +328,8 @@ class Watcher:
         return TURNS[sorted(self.watchers).index(self._host) if self.is_appointed else -1]
 
     def _may_judge(self, worker: str) -> bool:
-        """A table that came late makes a new worker look long unseen, so a few roll calls must come first.
-
-        To a new watcher all workers may look so, and their hosts have yet to learn that they should answer it.
-        """
+        """A table that came late makes a new worker look long unseen, so a few roll calls must come first."""
         is_new = self.now - self.table.merged_at[worker] < max(_ANSWER_LASTS * self._deadline, _RECONNECTION_SECONDS)
-        is_new |= self.now - self._appointed_at < _PROBATION * self._deadline
         return not is_new and m.host_of(worker) not in self._led_elsewhere
 
     def _evict(self, worker: str, reason: str) -> None:

@@ -884,6 +884,8 @@ class Watch(msgspec.Struct, frozen=True):
     """Whether the coordinator would not notice that another has been elected. Its hosts then look for it."""
     is_whole: bool = True
     """False if `sightings` has only the host's own workers."""
+    others_seen_at: float | None = None
+    """If set, `sightings` has only the workers that are late. All others were seen at this time or later."""
 
 
 class Pulse(msgspec.Struct, frozen=True, array_like=True):

@@ -72,8 +72,8 @@ _TRIERS = 3
 _TIMEOUT_GROWTH = 1.5
 """The factor by which a call timeout must grow to be worth another warning."""
 _MINORITY = (
-    "The coordinator reaches neither etcd nor most workers, so it may be cut off itself. "
-    "It goes on without those workers, and reports their evictions once etcd is back."
+    "The coordinator reaches neither etcd nor these workers: {}. It goes on without them. "
+    "It may be cut off itself, so it reports their evictions once etcd is back."
 )
 
 
@@ -255,8 +255,8 @@ class Coordinator:
         self.watchers.review()
         if self.mandate.should_ask_the_store():
             self.out.request(FindRival(membership.now))
-        if self.mandate.is_muted:
-            self.out.warn("minority", _MINORITY)
+        if overdue := self.mandate.take_overdue():
+            self.out.emit(events.Warned(self.out.wall, _MINORITY.format(", ".join(overdue))))
         for learner in membership.unresponsive(self.catch_up.being_fed()):
             self.catch_up.drop(learner)
         unresponsive = membership.unresponsive(self.round.members)
@@ -374,7 +374,6 @@ class Coordinator:
 
     def hear_host(self, heartbeat: m.HostHeartbeat) -> None:
         """Takes what a host's heartbeat says about the workers."""
-        self.mandate.hear_host(heartbeat.host)
         self.watchers.hear(heartbeat)
         self.recovery.stalls.hear_host(heartbeat)
         self.membership.hear_host(heartbeat.pulse)

@@ -148,7 +148,7 @@ class Dispatcher:
     def _ping_the_late(self, now: float) -> None:
         """A worker that wakes must find a fresh stamp. With an old one, its report would not end its silence."""
         deadline = self._coordinator.config.deadline
-        if now - self._pinged_at < _MAX_DEAF * deadline:
+        if now - self._pinged_at < timings.hold(deadline, self._membership.world_size):
             return
         self._pinged_at, ping = now, self._ping()
         earliest, latest = now - deadline, now - _LATE * deadline

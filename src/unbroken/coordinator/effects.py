@@ -29,7 +29,6 @@ Topic = Literal[
     "evidence",
     "kills",
     "stalls",
-    "minority",
 ]
 """What a warning is about. Each topic has its own rate limit, so that one cause does not hide another."""
 _WARNING_INTERVAL = 6

@@ -109,8 +109,7 @@ class Notice(msgspec.Struct, frozen=True):
     time: float
     """By the host's own clock."""
     silences: dict[str, float]
-    usual_silence: float = 0.0
-    """Seconds for which the host has missed each worker in `silences`, and each of the other workers."""
+    """Seconds for which the host has missed each of these workers. It vouches for all others."""
 
 
 class Election:

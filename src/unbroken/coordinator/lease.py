@@ -14,8 +14,7 @@ from unbroken.coordinator.election import Claim, Election, Leadership, lease_sec
 
 _WRITE_TRIALS_PER_DEADLINE = 5
 _HOSTS_ROUNDED_TO = 50
-_YIELDING_DEADLINES = 2
-"""A doubt that has led to no election in this time is cleared, since its hosts may have died. Live ones repeat it."""
+_CANDIDATE_SECONDS, _MAX_YIELDING_DEADLINES = 0.5, 2
 
 
 class Lease:
@@ -32,7 +31,12 @@ class Lease:
         self._election, self._claim, self._deadline = election, claim, deadline
         self._seconds = self._granted = lease_seconds(deadline)
         self._lease = 0
-        self._yielded_seconds = 0.0
+        self._unconfirmed_seconds = 0.0
+        self._patience = 2 * doubt_seconds(deadline) + _CANDIDATE_SECONDS
+        """A doubt that has led to no election in so many seconds is cleared, since its hosts may have died.
+
+        Live ones repeat it, and get twice as long.
+        """
 
     @property
     def renewal_seconds(self) -> float:
@@ -69,6 +73,7 @@ class Lease:
 
     def rival(self) -> int:
         """Renews the claim. Returns the term of a later claim if there is one, and otherwise 0."""
+        self._unconfirmed_seconds = 0.0 if self.confirmed else self._unconfirmed_seconds + self.renewal_seconds
         try:
             leadership = self._election.look()
         except EtcdAway:
@@ -92,10 +97,10 @@ class Lease:
         current = self._current_claim()
         if self._renew_lease():
             yields = stored and not lapsed and stored.doubted and stored.doubters > max(stored.rank, current.rank)
-            if yields and self._yielded_seconds < _YIELDING_DEADLINES * self._deadline:
-                self._yielded_seconds += self.renewal_seconds
+            if yields and self._unconfirmed_seconds < self._patience * timeout_scale(self.hosts):
                 return False
-            self._yielded_seconds = 0.0
+            if yields:
+                self._patience = min(2 * self._patience, _MAX_YIELDING_DEADLINES * self._deadline)
             if stored == current:
                 return True
         # A write also fails if a host has just renewed its doubt. The next renewal shows if it was a rival.

@@ -8,7 +8,7 @@ cut may keep the others from the store. Only then does it report nobody.
 
 import math
 
-from unbroken.comm.messages import Report, host_of
+from unbroken.comm.messages import Report
 from unbroken.comm.timings import DISCOVERY_SECONDS, doubt_seconds, timeout_scale
 from unbroken.coordinator.liveness import SILENCES, Reason
 from unbroken.coordinator.membership import SILENCE, Membership
@@ -16,7 +16,7 @@ from unbroken.coordinator.sightings import TURNS
 
 # Durations, as multiples of --deadline.
 _IN_TOUCH = 0.25
-"""For so long after its last answer, etcd or a host counts as within reach. A coordinator that is cut off therefore
+"""For so long after its last answer, etcd or a worker counts as within reach. A coordinator that is cut off therefore
 reports only a worker that it had missed for over half a deadline before that."""
 _ETCD_AWAY = 0.5
 """After so long without a confirmation of the leadership, etcd counts as away."""
@@ -30,6 +30,7 @@ _SETTLING = 3
 _RIVAL, _MIN_RIVAL_SECONDS = 0.8, 4.0
 """So long after a cut, a coordinator that the other side has elected has written its status to the store."""
 _ASK_AGAIN = 0.2
+_WARNING = 0.93
 _TURN_MARGIN = 0.012
 """The coordinator reports no eviction so shortly before or after the watchers' `TURNS`, or after a pause."""
 
@@ -51,8 +52,7 @@ class Mandate:
         """When etcd last confirmed the leadership, and since when half of the workers have been missing."""
         self._asked_at = self._unrivalled_at = self._rivalled_at = -math.inf
         """When the store was last asked for a rival, when it had none, and when it had one."""
-        self._hosts: dict[str, tuple[float, float]] = {}
-        """By host: since when it has been heard without a break, and when it was last heard."""
+        self._named: set[str] = set()
         self._pause_seconds = max(_PAUSE * deadline, _MIN_PAUSE_SECONDS)
         self._paused_at = self._starved_at = -math.inf
 
@@ -71,22 +71,21 @@ class Mandate:
     def lacks_majority(self) -> bool:
         return self._halved_since < math.inf
 
-    @property
-    def is_muted(self) -> bool:
-        """Whether evictions are overdue that only etcd could allow."""
-        is_long = self._membership.now - self._outnumbered_since > self._deadline
-        return is_long and self.lacks_etcd and bool(self._membership.evictions.withheld)
+    def take_overdue(self) -> list[str]:
+        """The workers whose events are withheld as their deadline ends, for want of etcd. Each is returned once."""
+        membership, table = self._membership, self._membership.sightings
+        self._named &= (withheld := membership.evictions.withheld.keys() & table.present.keys())
+        unnamed, due = sorted(withheld - self._named), membership.elapsed - _WARNING * self._deadline
+        if not (self.lacks_etcd and any(table.deadline_began(worker) < due for worker in unnamed)):
+            return []
+        self._named = withheld
+        return unnamed
 
     def hear_of_no_rival(self, asked_at: float) -> None:
         self._unrivalled_at = asked_at
 
     def hear_of_a_rival(self, asked_at: float) -> None:
         self._rivalled_at = asked_at
-
-    def hear_host(self, host: str) -> None:
-        now = self._membership.now
-        since, last = self._hosts.get(host, (-math.inf, 0.0))
-        self._hosts[host] = since if now - last < 2 * _IN_TOUCH * self._deadline else now, now
 
     def review(self, last_return: float) -> None:
         """Call this before evicting. `last_return` is when a worker of the previous coordinator last arrived."""
@@ -104,14 +103,13 @@ class Mandate:
     def may_report(self, worker: str, reason: Reason) -> bool:
         """Whether an eviction is known to be the worker's fault, and not that of the coordinator's own network."""
         now, settling = self._membership.now, self._settling
-        since, last = self._hosts.get(host_of(worker), (now, -math.inf))
         if self._is_turn_of_a_watcher(worker):
             return False
         if reason not in SILENCES:
             return True
         if now - self._paused_at < _TURN_MARGIN * self._deadline:
             return False  # A watcher's verdict may be waiting to be read.
-        if now - since > settling and now - last < _IN_TOUCH * self._deadline:
+        if self._membership.has_stalled(worker):
             return True
         if self._rivalled_at > max(self._etcd_seen_at, self._membership.last_heard(worker)):
             return False  # The worker may be training with that rival.
@@ -128,7 +126,7 @@ class Mandate:
     def _is_turn_of_a_watcher(self, worker: str) -> bool:
         """If the coordinator and a watcher reported at once, each host would show one event, but not all the same."""
         membership = self._membership
-        if worker not in membership.sightings.present or not self._hosts:
+        if worker not in membership.sightings.present or not membership.has_hosts:
             return False
         deadlines = (membership.elapsed - membership.sightings.deadline_began(worker)) / self._deadline
         return TURNS[0] - _TURN_MARGIN < deadlines < TURNS[-1] + _TURN_MARGIN

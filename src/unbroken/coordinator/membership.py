@@ -7,13 +7,13 @@ outlive this coordinator, it keeps in the table of sightings.py.
 import math
 import statistics
 from collections import Counter
-from collections.abc import Callable, Collection, Container, Iterable, Sequence, Set
+from collections.abc import Callable, Collection, Container, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from itertools import takewhile
 from typing import Any
 
 from unbroken.comm.messages import Charge, Pulse, Report, Sightings, StateHashes, host_of, slot_of
-from unbroken.comm.timings import heartbeat, timeout_scale
+from unbroken.comm.timings import heartbeat, hold, timeout_scale
 from unbroken.coordinator.liveness import SILENCES, Eviction, EvictionLog, Liveness, LivenessTable, Reason
 from unbroken.coordinator.sightings import UNSEEN, Attention, SightingTable
 from unbroken.events import Evicted
@@ -62,25 +62,23 @@ class _Record:
     heard_at: float
     arrived_at: float
     """When its last report arrived, by `Membership.elapsed`. For `heard_at`, it must hear the coordinator too."""
+    back_at: float
+    """When its reports began, or last resumed after a gap, by `Membership.elapsed`."""
     in_touch_since: float = -math.inf
     """The end of the last gap in its reports, to this coordinator or the previous one."""
     missed_since: dict[str, float] = field(default_factory=dict)
     """When it last heard each of the peers in `Report.peer_silences`."""
     seen_at: float = -math.inf
     """This coordinator's own last sighting of it. The watchers may also see a worker that is cut off from here."""
-    back_at: float = -math.inf
-    seen_before: float = -math.inf
-    """When its reports last resumed after a gap, by `Membership.elapsed`, and what `seen_at` then was."""
     evicted_at: list[float] = field(default_factory=list)
     eviction: Eviction | None = None
     """Set while the worker is evicted."""
     must_reach: frozenset[str] = frozenset()
     """The peers that it was cut off from. It may return only once it reaches them."""
     lagging_since: float = math.inf
-    heard_before_lag: float = math.inf
-    """When it was last heard before `lagging_since`. A stall in between starts no new deadline."""
-    deaf_before: float = math.inf
-    """Since when it was deaf, as of its previous report. That counts again if it is suspected and gets a command."""
+    """While it has not taken its command: `heard_at` as it was before that. No stall or suspicion resets this."""
+    obeyed_at: float = math.inf
+    """What `lagging_since` becomes if its latest report turns out to lag."""
     relay_died_at: float = math.inf
     calm_until: float = -math.inf
     """Until this `Membership.elapsed` the worker is *calm*: it is active, has no complaint, and no timeout is near."""
@@ -121,8 +119,8 @@ class Membership:
         """A previous coordinator's workers that have not reported yet, each with `elapsed` when the wait began."""
         self._deadline = deadline
         self.world_size = 0
-        self._living: dict[str, tuple[Set[str], float]] = {}
-        """By host: the workers whose processes it last said were alive, and when."""
+        self._living: dict[str, tuple[Mapping[str, float], float]] = {}
+        """By host: its last `Pulse.silences`, and when they came."""
         self._records: dict[str, _Record] = {}
         self._scanned, self._scanned_at = dict[str, _Record](), math.nan
         """The last result of `_troubled`, and when it held. Some of those workers may have become calm since."""
@@ -181,7 +179,7 @@ class Membership:
             return False
         record = self._records.get(worker)
         if record is None:
-            record = self._records[worker] = _Record(report, self.now, self.now, self.elapsed)
+            record = self._records[worker] = _Record(report, self.now, self.now, self.elapsed, self.elapsed)
             seen = self.sightings.present.get(worker)
             gap = max(self.watched_at - seen.time, report.coordinator_silence) if seen else math.inf
             if gap > _GAP_IN_FAILOVER * self._deadline:
@@ -193,7 +191,10 @@ class Membership:
         elif report.serial <= record.report.serial:
             return False
         self._disturb(record)
-        self._review_lag(record, report)
+        has_obeyed = record.eviction or report.seq != record.report.seq
+        record.obeyed_at = self.now if has_obeyed else min(record.lagging_since, record.heard_at)
+        if has_obeyed or worker not in self.suspected:  # A suspect is sent no command, so it cannot be found to lag.
+            record.lagging_since = math.inf
         # TCP delivers reports for a while after a one-way cut, so they count only if the worker hears the replies.
         stale = 0.0 if record.eviction else max(report.coordinator_silence - self._reply_interval(), 0.0)
         sent_by = min(self.now - stale, self._latest_sending(record, report))
@@ -203,7 +204,7 @@ class Membership:
         if self.is_large_run and not stale and self._calm_seconds < gap < 2 * self.min_patience():
             self._stuttered_at[host_of(worker)] = self.now
         if self.elapsed - record.arrived_at > _GAP * self._deadline:
-            record.back_at, record.seen_before = self.elapsed, record.seen_at
+            record.back_at = self.elapsed
         record.missed_since = {peer: self.now - silence for peer, silence in report.peer_silences.items()}
         for peer in () if self.is_large_run else record.missed_since.keys() & self.awaited.keys():
             self._missed_since.setdefault(peer, self._cut_began(worker, peer, record.in_touch_since) + self.skipped)
@@ -218,7 +219,7 @@ class Membership:
             record.eviction, record.must_reach = None, frozenset()
             for missing in (self.awaited, self._lost_at, self.evictions.withheld):
                 missing.pop(worker, None)
-            record.seen_at = record.seen_before = self.elapsed
+            record.seen_at = self.elapsed
             self.liveness.move(worker, Liveness.ACTIVE, self.now)
         elif worker in self.suspected and not stale:
             self.liveness.move(worker, Liveness.ACTIVE, self.now)
@@ -234,15 +235,6 @@ class Membership:
         if is_active and record.heard_at == self.now and self._sounds_calm(report, self._age(report)):
             record.calm_until = self.elapsed + self._calm_seconds
         return True
-
-    def _review_lag(self, record: _Record, report: Report) -> None:
-        """Call this before the `record` takes the `report`."""
-        if record.eviction or report.seq != record.report.seq:  # It has taken a command, or was sent none.
-            record.lagging_since = record.heard_before_lag = record.deaf_before = math.inf
-            return
-        record.deaf_before = self._deaf_since(record)
-        if report.peer.id in self.suspected or record.lagging_since == math.inf:  # A suspect may get no command.
-            record.lagging_since, record.heard_before_lag = math.inf, record.heard_at
 
     def hear_calm(self, report: Report) -> bool:
         """Does quickly what `hear` would, if the worker is calm and stays so. Otherwise it returns False."""
@@ -266,12 +258,10 @@ class Membership:
 
     def _note_sighting(self, worker: str, record: _Record) -> None:
         stamped_at = self.elapsed - self._age(record.report)
-        is_deaf = record.report.coordinator_silence > self._reply_interval() + _LATE * self._deadline
         if record.report.stamp is None:
             record.seen_at = max(record.seen_at, record.heard_at + self.skipped)
-        elif stamped_at + _STAMP_AGE * self._deadline < record.back_at and is_deaf:
-            record.seen_at = record.seen_before  # It has woken into a one-way cut, which starts no new deadline.
-        else:
+        elif stamped_at + _STAMP_AGE * self._deadline + hold(self._deadline, self.world_size) >= record.back_at:
+            # With an older stamp it may have woken into a one-way cut, which starts no new deadline.
             record.seen_at = max(record.seen_at, min(self.elapsed, stamped_at + _STAMP_AGE * self._deadline))
         if worker in self.sightings.present:
             self.sightings.see(worker, record.seen_at)
@@ -280,14 +270,20 @@ class Membership:
 
     def hear_host(self, pulse: Pulse) -> None:
         self._living.pop(pulse.host, None)  # So the oldest entries come first.
-        self._living[pulse.host] = pulse.silences.keys(), self.now
+        self._living[pulse.host] = pulse.silences, self.now
 
     def merge(self, copy: Sightings, made_at: float) -> list[Evicted]:
         """Takes a host's table. Returns the evictions by watchers or other coordinators that are news."""
         table = self.sightings
+        for worker in (event.worker for event in copy.unwritten if not event.generation):
+            if (verdict := copy.workers.get(worker)) and self._was_heard_at(worker, made_at + verdict.time - copy.time):
+                table.overrule(worker, verdict)
         news = table.adopt(copy, self.awaited, self.elapsed) + table.merge(copy, made_at, self.elapsed)
         seen = (made_at + entry.time - copy.time for entry in copy.workers.values() if not entry.is_gone)
         self.watched_at = max(self.watched_at, *seen, -math.inf)
+        for worker in sorted((self.live.keys() & table.gone.keys()) - self.leaving):
+            if self.is_long_unseen(worker) and (seen_at := self._records[worker].seen_at) > table.gone[worker].time:
+                table.admit(worker, seen_at)  # Its present fault is a later one.
         for event in news:
             if event.worker in table.gone:
                 self.evictions.note_reported(event.worker, event.reason)
@@ -301,6 +297,12 @@ class Membership:
             if self.elapsed - charge.since < self._deadline:
                 table.charges[worker] = self._inherited_charges[worker] = max(charge, table.charges.get(worker, charge))
         return news
+
+    def _was_heard_at(self, worker: str, time: float) -> bool:
+        """Whether the worker has reported here without a gap since that `elapsed` time, and has no fault pending."""
+        if worker not in self.live or worker in self.sightings.charges or self.live[worker].hung_call:
+            return False
+        return self._records[worker].back_at < time and not self.is_long_unseen(worker)
 
     def suspect(self, worker: str) -> None:
         if worker not in self.suspected:
@@ -381,7 +383,7 @@ class Membership:
     def lags(self, worker: str) -> None:
         """Notes that the worker's latest report shows that it has not taken its command."""
         record = self._records[worker]
-        record.lagging_since = min(record.lagging_since, record.deaf_before, self.now)
+        record.lagging_since = record.obeyed_at
         self._disturb(record)
 
     def relay_died(self, workers: Iterable[str]) -> None:
@@ -447,12 +449,11 @@ class Membership:
                 found[worker] = Eviction(Reason.STALE if has_reported else Reason.SILENT, unseen)
             elif record.report.hung_call:
                 found[worker] = Eviction(Reason.STUCK, record.report.hung_call)
-            elif record.heard_at - record.lagging_since > _DEAF * self._deadline - (replies - usual):
+            elif record.heard_at - max(record.lagging_since, record.in_touch_since) > _DEAF * self._deadline:
                 found[worker] = Eviction(Reason.DEAF)
-            elif self.now - unread - self._deaf_since(record) > SILENCE * self._deadline:
-                found[worker] = Eviction(Reason.DEAF)  # It has fallen silent since, which starts no new deadline.
-            elif self._has_woken_up_deaf(record):
-                found[worker] = Eviction(Reason.DEAF)
+            elif self.now - unread - record.lagging_since > UNSEEN * self._deadline:
+                is_deaf = record.heard_at - record.lagging_since > _GAP * self._deadline
+                found[worker] = Eviction(Reason.DEAF if is_deaf else Reason.SILENT, self.now - record.heard_at)
         return found
 
     def review_charges(self) -> None:
@@ -611,6 +612,15 @@ class Membership:
         living = self._living.get(host_of(worker))
         return living is not None and worker not in living[0]
 
+    @property
+    def has_hosts(self) -> bool:
+        return bool(self._living)
+
+    def has_stalled(self, worker: str) -> bool:
+        """Whether its host says that it has long not run. No fault of the network can explain that."""
+        silences, time = self._living.get(host_of(worker), ({}, -math.inf))
+        return silences.get(worker, math.inf) > _RECENT * self._deadline and self.now - time < _GAP * self._deadline
+
     def last_heard(self, worker: str) -> float:
         return record.heard_at if (record := self._records.get(worker)) else -math.inf
 
@@ -664,16 +674,6 @@ class Membership:
         """Whether the worker is known to have heard the coordinator just now."""
         record = self._records[worker]
         return self.now - record.heard_at + record.report.coordinator_silence <= _JUST_NOW * self._deadline
-
-    def _deaf_since(self, record: _Record) -> float:
-        """Infinite unless it has kept reporting without its command. One report may just have crossed that command."""
-        return record.lagging_since if record.heard_at - record.lagging_since > _LATE * self._deadline else math.inf
-
-    def _has_woken_up_deaf(self, record: _Record) -> bool:
-        """Whether a stall and a lag add up to the deadline. Its stamp must show that a later message has reached it."""
-        if record.heard_at - record.heard_before_lag <= SILENCE * self._deadline or not record.report.stamp:
-            return False
-        return self.now - self._age(record.report) - record.lagging_since > _LATE * self._deadline
 
     def _latest_sending(self, record: _Record, report: Report) -> float:
         """A new worker has no stamp that would expose a delayed report. Its own clock dates that from the last one."""

@@ -50,7 +50,7 @@ class Rendezvous:
         self._in_a_hurry = doubt_seconds(config.deadline) < config.vacancy < config.deadline
         """The previous coordinator fell silent, so its workers' deadline is running. They may also just be slow."""
         self._frozen_seconds = 0.0
-        self._has_sightings = self._finished = self._was_watcher = self._has_watcher = False
+        self._has_sightings = self._finished = self._was_watcher = False
         self._starting = self._crowd = 0
         """How many hosts are still starting, and the most that were ever starting or had arrived."""
 
@@ -79,7 +79,6 @@ class Rendezvous:
     def heard_sightings(self, heartbeat: HostHeartbeat, is_inherited: bool) -> None:
         """`is_inherited` says that the heartbeat has the whole table of an earlier coordinator."""
         self._was_watcher |= is_inherited and self._config.agent in heartbeat.watchers
-        self._has_watcher |= is_inherited and heartbeat.host in heartbeat.watchers
         self._has_sightings |= is_inherited
         if self._finished:
             self.found_finished()
@@ -116,7 +115,7 @@ class Rendezvous:
     def _due(self, worker: str) -> float:
         membership, deadline, is_large = self._membership, self._config.deadline, self._membership.is_large_run
         awaited_at, began = membership.awaited[worker], membership.deadline_began(worker)
-        is_current = self._has_watcher and began > -self._config.vacancy - deadline
+        is_current = self._has_sightings and began > -self._config.vacancy - deadline
         if self.had_relays and not is_current:  # A host whose relays froze needs over half a deadline to give them up.
             began = max(began, -self._config.vacancy)
         least_wait = DISCOVERY_SECONDS

@@ -67,6 +67,11 @@ class SightingTable:
         if (entry := self.present.get(worker)) and entry.incarnation < self.first_incarnation:
             self.admit(worker, entry.time)
 
+    def overrule(self, worker: str, verdict: Sighting) -> None:
+        """Begins an incarnation after the one that a host has wrongly ended, so that no merge takes that for news."""
+        if (entry := self.present.get(worker)) and verdict.is_gone and verdict.incarnation >= entry.incarnation:
+            self._put(worker, entry._replace(incarnation=verdict.incarnation + 1))
+
     def remove(self, worker: str, now: float) -> None:
         if entry := self.present.get(worker):
             self._put(worker, Sighting(entry.incarnation, True, now))

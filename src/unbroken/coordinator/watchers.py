@@ -16,6 +16,7 @@ _SILENT = 0.4
 """A watcher that is silent for so long is replaced."""
 _REVIEW = 0.1
 """Between two reviews of a large run's hosts."""
+_LATE = 0.2
 _REFRESH = 10
 """Between two tables for a host that is no watcher, if no worker comes or goes."""
 
@@ -37,6 +38,8 @@ class Watchers:
         self._appointed: dict[str, str] = {}
         self._has_inherited, self._reviewed_at = False, -math.inf
         self._broadcast: object = None
+        self._late: tuple[m.Sightings, float] | None = None
+        """For `_summary`, until the next review."""
 
     def hear(self, heartbeat: m.HostHeartbeat) -> None:
         now, host = self._membership.now, self._hosts.setdefault(heartbeat.host, _Host())
@@ -53,7 +56,7 @@ class Watchers:
     def review(self) -> None:
         if self._membership.is_large_run and self._membership.now - self._reviewed_at < _REVIEW * self._deadline:
             return
-        self._reviewed_at = self._membership.now
+        self._reviewed_at, self._late = self._membership.now, None
         long_ago = self._membership.now - _SILENT * self._deadline
         silent = [name for name, host in self._hosts.items() if host.heard_at <= long_ago]
         # If this coordinator is the one that hears nothing, the silent watchers must evict its host's workers.
@@ -84,13 +87,23 @@ class Watchers:
         membership, host, edition = self._membership, self._hosts[heartbeat.host], self._edition()
         is_current = host.edition == edition and membership.now - host.told_at < _REFRESH * self._deadline
         if is_current and heartbeat.host not in self._appointed and not heartbeat.sightings:
-            return None
+            return self._summary() if host.address else None
         host.edition, host.told_at = edition, membership.now
         if host.address:
             return self._watch(membership.sightings.copy(membership.elapsed))
         own = membership.sightings.excerpt(membership.elapsed, heartbeat.pulse.silences)
         others = {name: address for name, address in self._appointed.items() if name != heartbeat.host}
         return replace(self._watch(own), watchers=others, is_whole=False)
+
+    def _summary(self) -> m.Watch:
+        """Keeps a host's times current in a few bytes, so that any host that is left knows when a silence began."""
+        if self._late is None:
+            table, now = self._membership.sightings, self._membership.elapsed
+            late = {worker for worker, entry in table.present.items() if now - entry.time > _LATE * self._deadline}
+            others = min((entry.time for worker, entry in table.present.items() if worker not in late), default=now)
+            self._late = m.Sightings(now, {worker: table.present[worker] for worker in sorted(late)}), others
+        sightings = replace(self._late[0], charges=dict(self._membership.sightings.charges))
+        return replace(self._watch(sightings), others_seen_at=self._late[1])
 
     def _watch(self, sightings: m.Sightings) -> m.Watch:
         return m.Watch(sightings, self._appointed, self._misses_workers, self._mandate.lacks_etcd)

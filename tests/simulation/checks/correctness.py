@@ -167,6 +167,7 @@ class Checks:
             self._decided.add(attempt)
 
     def _event(self, leader: "Leader", event: events.Event) -> None:
+        self.promise.published(leader, event)
         if not self.timelines.counts(leader, event):
             if isinstance(event, events.Evicted):
                 self.unreported.evicted_while_left_behind(leader, event.worker)
@@ -187,11 +188,12 @@ class Checks:
                 times = [time for time, _ in self.unreported.reports.get(event.worker, ())]
                 if not (event.is_copy and event.time in times):
                     self.evicted(leader, event)
-                elif event.worker in leader.machine.membership.sightings.gone:
+                else:
                     self.promise.passed_on(event)
             case events.LaidOut():
                 self.unreported.laid_out(leader, event)
             case events.Warned():
+                self.unreported.warned(event)
                 self._paths[f"warning: {_classify(event.message, _WARNINGS)}"] += 1
             case events.Paused():
                 self._paths["paused"] += 1

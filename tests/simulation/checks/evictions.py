@@ -49,7 +49,7 @@ class EvictionCheck:
         """The workers of the last coordinator's layout that are not accounted for."""
         self._inherited_at = 0.0
         self._evicted: set[str] = set()
-        self._elected = leader.awake
+        self.elected = leader.awake
 
     def heard(self, report: m.Report, age: float) -> None:
         known = self._heard.get(report.peer.id)
@@ -57,18 +57,22 @@ class EvictionCheck:
             self._heard[report.peer.id] = (report.serial, self._leader.awake, self.lost_time)
             if report.peer.id not in self._leader.machine.membership.evictions.withheld:
                 self._owed_a_command[report.peer.id] = self._leader.awake
-            self._leader.run.checks.promise.heard(report.peer.id)
+            self._leader.run.checks.promise.heard(self._leader, report.peer.id, report.coordinator_silence + age)
             if known is None or report.coordinator_silence < DEADLINE / 10:
                 self._in_touch[report.peer.id] = self._leader.awake
                 self._fresh[report.peer.id] = self._leader.awake - age
 
     def answered(self, report: m.Report) -> None:
+        """Comes before the coordinator takes the report."""
+        self._leader.run.checks.promise.terms[self._leader].turned_away.discard(report.peer.id)
         if report.answer is not None and report.coordinator_silence < DEADLINE / 100:
             self._listened.add((report.peer.id, report.seq))
 
     def sent(self, effect: Send) -> None:
         if isinstance(effect.message, m.Command):
             self._commanded |= dict.fromkeys(effect.workers, self._leader.awake)
+        if isinstance(effect.message, m.Probe | m.Shutdown):
+            self._leader.run.checks.promise.terms[self._leader].turned_away.update(effect.workers)
         if isinstance(effect.message, m.Probe):  # A repeated eviction has no event, and may end before the next tick.
             evicted = set(effect.workers) - self._leader.machine.round.unanswered
             self._lagging = {key: since for key, since in self._lagging.items() if key[0] not in evicted}
@@ -139,9 +143,9 @@ class EvictionCheck:
         if not self._inherited or not machine.membership.is_large_run or now - self._inherited_at < DEADLINE / 15:
             return
         self._inherited -= {*self._heard, *self._evicted, *machine.membership.departed}
-        vacant = self._elected - (machine.config.vacancy if machine.config.vacancy < DEADLINE else 0)
+        vacant = self.elected - (machine.config.vacancy if machine.config.vacancy < DEADLINE else 0)
         for worker in map(self._leader.run.workers.__getitem__, sorted(self._inherited)):
-            since = self._elected if worker.running else min(max(worker.stopped_at, vacant), self._elected)
+            since = self.elected if worker.running else min(max(worker.stopped_at, vacant), self.elected)
             if now - since > DEADLINE:
                 if not self._eviction_is_on_record(worker.name):
                     raise Violation("deadline", f"{worker.name} has not found the new coordinator, and is not evicted")
@@ -167,7 +171,7 @@ class EvictionCheck:
     def evicted(self, event: Evicted) -> None:
         self._evicted.add(event.worker)
         self._lagging = {key: since for key, since in self._lagging.items() if key[0] != event.worker}
-        if event.is_copy:
+        if event.is_copy:  # promise.py holds a copy against what this coordinator had heard at the original's time.
             return
         if has_reason(event, Reason.DEAF) and self._commanded[event.worker] < self._owed_a_command[event.worker]:
             raise Violation("healthy", f"{event.worker} was evicted as deaf, but its last report got no command")

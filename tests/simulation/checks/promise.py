@@ -1,19 +1,22 @@
 """Checks evictions against the faults themselves, whatever any coordinator knows of them.
 
 A worker that is stopped or cut off is reported within a deadline of its own fault, and a worker that no fault touched
-is not reported. journal/deadline.md shows why the allowances cannot be avoided.
+is not reported. Nothing here reads the state of a coordinator or a watcher.
+journal/deadline.md shows why the allowances cannot be avoided.
 """
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 from tests.simulation.checks.evictions import has_reason
+from tests.simulation.checks.terms import Term
 from tests.simulation.network import Cut
 from tests.simulation.world import DEADLINE, Process, Violation
+from unbroken.comm.messages import Route
 from unbroken.coordinator.liveness import SILENCES, Reason
-from unbroken.events import Evicted
+from unbroken.events import Event, Evicted, LaidOut
 
 if TYPE_CHECKING:
     from tests.simulation.coordinator import Leader
@@ -30,6 +33,7 @@ _FINDING = 0.25 * DEADLINE
 """A winner that etcd has named for so long knows that every healthy host has found it."""
 _AFTERMATH = DEADLINE
 """For so long after a fault has ended, it may still be the cause of an eviction."""
+_LATELY = 0.7 * DEADLINE
 
 
 @dataclass
@@ -37,14 +41,21 @@ class _Owed:
     since: float
     leader: "Leader"
     witnesses: list["Host"]
-    """The hosts that knew of the worker, and have run ever since."""
-    incarnation: int
-    """The worker's in that coordinator's table, when its fault began."""
+    """The hosts that could know of the worker, and have run ever since."""
 
 
 class PromiseCheck:
     def __init__(self, run: "Run") -> None:
         self._run, self._world = run, run.world
+        self.terms: dict[Leader, Term] = defaultdict(lambda: Term(size=self._size))
+        self._size = 0
+        self._joined_at: dict[str, float] = {}
+        self._met_at: dict[str, float] = defaultdict(lambda: -math.inf)
+        """When each host last had a coordinator, unless it uses a relay. Then it knows only its own workers."""
+        self._listed_at: dict[str, float] = {}
+        """When a `layout` event last listed each worker."""
+        self._in_touch: dict[tuple[Leader, str], list[list[float]]] = defaultdict(list)
+        """The spans of time in which a worker heard a coordinator, and its reports kept arriving there."""
         self._touched_at: dict[str, float] = {}
         self._cuts: dict[Cut, float] = {}
         """When each cut was last in force."""
@@ -87,19 +98,42 @@ class PromiseCheck:
         if not any(_separates(cut, worker, other) for cut in cuts for other in others):
             raise Violation("healthy", f"no fault touched {worker.name}, which was evicted: {event.reason}")
 
+    def published(self, leader: "Leader", event: Event) -> None:
+        self.terms[leader].take(event, self._world.now)
+        if isinstance(event, LaidOut):
+            self._size = len(event.workers)
+            self._listed_at |= {worker.id: self._world.now for worker in event.workers}
+        if isinstance(event, Evicted) and not event.generation and has_reason(event, Reason.SILENT):
+            spans = self._in_touch[leader, event.worker]
+            if any(start < event.time - DEADLINE and event.time <= end + _LOOK * 2 for start, end in spans):
+                raise Violation("healthy", f"{leader.name} heard {event.worker} all along, and repeats its eviction")
+
     def passed_on(self, event: Evicted) -> None:
         """A coordinator has published another's eviction, which its own hosts may only now see.
 
-        That settles nothing if the worker has been admitted again since.
+        That settles a later fault only if no layout has listed the worker in between, on a host that still lives.
         """
-        if (owed := self._owed.get(event.worker)) and int(event.key) >= owed.incarnation:
+        owed, listed_at = self._owed.get(event.worker), self._listed_at.get(event.worker, -math.inf)
+        if owed and event.time > owed.since - DEADLINE and (event.time > listed_at or not owed.leader.home.alive):
             del self._owed[event.worker]
             self._settled.add(event.worker)
 
-    def heard(self, name: str) -> None:
-        """A worker that wakes, is heard and stops again has a new fault, even if all that falls between two looks."""
+    def heard(self, leader: "Leader", name: str, age: float) -> None:
+        """A worker that is back, is heard and stops again has a new fault, even if all that falls between two looks.
+
+        The report shows that the worker heard the coordinator `age` seconds ago.
+        """
+        term, spans, now = self.terms[leader], self._in_touch[leader, name], self._world.now
+        term.heard_at[name] = now
+        self._joined_at.setdefault(name, now - _LOOK)
+        is_fresh = age < DEADLINE / 5
+        if is_fresh and spans and now - spans[-1][1] < DEADLINE / 5:
+            spans[-1][1] = now
+        elif is_fresh:
+            spans.append([now, now])
         worker, owed = self._run.workers[name], self._owed.get(name)
-        if owed and owed.since < worker.thawed_at and not self._is_cut_off(worker):
+        back_at = max(worker.thawed_at, now - age - _LOOK if age < _LOOK else -math.inf)
+        if owed and owed.since < back_at and not self._is_cut_off(worker):
             owed.since = self._world.now if worker.running else worker.stopped_at
 
     def _look(self) -> None:
@@ -110,6 +144,12 @@ class PromiseCheck:
         if network.loss or network.lateness or network.delays:
             self._lossy_at = self._obstructed_at = now
         self._touched_at |= {name: now for name, worker in run.workers.items() if self._is_touched(worker)}
+        for host in run.hosts:
+            line = run.leaders.get(host.followed.address) if isinstance(host.followed, Route) else host.followed
+            if line is None:
+                self._met_at.pop(host.name, None)
+            elif host.running and line.running and network.connects(host, line):
+                self._met_at[host.name] = now
         if run.leaders and not run.checks.ending:
             self._follow(leader := next(reversed(run.leaders.values())))
             self._judge(leader)
@@ -117,7 +157,7 @@ class PromiseCheck:
 
     def _follow(self, leader: "Leader") -> None:
         """Notes what keeps any coordinator from evicting in time. One failover does not, unless the run is large."""
-        run, now, is_large = self._run, self._world.now, leader.machine.membership.is_large_run
+        run, now, is_large = self._run, self._world.now, self.terms[leader].is_large
         failed = sum(not other.running or other is not leader for other in run.leaders.values())
         if failed > self._failed:
             if now - self._failed_at < DEADLINE or failed > self._failed + 1 or is_large:
@@ -129,7 +169,7 @@ class PromiseCheck:
             self._unfound.update((leader.name, h.name) for h in run.hosts if not run.network.connects(h, run.etcd))
         if not (has_etcd and leader.running and run.network.connects(leader, run.etcd)):
             self._hidden_at = now
-        elif min(now - self._hidden_at, leader.machine.membership.now) > _FINDING and not is_large:
+        elif min(now - self._hidden_at, leader.awake - leader.eviction_check.elected) > _FINDING and not is_large:
             self.findable = leader
         if not has_etcd and not (leader.running and leader is self.findable):
             self._obstructed_at = self._long_vacancy_at = now
@@ -143,10 +183,10 @@ class PromiseCheck:
     def _judge_links(self, leader: "Leader") -> None:
         """A cut between two workers that need each other, and are otherwise well, must cost one of them its place."""
         run, now = self._run, self._world.now
-        layouts = run.checks.placed if run.network.cuts and not leader.machine.ended else {}
+        layouts = run.checks.placed if run.network.cuts and not self.terms[leader].has_ended else {}
         placed = map(run.workers.__getitem__, layouts[max(layouts)] if layouts else ())
         well = {w for w in placed if not self._is_touched(w) and run.network.connects(w, leader)}
-        well = {w for w in well if w.name not in leader.machine.membership.evictions.announced}
+        well = {w for w in well if not self.terms[leader].is_reported(w.name)}
         cut = ((w.name, p.name) for w in well for p in w.transport.peers if p in well and not run.network.reaches(p, w))
         self._links = {link: self._links.get(link, now - _LOOK) for link in sorted(cut)}
         for (worker, peer), since in self._links.items():
@@ -154,16 +194,17 @@ class PromiseCheck:
                 raise Violation("deadline", f"{worker} has been cut off from {peer} for a deadline, and both are in")
 
     def _judge(self, leader: "Leader") -> None:
-        run, now, membership = self._run, self._world.now, leader.machine.membership
+        run, now, term = self._run, self._world.now, self.terms[leader]
         gone = {name for name, worker in run.workers.items() if self._is_gone(worker)}
         self._settled &= gone
         self._owed = {name: owed for name, owed in self._owed.items() if name in gone}
         for name in sorted(gone - self._settled - self._owed.keys()):
             worker = run.workers[name]
-            if name in membership.live and name not in membership.evictions.announced and not worker.protocol.leaving:
-                witnesses = [h for h in run.hosts if h.running and name in h.watcher.table.present]
+            if self._takes_part(worker, term) and not worker.protocol.leaving:
+                met = [h for h in run.hosts if h.name == worker.host or self._met_at[h.name] >= self._joined_at[name]]
+                witnesses = [host for host in met if host.running]
                 since = now - _LOOK if worker.running else worker.stopped_at
-                self._owed[name] = _Owed(since, leader, witnesses, membership.sightings.entry(name).incarnation)
+                self._owed[name] = _Owed(since, leader, witnesses)
             else:
                 self._settled.add(name)
         for name, owed in list(self._owed.items()):
@@ -186,11 +227,21 @@ class PromiseCheck:
                 # A cut that it shared with the coordinator has ended since the last look. Its stop is a new fault.
                 owed.since = worker.stopped_at if now - worker.stopped_at <= _LOOK else owed.since
             has_left = worker.dismissed and worker.protocol.leaving  # It may have woken and left between two looks.
-            if has_left or not owed.witnesses or leader.machine.ended or leader.machine.stop.closing:
+            if has_left or not owed.witnesses or term.has_ended:
                 del self._owed[name]
                 self._settled.add(name)
             elif now > max(owed.since + DEADLINE, self._obstructed_at + _ELECTION):
                 raise Violation("deadline", f"{name} has been gone for {now - owed.since:.2f} s, and is not evicted")
+
+    def _takes_part(self, worker: "Worker", term: Term) -> bool:
+        """A worker that is in no layout does too. If it was evicted before, it must have been back of late."""
+        name, now = worker.name, self._world.now
+        if name not in term.heard_at or name in term.turned_away or term.is_reported(name):
+            return False
+        if name not in term.reported_at:
+            return True
+        has_outlived_the_layout = worker.alive or worker.stopped_at >= term.laid_out_at
+        return has_outlived_the_layout and term.heard_at[name] > max(term.reported_at[name], now - _LATELY)
 
     def _could_not_find(self, leader: "Leader", event: Evicted) -> bool:
         """Whether the worker's host lacked etcd while the others had the time to find this coordinator there."""

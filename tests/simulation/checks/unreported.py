@@ -1,6 +1,7 @@
 """Checks that some coordinator reports the eviction of every stopped worker that drops out of the layout.
 
 evictions.py holds one coordinator to the deadline. This check looks for evictions that get lost in a failover.
+It goes by the faults and the events. Where an event must be late or false, it demands a warning in its place.
 """
 
 from collections import defaultdict
@@ -8,7 +9,6 @@ from typing import TYPE_CHECKING
 
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
-from unbroken.coordinator.liveness import Reason
 
 if TYPE_CHECKING:
     from tests.simulation.coordinator import Leader
@@ -16,7 +16,7 @@ if TYPE_CHECKING:
 
 _SETTLING = 0.6 * DEADLINE
 """How soon a withheld eviction is due once the coordinator can tell that it is not cut off."""
-_MISSED = DEADLINE / 4
+_MISSED, _DUE = DEADLINE / 4, 0.8 * DEADLINE
 _AT_ONCE = 0.35 * DEADLINE
 """Two losses this close may be one cut, for a coordinator that asks etcd and hears its workers only now and then."""
 
@@ -38,10 +38,12 @@ class UnreportedCheck:
         """For each eviction that is due: when the worker stopped, and when a layout first lacked it."""
         self._paid: set[tuple[Leader, str, float]] = set()
         """The evictions by coordinators that were left behind, each with the time at which its worker stopped."""
-        self._withheld_at: dict[str, float] = {}
+        self._warned_at: dict[str, float] = {}
+        """When a warning last named each worker."""
+        self._excused_until: dict[tuple[Leader, str], float] = {}
         self._had_etcd_at: dict[Leader, float] = defaultdict(float)
         self._had_half_at: dict[Leader, float] = defaultdict(float)
-        """By each coordinator's clock: when it last reached etcd, and last heard half of the workers or more."""
+        """When each coordinator last reached etcd, and half of the workers or more."""
 
     def evicted(self, leader: "Leader", worker: str) -> None:
         self._run.world.paths["eviction reported again"] += worker in self._reported and self._is_dead(worker)
@@ -72,41 +74,53 @@ class UnreportedCheck:
         # A rival that wakes may list a worker whose death another coordinator has reported.
         self._reported -= {name for name in placed if self.reported_dead.get(name, leader) is leader}
 
-    def tick(self, leader: "Leader") -> None:
-        membership = leader.machine.membership
-        present, missing = membership.head_count(_MISSED)
-        if self._run.network.connects(leader, self._run.etcd):
-            self._had_etcd_at[leader] = membership.now
-        if present >= missing:
-            self._had_half_at[leader] = membership.now - _MISSED
-        if leader is not self._leader:
-            return
-        now, withheld = leader.awake - leader.eviction_check.lost_time, leader.machine.membership.evictions.withheld
-        self._withheld_at = {name: self._withheld_at.get(name, now) for name in withheld}
-        for name in self._owed.keys() & withheld.keys():
-            if self._may_be_cut_off(leader, withheld[name].reason, now - self._withheld_at[name]):
-                stopped, since = self._owed[name]
-                self._owed[name] = stopped, max(since, now + _SETTLING - DEADLINE)
-        for name, (stopped, since) in self._owed.items():
-            worker, late = self._run.workers[name], leader.awake - leader.eviction_check.lost_time - since > DEADLINE
-            is_still_stopped = not worker.running and worker.stopped_at == stopped
-            if late and is_still_stopped and (leader, name, stopped) not in self._paid:
-                raise Violation("unreported", f"{name} has long been stopped and left out, and nobody has evicted it")
+    def warned(self, event: events.Warned) -> None:
+        if "evictions" in event.message:
+            self._warned_at |= {word.strip(",."): self._run.world.now for word in event.message.split()}
 
-    def _may_be_cut_off(self, leader: "Leader", reason: Reason, withheld_for: float) -> bool:
+    def tick(self, leader: "Leader") -> None:
+        now = leader.awake - leader.eviction_check.lost_time
+        present, missing = self._head_count(leader)
+        if self._run.network.connects(leader, self._run.etcd):
+            self._had_etcd_at[leader] = now
+        if present >= missing:
+            self._had_half_at[leader] = now - _MISSED
+        for name, (stopped, since) in self._owed.items() if leader is self._leader else ():
+            worker = self._run.workers[name]
+            if worker.running or worker.stopped_at != stopped or (leader, name, stopped) in self._paid:
+                continue
+            if self._may_be_cut_off(leader, name):
+                self._excused_until[leader, name] = now + _SETTLING
+            if now - since <= DEADLINE:
+                continue
+            if now > self._excused_until.get((leader, name), 0.0):
+                raise Violation("unreported", f"{name} has long been stopped and left out, and nobody has evicted it")
+            if self._warned_at.get(name, -1.0) < stopped:
+                raise Violation("unreported", f"{name} has long been stopped and left out, and no warning names it")
+
+    def _head_count(self, leader: "Leader") -> tuple[int, int]:
+        """How many workers' reports arrive, and how many others were lost without a word and not long ago reported."""
+        now, term = self._run.world.now, self._run.checks.promise.terms[leader]
+        present = {name for name, time in term.heard_at.items() if now - time < _MISSED} - term.turned_away
+        others = map(self._run.workers.__getitem__, {*term.heard_at, *self._placed, *self._owed} - present)
+        lost = (worker.name for worker in others if not worker.dismissed and worker.name not in term.closed)
+        return len(present), sum(now - term.reported_at.get(name, now) < DEADLINE for name in lost)
+
+    def _may_be_cut_off(self, leader: "Leader", worker: str) -> bool:
         """Whether the coordinator cannot yet tell a worker's fault from its own: the known issue of etcd's absence.
 
         Each case has an expected failure in test_known_issues.py.
         """
-        run, machine = self._run, leader.machine
-        if run.network.connects(leader, run.etcd):
+        run, stopped_for = self._run, self._run.world.now - self._run.workers[worker].stopped_at
+        if run.network.connects(leader, run.etcd) or stopped_for < _DUE:
             return False
-        present, missing = machine.membership.head_count(_MISSED)
-        is_unfound = reason is Reason.NEVER_REPORTED and leader is not run.checks.promise.findable
+        present, missing = self._head_count(leader)
+        promise = run.checks.promise
+        is_unfound = worker not in promise.terms[leader].heard_at and leader is not promise.findable
         if is_unfound or not leader.storage_thread.reaches_the_store:
             return missing >= present
         is_one_cut = abs(self._had_etcd_at[leader] - self._had_half_at[leader]) < _AT_ONCE
-        return missing > present and (is_one_cut or withheld_for < DEADLINE / 2)
+        return missing > present and (is_one_cut or stopped_for < _DUE + DEADLINE / 2)
 
     def _is_dead(self, worker: str) -> bool:
         return not self._run.workers[worker].alive

@@ -1,0 +1,46 @@
+"""What an outsider can see of one coordinator: its events, and which reports the network has brought it.
+
+promise.py and unreported.py know a coordinator only by this, so no mistake in its state can excuse it.
+"""
+
+import math
+from dataclasses import dataclass, field
+
+from unbroken import events
+from unbroken.coordinator.liveness import Reason
+
+_LARGE = 250
+
+
+@dataclass
+class Term:
+    heard_at: dict[str, float] = field(default_factory=dict)
+    turned_away: set[str] = field(default_factory=set)
+    """The workers that were told, since their last report, that they have no part in the run."""
+    reported_at: dict[str, float] = field(default_factory=dict)
+    """When each worker was last reported as evicted, unless a layout has listed it since."""
+    closed: set[str] = field(default_factory=set)
+    """Those of them whose connections had closed."""
+    laid_out_at: float = -math.inf
+    size: int = 0
+    has_ended: bool = False
+
+    def take(self, event: events.Event, now: float) -> None:
+        if isinstance(event, events.Evicted):
+            self.reported_at[event.worker] = now
+            if event.reason == Reason.CLOSED.value:
+                self.closed.add(event.worker)
+        elif isinstance(event, events.LaidOut):
+            self.laid_out_at, self.size = now, max(self.size, len(event.workers))
+            for worker in event.workers:
+                self.reported_at.pop(worker.id, None)
+                self.closed.discard(worker.id)
+        self.has_ended |= isinstance(event, events.Finished | events.Failed)
+
+    @property
+    def is_large(self) -> bool:
+        return max(self.size, len(self.heard_at) - len(self.reported_at)) > _LARGE
+
+    def is_reported(self, worker: str) -> bool:
+        """A worker gets at most one event between two layouts."""
+        return self.reported_at.get(worker, -math.inf) > self.laid_out_at
