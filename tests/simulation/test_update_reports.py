@@ -8,7 +8,9 @@ import pytest
 
 from tests.simulation import arithmetic
 from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.world import DEADLINE
 from unbroken import events
+from unbroken.checkpoint import catalog
 from unbroken.comm.settings import Cadence
 from unbroken.plan.layout import LayoutConfig
 
@@ -36,3 +38,27 @@ def test_no_call_is_lost(
     script.finish()
     assert calls.keys() == set(product(range(1, _STEPS + 1), script.run.profile.layer_states()))
     assert max(calls.values()) == 1 and len(victims) == bool(dies_in) and not script.events(events.Restored)
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_nor_is_it_if_the_run_then_stops_without_a_coordinator(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    def report_update(model: arithmetic.Model, step: int, names: Collection[str]) -> None:
+        if names and step == 3 and not victims:
+            victims.extend(worker for worker in script.run.workers.values() if worker.trainer.model is model)
+            script.world.sleep(100)
+        calls.update(product([step], names))
+
+    calls, victims = Counter[tuple[int, str]](), []
+    monkeypatch.setattr(arithmetic.Model, "report_update", report_update)
+    shape = arithmetic.Shape(4, False, 6)
+    script = Script(scenario((0, 1, 1, 1), shape, LayoutConfig(1, 1), cadence=Cadence(1000)), seed)
+    script.declare("kill_worker", "kill_coordinator", "partition", "leave")
+    workers = script.run.workers.values()
+    script.until(lambda: victims and all(worker.trainer.replica.state_hashes.step == 3 for worker in workers))
+    script.cut(["etcd"], [host.name for host in script.run.hosts])
+    script.leader.kill()
+    for worker in list(workers):
+        worker.kill() if worker in victims else worker.leave()
+    script.until(lambda: catalog.saved_steps(script.run.storage.files) == [3])
+    script.wait(DEADLINE)
+    assert calls == Counter(product(range(1, 4), script.run.profile.layer_states()))

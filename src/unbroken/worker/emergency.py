@@ -62,6 +62,7 @@ class _Effort:
     copy: Copy | None = None
     """What it writes in place of the live `state`."""
     shards: frozenset[m.ShardId] = frozenset()
+    contributors: frozenset[str] = frozenset()
     done_at: float = math.inf
     """Since when the store has had all that it holds."""
     idle_seconds: float = 0.0
@@ -185,6 +186,8 @@ class EmergencyWriter:
         has_work = self._take_part(checkpoints, held, effort, ledger, contributions)
         if (checkpoints.ledger.last_read or ledger).newest_step >= step:
             return self._confirm(checkpoints, own.state)
+        if not has_work:
+            self._repeat_lost_reports(own.state)
         if self._is_in_a_long_update or not has_work:
             has_work |= self._fall_back(checkpoints, held, ledger)
         effort.done_at = math.inf if has_work else min(effort.done_at, self._system.monotonic())
@@ -213,6 +216,7 @@ class EmergencyWriter:
         """Writes a share, and commits if the contributions are whole. Returns whether this worker has more to do."""
         has_work, step = self._write_if_due(checkpoints, held, effort, ledger, found), held.testimony.state.step
         contributions = checkpoints.contributions(ledger, step)
+        effort.contributors = frozenset(one.testimony.worker for one in contributions)
         if manifest := checkpoints.assemble(step, contributions):
             try:
                 checkpoints.commit(manifest, [one.testimony for one in contributions], held.history, time.time())
@@ -238,8 +242,16 @@ class EmergencyWriter:
             with self._access.reading() as is_readable:
                 if is_readable and self._still_holds(state):
                     self._trainer.spot_checks.settle_updates(is_kept)
+            self._repeat_lost_reports(state)
         self._progress = m.EmergencyProgress(save.step, is_committed=True)
         self.obstacle = ""
+
+    def _repeat_lost_reports(self, state: m.StateHashes) -> None:
+        """A replica that has not contributed may have died before its call of the job's `after_update`."""
+        if (effort := self._effort) and effort.state == state:
+            with self._access.reading() as is_readable:
+                if is_readable and self._still_holds(state):
+                    self._trainer.replica.report_update(effort.contributors, effort.contributors)
 
     def _write_if_due(
         self,
