@@ -1,16 +1,20 @@
 """What the run concludes from a machine's wrong results: whom it doubts, for how long, and when it gives up."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from tests.simulation.arithmetic import Shape
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.test_disputes import spoil
 from tests.simulation.test_witnesses import before_step_9
+from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.checkpoint import ledger
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
+from unbroken.coordinator.ties import Ties
 from unbroken.plan.layout import LayoutConfig
 
 _SHAPE = Shape(4, False, 6)
@@ -94,3 +98,35 @@ def test_a_run_that_cannot_do_without_a_bad_machine_waits_for_another(
     assert not script.run.is_over()
     script.run.add_host(1)
     script.finish()
+
+
+@pytest.mark.parametrize("first_spoils", ["sum", "update"])
+@jitters
+def test_so_it_does_if_a_second_of_three_machines_goes_bad(first_spoils: str, seed: int) -> None:
+    """The first is taken back to break the tie, and is still wrong."""
+
+    def mistake(worker: Worker, of: m.ResultKind, step: int) -> int:
+        if worker.host == "h1" and of == first_spoils:
+            return 2 + script.world.random.getrandbits(30)
+        return worker.host == "h2" and of == "update" and step == 12
+
+    script = Script(scenario((0, 1, 1, 1), _SHAPE, LayoutConfig(1, 1), cadence=Cadence(2), steps=14), seed)
+    script.until_event(events.Saved)
+    script.declare("miscompute")
+    script.run.faults.mistake = mistake
+    script.until_event(events.Paused)
+    script.wait(20 * DEADLINE)
+    assert not script.run.is_over()
+    script.run.add_host(1)
+    script.finish()
+
+
+def test_a_worker_that_was_outvoted_a_step_earlier_does_not_turn_a_tie_of_machines_against_the_job() -> None:
+    def claim(worker: str, generation: int, step: int, status: str = m.OPEN) -> m.Fault:
+        result = m.DisputedResult(step, "update", "0", f"that of {worker}")
+        return m.Fault(worker, "wrong", step + 1, generation, claim=result, status=status)
+
+    workers = "a-0-0", "b-0-0", "c-0-0"
+    faults = [claim(worker, generation, 18) for worker in workers[:2] for generation in (1, 3)]
+    faults += [claim(workers[2], 2, 17), claim("", 0, 17, m.CLEARED)]
+    assert Ties(Mock(claims=lambda: {fault: fault.claim for fault in faults}), workers).point_to_machines()

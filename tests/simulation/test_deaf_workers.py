@@ -11,7 +11,7 @@ from unbroken.comm import messages as m
 from unbroken.coordinator.effects import Send
 from unbroken.plan.layout import LayoutConfig
 
-pytestmark = [pytest.mark.parametrize("seed", JITTERS), pytest.mark.usefixtures("no_room_for_witnesses")]
+pytestmark = [pytest.mark.parametrize("seed", JITTERS), pytest.mark.usefixtures("with_and_without_witnesses")]
 
 
 def _stalled_as_its_command_came(seed: int, deadlines: float) -> tuple[Script, Worker]:

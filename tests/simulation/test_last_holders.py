@@ -12,7 +12,10 @@ from unbroken.comm.settings import Cadence
 from unbroken.coordinator.effects import FindCheckpoint
 from unbroken.plan.layout import LayoutConfig
 
-pytestmark = [pytest.mark.parametrize("seed", JITTERS), pytest.mark.usefixtures("no_room_for_witnesses")]
+pytestmark = pytest.mark.parametrize("seed", JITTERS)
+either_way = pytest.mark.usefixtures("with_and_without_witnesses")
+without_witnesses = pytest.mark.usefixtures("no_room_for_witnesses")
+"""A witness is one more holder, so these scenarios would not come about."""
 
 
 def _unsaved(seed: int, hosts: tuple[int, ...]) -> tuple[Script, Worker]:
@@ -39,6 +42,7 @@ def _expect_a_saved_stop(script: Script, workers: list[Worker]) -> None:
     assert not script.events(events.Restored)
 
 
+@either_way
 def test_a_reset_connection_causes_no_restore(seed: int) -> None:
     script, lone = _unsaved(seed, (0, 1, 1, 1))
     for step in range(6, 18, 2):
@@ -48,12 +52,14 @@ def test_a_reset_connection_causes_no_restore(seed: int) -> None:
     assert not script.events(events.Restored)
 
 
+@either_way
 def test_a_stop_saves_despite_a_reset_connection(seed: int) -> None:
     script, lone = _unsaved(seed, (0, 1, 1, 1))
     _reset(script, lone)
     _expect_a_saved_stop(script, list(script.run.workers.values()))
 
 
+@without_witnesses
 def test_a_restore_does_not_wait_for_a_dead_worker(seed: int) -> None:
     script, lone = _unsaved(seed, (0, 1, 1, 1))
     script.declare("kill_worker")
@@ -64,6 +70,7 @@ def test_a_restore_does_not_wait_for_a_dead_worker(seed: int) -> None:
     script.until(lambda: FindCheckpoint() in script.effects[seen - 2 :], within=0.01)
 
 
+@without_witnesses
 def test_a_worker_that_is_reset_again_and_again_is_given_up(seed: int) -> None:
     script, lone = _unsaved(seed, (0, 1, 1, 1))
     for _ in range(20):
@@ -77,6 +84,7 @@ def test_a_worker_that_is_reset_again_and_again_is_given_up(seed: int) -> None:
 
 @pytest.mark.parametrize("write_seconds", [0, 2 * DEADLINE])
 @pytest.mark.parametrize("leaving", ["both", "evicted", "other"])
+@either_way
 def test_a_stop_saves_a_run_that_a_cut_has_paused(seed: int, leaving: str, write_seconds: float) -> None:
     script, _ = _unsaved(seed, (0, 1, 1))
     one, other = workers = list(script.run.workers.values())
@@ -91,6 +99,7 @@ def test_a_stop_saves_a_run_that_a_cut_has_paused(seed: int, leaving: str, write
     _expect_a_saved_stop(script, chosen)
 
 
+@either_way
 def test_a_frozen_worker_that_is_stopped_as_it_wakes_saves(seed: int) -> None:
     script, lone = _unsaved(seed, (0, 1, 1))
     script.declare("freeze_worker")
@@ -101,6 +110,7 @@ def test_a_frozen_worker_that_is_stopped_as_it_wakes_saves(seed: int) -> None:
     _expect_a_saved_stop(script, [lone])
 
 
+@without_witnesses
 def test_a_cut_spares_a_last_holder_that_keeps_stalling(seed: int) -> None:
     script, lone = _unsaved(seed, (0, 1, 1, 1))
     script.declare("freeze_worker", "partition")
@@ -115,6 +125,7 @@ def test_a_cut_spares_a_last_holder_that_keeps_stalling(seed: int) -> None:
     assert script.evicted() == {other.name} and not script.events(events.Restored)
 
 
+@either_way
 def test_a_reset_causes_no_restore_although_the_worker_s_port_is_closed_for_a_moment(seed: int) -> None:
     script, lone = _unsaved(seed, (0, 1, 1, 1))
     script.declare("cut_coordinator")
@@ -125,6 +136,7 @@ def test_a_reset_causes_no_restore_although_the_worker_s_port_is_closed_for_a_mo
         pytest.fail("the run went back")
 
 
+@either_way
 def test_a_coordinator_that_is_stopped_first_saves_a_run_that_a_cut_has_paused(seed: int) -> None:
     script, _ = _unsaved(seed, (0, 1, 1))
     script.declare("cut_pair")

@@ -121,6 +121,11 @@ class _Dispute:
         own = (f for f in self.claims if m.host_of(f.worker) in hosts and self.party(f.worker) in parties)
         return attempts(own) >= 2 + any(m.slot_of(worker) not in self.sides for worker in holders)
 
+    def incorrigible(self) -> set[str]:
+        """The sides that have been wrong in several attempts."""
+        wrong = Counter(m.slot_of(fault.worker) for fault in self.claims if fault.status == m.OPEN)
+        return {slot for slot, count in wrong.items() if count > 2}
+
     def was_repeated(self) -> bool:
         """Whether some value has come in two attempts, or has been confirmed."""
         had: dict[str, list[m.Fault]] = defaultdict(list)
@@ -208,6 +213,7 @@ class Ties:
     def point_to_machines(self) -> bool:
         """Whether machines differ about results that some machine repeats. A job that is not deterministic has none."""
         tried = [one for one in self._disputes if one.was_repeated() or attempts(one.claims) > 1]
+        tried = [one for one in tried if one.party is m.machine_of or one.right is None]  # Not a lone outvoted worker.
         return bool(tried) and all(one.party is m.machine_of and one.was_repeated() for one in tried)
 
     def lack_a_third_machine(self) -> bool:
@@ -320,6 +326,9 @@ class Ties:
             on_trial |= (untested := lone(dispute.party, set(map(m.slot_of, dispute.untested(holders)))))
             if dispute.right is not None:
                 unchecked |= untested
+                if dispute.about.of == "sum" and self.undecided():  # It breaks no tie if it spoils every attempt.
+                    incorrigible = dispute.incorrigible()
+                    unchecked.update(w for group in groups for w in group if m.slot_of(w) in incorrigible)
                 continue
             if not (parties := dispute.parties(holders)) <= dispute.parties(dispute.heard):
                 promising |= alone
