@@ -47,7 +47,7 @@ The design's list of what may remain has none of these.
 | A worker that was cut off before a mismatch trains on while the store is away. A barred host is restarted. | Both gave wrong bits, and [are closed](bugs/caught-machine-trains-alone.md) (tried). A bar still ends with its host if the rest of its machine trained on. The machine is then trusted like one that was never caught. | No. |
 | The ledger's last entries and its snapshot are lost together, and so are etcd's entry and the hosts' notes. | The run resumes from an older checkpoint. | No. It is a backup that nobody recognises, with every host down. |
 | A superseded coordinator freezes between its check of the ledger and one write of its log. | `verify` may fail, or a resume be refused. No checkpoint is touched. | In part: putting a backup back used to retract such writes. |
-| A copy is kept in sync all the time, while the original's launch is paused or has no coordinator for 10 s. | The copy's host joins the original. | No. |
+| A copy is kept in sync all the time, while the original's launch is paused or has no coordinator for 10 s. | [Closed](bugs/synced-copy-joins-the-original.md), unless the sync goes both ways. | No. |
 | What etcd and the hosts' notes remembered of a run is dropped by the upgrade. | At the first start, a host with a late mount that no file names may begin a second run. | **Yes**, once. |
 | A coordinator of format 1 was frozen or cut off while the run was converted, and wakes. | Closed: [its clean-up no longer reaches a confirmed checkpoint](bugs/older-coordinator-prunes-a-timeline.md) (tried). Its own later checkpoints do not count, and `verify` says so. | |
 | Without `--keep-saves`, a store that stays full for 10 s keeps three checkpoints for an hour. | The finding of a long-silent host has no checkpoint but step 0 [only if the store is too small for good](bugs/full-store-drops-the-reserve.md). | No. Three was the default. |
@@ -55,17 +55,13 @@ The design's list of what may remain has none of these.
 | A launch is paused or has no coordinator for as long, and a larger host that it cannot reach starts. | The same. | No. |
 | A fork of a run that only 11de66a has trained cannot compare the layers' code or an own optimizer's first values. [Any other fork does](bugs/fork-ignores-changed-code.md). | It warns. | Yes, with forks. |
 | The check of shifted labels skips a loss that does not call `cross_entropy`. | Wrong labels. | No. Nothing was checked before. |
-| A replica dies just before its call of `after_update`, and [the run then stops without a coordinator](bugs/after-update-is-lost-with-its-replica.md). | That step's log or snapshot is missing. | Yes, with that callback. A hook ran on every replica. |
+| A replica dies just before its call of `after_update`. | Closed: [the next replica repeats the call](bugs/after-update-is-lost-with-its-replica.md), also in a stop without a coordinator. | |
 
 ## Proofs
 
-Each compares two runs in which a host gets the same answer to every request. It must then act alike in both, and one of the two says how.
+A proof compares two runs in which a host gets the same answer to every request. It must then act alike in both, and one of the two says how.
 
 **Everything that knew of a checkpoint is lost.** One run saves step 10 and is killed. Another goes on to save step 20, and then loses that entry, the snapshot, the history since step 10, etcd's entry and all notes.
 If the checkpoint's files are gone too, the two leave the same bytes everywhere. The first must resume from step 10, so the second does.
 If the files are left, they cannot be trusted: a launch that was superseded may have written them with other rates, and only the history could tell.
 If the history is left as well, nothing is lost. The start [is refused](../docs/checkpoints.md#the-ledger), or [completes the commit](bugs/start-deletes-an-unreported-checkpoint.md).
-
-**A copy that is kept in sync joins a paused original.** If the copy's host and the coordinator reach each other, the host's file does not arrive, and it is refused. So suppose that no member answers.
-A host with the real store then sees the launch's writes arrive, and has to join in the end, or a first host behind a firewall would hold up the cluster for ever.
-A host with the copy sees the same writes. The members could echo its file through the store, which would unmask a copy that is synced one way. One that is synced both ways would pass that, and every other test by files, since it differs from a caching mount only in its delays.

@@ -669,3 +669,5 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [`verify` failed a sound run for the losses of an attempt that a tie had discarded](verify-counts-a-tied-attempt.md) | fixed |
 | [A cluster that was frozen for 10 s lost its unsaved steps to a starting host](frozen-cluster-loses-the-run.md) | fixed |
 | [A store that was full for 10 s cost the checkpoint that is kept for silent hosts](full-store-drops-the-reserve.md) | fixed |
+| [A second bad machine could still end the run](second-bad-machine-ends-the-run.md) | fixed |
+| [A host whose store was a copy that is kept in sync joined a paused original](synced-copy-joins-the-original.md) | fixed |

@@ -22,6 +22,13 @@ then, or if a second `join` has shared its directory, and a host that resumed an
 Make the service wait for the mount, as with systemd's `RequiresMountsFor`.
 An independent reader has checked this argument.
 
+Two further rules were proposed, and neither separates the two hosts:
+
+- *Refuse a `join` whose DIR has no parent.* In the manual's own `--dir /shared/run`, the parent is the bare mount point, and exists. The rule would miss that, and refuse a first `--dir /shared/runs/a` on a sound mount.
+- *Refuse a DIR on a local disk, or report no checkpoint until a second host has found it.* A lone host on its own disk is a sound cluster, and so is one that exports that disk to hosts that come later.
+
+In general, take such a sound host, and one whose script will mount something over DIR an hour from now. Up to then every request gets the same answer on both, so whatever lets the first train and save lets the second.
+
 **Test.** `tests/agent/test_whose_store.py::test_the_first_host_after_a_loss_of_power_waits_for_its_mount`, `tests/agent/test_whose_store.py::test_a_host_knows_an_old_copy_even_if_etcd_was_emptied`,
 `tests/agent/test_whose_store.py::test_a_run_that_has_ended_may_be_deleted_along_with_etcd_s_data`.
 `tests/agent/test_last_entry.py::test_a_new_host_waits_for_its_mount_even_if_etcd_was_emptied`. `tests/agent/test_last_entry.py::test_so_it_does_if_a_script_makes_the_mount` is expected to fail.

@@ -258,7 +258,24 @@ def test_it_joins_in_the_end_if_that_launch_writes_to_its_store_but_cannot_go_on
     watcher, write = watch(), beacon_of(live) if "coordinator" in launch_is else live.write_status
     write()  # During the preflight.
     assert watcher.look_for(9, write) is Outcome.WAIT
-    assert watcher.look_for(3, write) is Outcome.JOIN
+    answer = Beacon(live.store, ledger.read(live.store).launch.id).answer
+    assert watcher.look_for(3, write if "coordinator" in launch_is else answer) is Outcome.JOIN
+
+
+def test_it_does_not_if_its_store_is_a_copy_that_is_kept_in_sync(
+    live: StandInCoordinator, watch: Watch, run_dir: Path
+) -> None:
+    def signal_and_sync() -> None:
+        signal()
+        shutil.copytree(run_dir, copy, dirs_exist_ok=True, ignore=shutil.ignore_patterns(".*"))
+
+    freeze(live)
+    live.address = "127.0.0.2:1"
+    live.write_status()
+    copy, signal = copy_of(run_dir), beacon_of(live)
+    watcher = watch(directory=copy)
+    signal_and_sync()  # During the preflight.
+    assert watcher.look_for(40, signal_and_sync) is Outcome.WAIT
 
 
 def test_of_many_hosts_without_a_coordinator_few_write_and_any_one_is_enough(live: StandInCoordinator) -> None:
@@ -413,7 +430,7 @@ def test_so_does_a_paused_one_that_the_host_cannot_reach(live: StandInCoordinato
     live.claim(weak=True)
     watcher = watch("--workers", 64)
     assert watcher.look_for(59, live.write_status) is Outcome.WAIT
-    assert watcher.look_for(3, live.write_status) is Outcome.JOIN
+    assert watcher.look_for(3, Beacon(live.store, ledger.read(live.store).launch.id).answer) is Outcome.JOIN
 
 
 def test_only_a_new_launch_brings_other_rates_whatever_the_clocks_say(

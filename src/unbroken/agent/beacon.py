@@ -2,6 +2,9 @@
 
 Its hosts may be cut off from etcd and from that host, and still hold steps that no checkpoint has. Or the
 host that has just made the launch may be slow to elect its first coordinator.
+
+Each signal also repeats the last *challenge* that a starting host has written. So a host that reaches no coordinator
+can tell the launch's own store from a copy that is kept in sync with it.
 """
 
 import secrets
@@ -14,6 +17,7 @@ from unbroken.comm.system import REAL_SYSTEM
 from unbroken.errors import UnbrokenError
 
 _PATH, _LARGEST = "no-coordinator", 1024
+_CHALLENGE = "ledger/proof-challenge"
 _SECONDS = 1.0
 REFERENCE = "reference"
 """Stands for the launch in the signals of `unbroken reference`, by which `status` knows that it is alive."""
@@ -25,6 +29,25 @@ def read(store: Store, launch: str) -> bytes:
     return data if data.startswith(f"{launch} ".encode()) else b""
 
 
+class Challenger:
+    """The side of a starting host."""
+
+    def __init__(self, store: Store) -> None:
+        self._store, self._challenge = store, secrets.token_hex(16).encode()
+
+    def is_answered_by(self, signal: bytes) -> bool:
+        """If not, it writes its challenge, unless another host's is still waiting for an answer."""
+        if self._challenge in signal:
+            return True
+        if _challenge_in(self._store) in signal:
+            self._store.put(_CHALLENGE, self._challenge)
+        return False
+
+
+def _challenge_in(store: Store) -> bytes:
+    return (store.get(_CHALLENGE, _LARGEST) or b"")[: _LARGEST // 2]
+
+
 class Beacon:
     def __init__(self, store: Store, launch: str) -> None:
         self._store, self._launch, self._seen = store, launch, b""
@@ -33,10 +56,19 @@ class Beacon:
         """False if the store fails. It writes only if no other host has, so that a thousand hosts mostly just read."""
         with suppress(UnbrokenError):
             if (found := read(self._store, self._launch)) == self._seen:
-                self._store.put(_PATH, found := f"{self._launch} {secrets.token_hex(8)}\n".encode())
+                found = f"{self._launch} {secrets.token_hex(8)}\n".encode() + _challenge_in(self._store)
+                self._store.put(_PATH, found)
             self._seen = found
             return True
         return False
+
+    def answer(self) -> None:
+        """For the coordinator's host, which signals only if it is challenged."""
+        with suppress(UnbrokenError):
+            if (challenge := _challenge_in(self._store)) not in self._seen:
+                self._seen = read(self._store, self._launch)
+            if challenge not in self._seen:
+                self.signal()
 
     @contextmanager
     def signalling(self) -> Iterator[None]:

@@ -45,8 +45,6 @@ _GONE_SECONDS, _FROZEN_SECONDS = 5.0, 10.0
 _EXPIRY_SECONDS = 1.5  # How long etcd may take to remove an entry whose lease has expired.
 _SHORTEST_LOOK, _LONGEST_LOOK = 0.05, 1.0
 """Seconds. Between these a look takes a quarter of the time waited so far. In a crowd it may take longer."""
-_PROVING_WRITES = 3
-"""A store that changes so often under a launch is that launch's own. One change could be a mount that has come."""
 _WARN_AFTER_SECONDS = 3.0
 
 
@@ -148,7 +146,7 @@ class LaunchSearch:
         """The coordinator's last answer."""
         self._is_alive = False
         """Whether the launch has ever shown life to this search."""
-        self._writes_seen = 0
+        self._has_written, self._challenger = False, beacon.Challenger(host.store)
         self._beacon, self._beacon_changed_at = glimpse.writes.beacon if glimpse.writes else b"", -math.inf
         self._ports: Knock | None = None
         self._warnings: set[str] = set()
@@ -241,7 +239,7 @@ class LaunchSearch:
             self._beacon, self._beacon_changed_at = signs.writes.beacon, now
         if signs.claim and signs.claim.rank.trains:
             clocks.was_well_led = now
-        self._last, self._writes_seen = signs, self._writes_seen + has_written
+        self._last, self._has_written = signs, self._has_written or has_written
 
     def _is_renewed(self, claim: Claim | None, last: Claim | None) -> bool:
         """Whether the claim is new, or has outlasted that of any dead coordinator. Large runs double the lease."""
@@ -288,7 +286,8 @@ class LaunchSearch:
 
         The launch may have no host left that reaches etcd, or its first host may be paused behind a firewall.
         """
-        return self._writes_seen >= _PROVING_WRITES and _since(self._clocks.was_well_led) > self._patience_with(signs)
+        is_needed = self._has_written and _since(self._clocks.was_well_led) > self._patience_with(signs)
+        return is_needed and self._challenger.is_answered_by(signs.writes.beacon)
 
     def _has_other_token(self) -> bool:
         """Raises if that lasts. It passes if another host is changing the token, or has to mend the entry."""

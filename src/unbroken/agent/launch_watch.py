@@ -65,6 +65,8 @@ class LaunchWatch:
             if self._client.is_lost and self._client.silence > pause:
                 self._client.note_store(works=self._beacon.signal())
                 pause *= timeout_scale(self._client.hosts)
+            elif self._client.connections.coordinating:
+                self._beacon.answer()
             time.sleep(pause)
 
     def look(self) -> None:
