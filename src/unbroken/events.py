@@ -89,6 +89,10 @@ class Evaluated(_Event, frozen=True, tag="evaluated"):
     count: int | float
     metrics: Metrics = {}
 
+    def __post_init__(self) -> None:
+        if not self.count:  # Without items there is no loss, although stored runs of 0.3.0 have a number.
+            msgspec.structs.force_setattr(self, "loss", None)
+
 
 class LoneSteps(msgspec.Struct, frozen=True, array_like=True):
     """One machine computed the steps from `first` to `last`, or most of them, while the run had no other."""

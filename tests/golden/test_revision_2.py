@@ -1,5 +1,6 @@
 """A run of 0.2 or 0.3.0 resumes if its bits are unchanged. Otherwise it is refused, and the message names the fork."""
 
+import shutil
 from pathlib import Path
 
 import pytest
@@ -39,6 +40,17 @@ def test_only_a_run_whose_bits_would_change_is_refused(case: str, reason: str, t
     again = unbroken("reference", *line(case, tmp_path, 3), status=2 if reason else 0)
     assert len(again.all("step")) == (0 if reason else 3)
     assert reason in again.errors and (f"--init-from {tmp_path}" in again.errors) == bool(reason)
+
+
+def test_replay_blames_no_worker_for_the_first_weights_of_an_older_fork(tmp_path: Path) -> None:
+    """The records of a run that began with the builders' weights stand for those that such a fork wrote."""
+    unbroken("reference", *line("copied group", parent := tmp_path / "parent"))
+    unbroken("reference", *line("copied group", fork := tmp_path / "fork"), "--init-from", parent, "--weights-only")
+    for folder in ("history", "evidence"):
+        shutil.rmtree(fork / folder)
+        shutil.copytree(parent / folder, fork / folder)
+    make_older(fork)
+    assert "an earlier version" in unbroken("replay", fork, "--step", 2, status=2).errors
 
 
 def test_a_fork_of_weights_is_refused_once_its_hooks_may_have_had_other_weights(tmp_path: Path) -> None:

@@ -1,6 +1,7 @@
 """A resume is refused if a variable, a file or a constant that the job uses has changed, even if step 1 ignores it."""
 
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -8,6 +9,7 @@ import torch
 from safetensors.torch import save_file
 
 from tests.support.harness import sets, unbroken
+from unbroken.preflight.definitions import Holdings
 
 JOB = """
 import os, pathlib, shutil, time, torch, unbroken
@@ -98,6 +100,11 @@ def test_a_file_that_is_read_only_after_step_1_is_refused(resume: Resume, tmp_pa
 def test_a_file_that_only_one_step_reads_is_refused(resume: Resume, tmp_path: Path) -> None:
     (tmp_path / "first" / "once.txt").write_text("1")
     assert "once.txt" in resume(2, steps=6)
+
+
+@pytest.mark.parametrize("hold", [lambda number: torch.linspace(0, number, 9), lambda number: number**0.5])
+def test_a_table_or_a_long_float_from_a_variable_is_a_setting(hold: Callable[[int], object]) -> None:
+    assert len({Holdings(partial(max, hold(number))).settings for number in (101, 401)}) == 2
 
 
 def test_another_host_launch_or_folder_is_accepted(resume: Resume, tmp_path: Path) -> None:

@@ -7,6 +7,7 @@ import signal
 from collections.abc import Sequence
 from pathlib import Path
 
+import msgspec
 import pytest
 import torch
 from torch import nn
@@ -162,3 +163,10 @@ def test_an_evaluation_has_the_values_that_its_own_step_has_left(tmp_path: Path)
     evaluations = unbroken("run", JOBS / "annealed.py", *flags).all("evaluated")
     seen = {event["step"]: set(event["metrics"].values()) for event in evaluations}
     assert seen == {0: {1}, 2: {2}, 4: {4}, 6: {6}}
+
+
+def test_an_evaluation_without_items_has_no_loss_even_in_a_stored_run() -> None:
+    stored = msgspec.json.decode(
+        '{"event": "evaluated", "time": 0, "step": 0, "loss": 0.0, "count": 0}', type=events.Evaluated
+    )
+    assert (stored.loss, stored.count) == evaluation_loss([{0: (0.0, 0.0)}]) == (None, 0)

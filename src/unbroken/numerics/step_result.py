@@ -165,7 +165,7 @@ def _step_metrics(all_stats: Sequence[StepStats]) -> Metrics:
 def evaluation_loss(shares: Iterable[Losses]) -> tuple[float | None, int | float]:
     """The loss and count of an evaluation. A loss that is not finite is None, and does not stop the training."""
     loss, count = totals([pair for share in shares for pair in share.values()])
-    return mean(loss, count or 1.0), 0 if math.isnan(count) else _as_int(count)
+    return mean(loss, count), 0 if math.isnan(count) else _as_int(count)
 
 
 def _as_int(count: float) -> int | float:

@@ -59,12 +59,14 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sh
     for record in read_evidence(store):
         if start < record.step <= number:
             evidence[record.step].append(record)
-    for step, _, after, result in train(model, start):
+    for step, before, after, result in train(model, start):
         totals = result.loss, result.grad_norm, result.count
         new = Stepped(0, result.step, *totals, model_hash(after), 0, result.examples, metrics=result.metrics)
         found = list(_contradictions(step, after, evidence[new.step], model.in_graphs()))
         if differing := history_checks.differences(new, reports.get(new.step, new)):
             found.insert(0, f"replay and history: {differing}")
+        if found and new.step == 1 and run.origin and preflight.older_run:
+            _refuse_other_first_weights(before, evidence[1])
         if found and new.step in reports:
             _refuse_other_inputs(store, model, preflight, reports[new.step])
         outcome = "DIFFERS" if found else "as recorded" if new.step in reports else "not in the history"
@@ -109,6 +111,14 @@ def _load_model(
     build_whole(model)
     load_checkpoint(model, store, start)
     return model, preflight
+
+
+def _refuse_other_first_weights(before: Mapping[str, Digests], evidence: list[Evidence]) -> None:
+    if any(had.weights != before[name].weights for record in evidence for name, had in record.before.items()):
+        raise Refused(
+            "This fork cannot be replayed from its start: an earlier version of Unbroken let `optimizer` initialise "
+            "weights that it should have taken from the parent. Give --from-save a later checkpoint, or fork again."
+        )
 
 
 def _refuse_other_inputs(store: Store, model: Model, preflight: PreflightResult, report: Stepped) -> None:

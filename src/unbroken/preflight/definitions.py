@@ -49,6 +49,7 @@ _NOT_IN_A_PASS = {f"__{name}__" for name in ("init", "post_init", "repr", "eq", 
 _NOT_IN_A_PASS |= {"extra_repr", "reset_parameters"}
 _MOST_OBJECTS, _DEEPEST, _FEW_NUMBERS = 5000, 20, 16
 _DAY, _DECIMAL = 86_400, re.compile(r"-?\d{0,3}\.\d+")
+_BEFORE_THE_JOB = time.monotonic()
 _PLACE = re.compile(r"\[\d[^\]]*\]")
 """A position or a parameter's name within a label of `Reach`."""
 
@@ -265,13 +266,12 @@ class Holdings(_IndirectText):
         self.words: set[str] = set()
         self.reads_variables, self._given = False, values_of_variables()
         self.settings = self.hash()
-        """Without the arrays, and without what seems to name this host or this start."""
+        """Without what seems to name this host or this start."""
 
     def _text(self, value: Any, depth: int) -> str:
         if isinstance(value, Tensor | numpy.ndarray):
             self.arrays[id(value)] = value
-            return ""
-        if isinstance(value, nn.Module):
+        elif isinstance(value, nn.Module):
             self.arrays |= {id(one): one for one in (*value.parameters(recurse=False), *value.buffers(recurse=False))}
         elif isinstance(value, str | PurePath):
             self.words.add(str(value))
@@ -292,7 +292,7 @@ def _names_a_start(value: object, given: Container[str]) -> bool:
     if isinstance(value, bool) or not isinstance(value, int | float):
         return False
     is_a_date = any((time.time() - _DAY) * unit < value <= time.time() * unit for unit in (1, 1e3, 1e6, 1e9))
-    is_an_uptime = len(repr(value)) > 10 and max(time.monotonic() - _DAY, 1) < value <= time.monotonic()
+    is_an_uptime = len(repr(value)) > 10 and _BEFORE_THE_JOB < value <= time.monotonic()
     return is_a_date or is_an_uptime or (isinstance(value, int) and value in (os.getpid(), os.getppid()))
 
 
