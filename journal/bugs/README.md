@@ -362,6 +362,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [The ledger and the notes took floats that are not finite](ledger-takes-an-infinite-float.md) | fixed |
 | [Expired keys for the data's S3 server hung the run](expired-keys-count-as-an-outage.md) | fixed |
 | [The preflight of a layer with thousands of parameters seems to hang](preflight-is-quadratic-in-a-layer-s-parameters.md) | fixed |
 | [`compile=True` with an empty cache ended in a RecursionError](listener-hears-itself.md) | fixed |
@@ -476,6 +477,10 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [No host can join while every member lacks the store](no-join-without-the-store.md) | **open** |
+| [A firewall that begins to reject a host's connections costs an election](new-firewall-rule-costs-an-election.md) | **open** |
+| [After two hangs that ended by themselves, a third in the same call is noticed late](third-hang-is-noticed-late.md) | **cannot be fixed** |
+| [A coordinator that was behind with its messages delayed a stop by two deadlines](backlog-delays-a-stop.md) | fixed |
 | [An outage of the data's S3 server holds up a stop, and silences `reference`](outage-of-the-data-holds-up-a-stop.md) | fixed |
 | [A host never reads a renewed certificate for etcd](renewed-certificate-is-never-read.md) | fixed |
 | [A hang is noticed late in a first call, or in one that has been slow twice](slow-call-looks-like-a-hung-one.md) | **cannot be fixed** |

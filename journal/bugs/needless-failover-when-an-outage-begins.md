@@ -10,4 +10,4 @@ Severity: broken promise. Status: fixed.
 
 **Test.** `tests/simulation/test_store_warnings.py::test_only_a_coordinator_that_alone_loses_the_store_as_a_checkpoint_begins_steps_down`
 
-**Cost.** More small writes while a clean-up is slow. A store that vanishes while the manifest is being written still costs one failover, since no worker writes then.
+**Cost.** More small writes while a clean-up is slow.
