@@ -127,7 +127,8 @@ def _injected(model: Model, index: int, inputs: Tensors, step: int, source: tupl
         if custom or hooks:
             for parameter in model.layers[index].parameters():  # Their hooks may log the gradients.
                 stack.enter_context(wrapping_gradient_hooks(parameter, lambda hook, tensor: None))
-            backward_in_graph(model, outputs, is_loss=True, scale=0.0, step=step, micro_batch=0)
+            name = f"the backward pass of {model.name(index)}"  # A worker finds the call's timeout by its name.
+            backward_in_graph(model, outputs, is_loss=True, scale=0.0, step=step, micro_batch=0, name=name)
     of_inputs, of_weights = _norm(leaves), _norm(model.layers[index].parameters())
     model.layers[index].zero_grad()
     return next(iter(culprits), ""), math.hypot(of_inputs, of_weights, *cleared)

@@ -29,7 +29,7 @@ def check_hooks(model: Model) -> None:
 
 def refuse_unless_linear(model: Model, index: int, name: str, parameter: nn.Parameter, steps: Iterable[int]) -> None:
     with suppress(JobFailed):  # A hook may take only the kind of gradient that its layer gives, such as sparse.
-        if not all(_is_linear(model, parameter, step) for step in steps):
+        if not all(_is_linear(model, name, parameter, step) for step in steps):
             raise Refused(
                 f"{model.name(index)} cannot be made exact: the gradient hook on {name} is not linear, or "
                 "changes the accumulated gradient. It would act on each micro-batch's gradient before the "
@@ -40,13 +40,13 @@ def refuse_unless_linear(model: Model, index: int, name: str, parameter: nn.Para
     parameter.grad = None
 
 
-def _is_linear(model: Model, parameter: nn.Parameter, step: int) -> bool:
+def _is_linear(model: Model, name: str, parameter: nn.Parameter, step: int) -> bool:
     """Also tries very large and very small gradients, to find a threshold that step 1 does not reach."""
 
     def accumulated(*gradients: Tensor, scale: float = 1.0) -> Sketch:
         parameter.grad = None
         for gradient in gradients:
-            with at_step(step), model.calls("a gradient hook", f"at step {step}", "hook"):
+            with at_step(step), model.calls(f"the gradient hook on {name}", f"at step {step}", "hook"):
                 backward([parameter], [gradient * scale])
         return sketch(parameter.grad, 1 / scale)
 

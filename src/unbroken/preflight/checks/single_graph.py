@@ -39,11 +39,19 @@ def forward_in_graph(
     return (loss,), count
 
 
-def backward_in_graph(model: Model, outputs: Tensors, is_loss: bool, scale: float, step: int, micro_batch: int) -> None:
+def backward_in_graph(
+    model: Model,
+    outputs: Tensors,
+    is_loss: bool,
+    scale: float,
+    step: int,
+    micro_batch: int,
+    name: str = "the backward pass",
+) -> None:
     """Runs one backward pass through the whole graph, from the loss or else from `random_gradients`, times `scale`."""
     roots = [(t, g) for t, g in zip(outputs, random_gradients(outputs), strict=True) if t is not None and g is not None]
     gradients = [(torch.ones_like(t) if is_loss else gradient) * scale for t, gradient in roots]
-    with at_step(step), model.calls("the backward pass", f"at step {step}", "backward", step, micro_batch):
+    with at_step(step), model.calls(name, f"at step {step}", "backward", step, micro_batch):
         if roots:
             _GraphEnd.apply(gradients, *[t for t, _ in roots]).backward()  # type: ignore[no-untyped-call]
 
