@@ -132,9 +132,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
-| [An evaluation sees values that the next step has left](evaluation-sees-the-next-step.md) | **open** |
+| [An evaluation sees values that the next step has left](evaluation-sees-the-next-step.md) | fixed |
 | [A file that only later passes read is not pinned](file-of-a-later-pass-is-not-pinned.md) | **open** |
-| [An injected loss or a clipping hook that acts only for a short while is accepted](gradient-that-is-added-between-the-trials.md) | **open** |
+| [An injected loss or a clipping hook that acts only for a short while is accepted](gradient-that-is-added-between-the-trials.md) | fixed |
 | [A `--from-save` that failed lifted all bars](failed-from-save-lifts-the-bars.md) | fixed |
 | [A `Mixture` that a wrapper read in a thread never reached some examples](mixture-in-a-thread.md) | fixed |
 | [A changed digit in the history blocked a resume](changed-digit-blocks-a-resume.md) | fixed |
@@ -153,6 +153,10 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A resume accepted another variable of the environment, or another teacher, that acts after step 1](changed-environment-is-accepted.md) | fixed |
 | [A fork kept its parent's rates under a new schedule, or was refused a lower rate](fork-keeps-its-parent-s-rates.md) | fixed |
 | [A compiled layer lost its hooks](compile-drops-hooks.md) | fixed |
+| [An evaluation without items had the loss 0](evaluation-without-items.md) | fixed |
+| [A changed variable passed if the job held it as a table, a text or a long float](variable-behind-a-table.md) | fixed |
+| [The check of labels skipped a wrapped first layer, and refused a denoising loss](labels-of-wrapped-and-denoising-models.md) | fixed |
+| [More `steps` changed a loss that read them from a configuration object](steps-behind-a-configuration.md) | fixed |
 | [A stored run went on with other bits after four fixes](fixes-change-a-stored-run-s-bits.md) | fixed |
 | [A compiled layer read a number from `random` as garbage](compile-misreads-a-random-float.md) | fixed |
 | [A fork resumed although another run had replaced its parent](fork-of-a-replaced-parent-resumes.md) | fixed |
@@ -494,6 +498,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A quota that stays exceeded leaves a listed checkpoint without its files](exceeded-quota-leaves-a-checkpoint-without-files.md) | **open** |
 | [A compiled layer makes a float64 of a mask times a number from `random`](compiled-mask-times-a-random-float.md) | fixed |
 | [The job's own optimizer is refused if its groups come from a configuration](own-optimizer-with-configured-groups.md) | fixed |
+| [`replay` blamed a worker for an older fork's first weights](replay-blames-an-older-fork.md) | fixed |
+| [A resume could not turn `global_batch` into a function, or add a metric with more epochs](allowed-changes-are-refused.md) | fixed |
+| [A wrong variable at the upgrade locked out the right job](upgrade-pins-a-wrong-variable.md) | fixed |
 | [A host that kept stalling for less than the deadline held the whole run back](stuttering-host-holds-the-run-back.md) | fixed |
 | [Sound uint16 shards are refused if every other id is below 8](pairs-look-like-wider-tokens.md) | **open** |
 | [A file that another program wrote beside shards that are read in C stopped the run](bystander-beside-shards-read-in-c.md) | fixed |

@@ -1,16 +1,15 @@
-# A resume was refused for changes that the manual allows
+# A resume could not turn `global_batch` into a function, or add a metric with more epochs
 
 Severity: broken promise. Status: fixed.
 
-**How it showed.** These exited 2: other rates or sizes of batch for steps to come, an added metric, a reformatted file of settings, fewer `steps` with a growing batch, and a touched source of a parallel `map` of `datasets`.
+**How it showed.** Both exited 2, although the docs allow them.
 
-**Found by.** Independent testers of jobs and of the operator's tools.
+**Found by.** A test that makes every allowed change at once.
 
-**Cause.** Rates and sizes were compared for all of `steps`. The pins had the whole loss, and a file's white space. Recorded steps beyond the new `steps` were loaded with a guessed size. The pattern of a cache's fingerprint lacked the shard's number.
+**Cause.** A layer's fingerprint sums at another scale if `global_batch` is a function. And the hash that shows whether the loss holds the changed number covered its code too.
 
-**Fix.** Rates and sizes count up to the last recorded step, if the history's running hash shows that all rates so far are the same. Only the host that makes a launch may bring new ones, so that all hosts agree.
-The pins leave out the metrics and the formatting. A run of 0.3.0 is compared by its stricter pins once, and then pinned anew. A step beyond `steps` counts as not compared.
+**Fix.** Such a job also computes the fingerprint that a number would give, since runs have stored both kinds. After an edit of the metrics, only the values that the loss holds are compared.
 
-**Test.** `tests/checkpoint/test_allowed_changes.py`, `tests/preflight/test_texts.py` and `tests/data/test_neighbours.py`
+**Cost.** With such a `global_batch`, the preflight builds and runs each layer once more.
 
-**Cost.** None.
+**Test.** `tests/forks/test_allowed_changes.py`
