@@ -495,7 +495,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Evictions are late if most hosts die just after the coordinator has made way for them](doubt-outlives-its-hosts.md) | fixed |
 | [A coordinator whose link flaps reports the other hosts' workers as evicted](flapping-coordinator-evicts-the-healthy.md) | fixed |
 | [In a cut, a larger side that trained but could not save kept the leadership](side-that-cannot-save-keeps-leading.md) | fixed |
-| [A quota that stays exceeded leaves a listed checkpoint without its files](exceeded-quota-leaves-a-checkpoint-without-files.md) | **open** |
+| [A quota that stays exceeded leaves a listed checkpoint without its files](exceeded-quota-leaves-a-checkpoint-without-files.md) | fixed |
 | [A compiled layer makes a float64 of a mask times a number from `random`](compiled-mask-times-a-random-float.md) | fixed |
 | [The job's own optimizer is refused if its groups come from a configuration](own-optimizer-with-configured-groups.md) | fixed |
 | [`replay` blamed a worker for an older fork's first weights](replay-blames-an-older-fork.md) | fixed |

@@ -21,13 +21,15 @@ from tests.jobs import keepsake
 from tests.support.checkpoint_runs import JOB, run
 from tests.support.harness import sets, unbroken
 from unbroken import events
-from unbroken.checkpoint import ledger
+from unbroken.checkpoint import attempts, ledger
 from unbroken.checkpoint.catalog import read_manifest, read_shard, saved_steps
 from unbroken.checkpoint.ledger.entries import SNAPSHOT, entry_path, seal
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records.logs import Evidence, read_evidence, read_terms
 from unbroken.checkpoint.shards import write_shard
 from unbroken.checkpoint.store import Store, open_store
+from unbroken.checkpoint.store.base import OverQuota
+from unbroken.comm.messages import SequenceNumber
 from unbroken.device.host import tensor_digest
 from unbroken.errors import Damaged, Refused
 from unbroken.events import HASHES_DIFFER, Evicted, LaidOut, Restored
@@ -186,9 +188,20 @@ def test_everything_that_reads_a_record(honest: Path, tmp_path: Path) -> None:
     export_is_durable_before_it_deletes(honest, tmp_path / "durable")
     export_refuses_a_changed_type_and_an_empty_manifest(honest, tmp_path)
     status_describes_the_end(honest)
+    a_checkpoint_that_a_lasting_quota_cost_is_no_damage(honest, tmp_path / "quota")
     stray_files_and_omitted_examples_change_nothing(honest, tmp_path / "stray")
     export_gives_up_on_a_run_that_outpaces_it(honest, tmp_path / "outpaced")
     a_going_back_meanwhile_is_no_loss(honest, tmp_path / "back")
+
+
+def a_checkpoint_that_a_lasting_quota_cost_is_no_damage(honest: Path, copy: Path) -> None:
+    store = open_store(str(shutil.copytree(honest / "run", copy)))
+    store.put = store.create = Mock(side_effect=OverQuota("The quota is used up."))
+    before = saved_steps(store)
+    with pytest.raises(OverQuota):
+        attempts.clean_up(ledger.Ledger(store), SequenceNumber(0, 0), attempts.Retention(at_most=2))
+    assert saved_steps(store) == before and not store.list(f"saves/step-{before[0]:09}")
+    assert (result := verify(str(copy))).ok and f"step {before[0]} was deleted to make room" in str(result)
 
 
 def passes_honest_records(honest: Path) -> None:

@@ -212,6 +212,17 @@ def test_a_paused_run_that_stops_saves_only_a_whole_and_trusted_state(
     assert worker.dismissed == (held != "in doubt")
 
 
+def test_a_stop_is_not_called_failed_while_a_frozen_worker_can_complete_it(seed: int) -> None:
+    script = _training(seed, (3,), 2)
+    script.declare("freeze_worker")
+    script.wait(0.1)
+    (frozen,), others = sorted(script.dp_groups(), key=len)
+    frozen.freeze()
+    script.leader.machine.stop.timeout = 30  # So the others have done their part before the eviction pauses the run.
+    assert _stop(script, *others) == [] and all(worker.dismissed for worker in others)
+    assert not any("could not save" in warning.message for warning in script.events(events.Warned))
+
+
 def test_one_host_that_leaves_a_live_run_writes_nothing(seed: int) -> None:
     script = _training(seed, (1, 1, 1), 2)
     (lone,) = min(script.dp_groups(), key=len)

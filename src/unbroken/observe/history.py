@@ -97,7 +97,7 @@ def history(directory: str, examples: bool) -> Iterator[Event]:
     terms = terms_with_examples(store, run) if examples else read_terms(store)
     refuse_changed_results(store)
     yield from lineage(run)
-    for event in _with_saves(_in_order(chain.from_iterable(terms)), state.checkpoints):
+    for event in _in_order(_with_saves(list(chain.from_iterable(terms)), state.checkpoints)):
         if isinstance(event, Stepped):
             event = msgspec.structs.replace(event.brief(), examples=event.examples if examples else None)
         if not is_repeated(event, evictions):
@@ -107,11 +107,12 @@ def history(directory: str, examples: bool) -> Iterator[Event]:
 
 
 def _with_saves(events: list[Event], saves: Iterable[Save]) -> list[Event]:
-    """Adds the ledger's checkpoints that no coordinator was left to record, each after its step's last report."""
+    """Adds the ledger's checkpoints that no coordinator was left to record, each after its step and earlier saves."""
     recorded = {event.step for event in events if isinstance(event, Saved)}
     for save in (save for save in saves if save.step not in recorded):
         if places := [at for at, event in enumerate(events) if isinstance(event, Stepped) and event.step == save.step]:
-            events.insert(places[-1] + 1, Saved(events[places[-1]].time, save.step, save.manifest))
+            places += [at for at, event in enumerate(events) if isinstance(event, Saved) and event.step < save.step]
+            events.insert(max(places) + 1, Saved(events[max(places)].time, save.step, save.manifest))
     return events
 
 

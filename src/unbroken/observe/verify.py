@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Mapping, Sequence
 
 from unbroken.agent.init_from.parent import objections
-from unbroken.checkpoint import catalog, ledger
+from unbroken.checkpoint import attempts, catalog, ledger
 from unbroken.checkpoint.ledger import entries
 from unbroken.checkpoint.ledger.changes import Save
 from unbroken.checkpoint.manifest import Manifest
@@ -67,19 +67,22 @@ def _verify(directory: str, against: str | None) -> Verification:
     for step in common:
         if differing := history_checks.differences(steps[step], other_steps[step]):
             found.append((Promise.EXACT, f"step {step} differs from {against}: {differing}"))
-    checkpoints = state.saved_steps
+    given_up = _given_up_for_room(store, state)
+    checkpoints = [step for step in state.saved_steps if step not in given_up]
     found += [(Promise.CHECKPOINTS, problem) for problem in entries.problems(store)]
     if (last := history_checks.last_reported_checkpoint(terms)) > max(checkpoints, default=0):
         found.append((Promise.CHECKPOINTS, f"step {last} was reported as saved, but the ledger lacks its entry"))
     found += [(Promise.CHECKPOINTS, problem) for problem in damaged_records(store, run, state)]
     for save in (*state.checkpoints, *state.set_aside):
-        found += _check_checkpoint(store, run, save, evidence.after[save.step])
+        if save.step not in given_up:
+            found += _check_checkpoint(store, run, save, evidence.after[save.step])
     checked = {
         Promise.CHECKPOINTS: f"rehashed the saves of steps {checkpoints}" if checkpoints else "no checkpoint yet",
         Promise.REPLICAS: f"{pairs} pairs of hashes compared" if (pairs := evidence.comparisons) else "none to compare",
         Promise.EXACT: f"{len(steps)} steps",
         Promise.MEMBERSHIP: f"{evidence.updates} updates checked against the layout, but not eviction times",
     }
+    checked[Promise.CHECKPOINTS] += "".join(f"; step {step} was deleted to make room" for step in given_up)
     if run.origin:
         found += [(Promise.EXACT, problem) for problem in objections(run.origin)]
         checked[Promise.EXACT] += "".join(f", after {origin.describe()}" for origin in reversed(lineage(run)))
@@ -94,6 +97,13 @@ def _verify(directory: str, against: str | None) -> Verification:
     return Verification(
         findings, checked, len(steps), evidence.witnessed(), len(independent), evidence_from, evidence.fully_checked()
     )
+
+
+def _given_up_for_room(store: Store, state: ledger.LedgerState) -> list[int]:
+    """A store over its quota takes no entry. The snapshot goes first, which tells that from a loss."""
+    if store.get(entries.SNAPSHOT, entries.LARGEST) is not None or not state.head.number:
+        return []
+    return [save.step for save in attempts.deleted_for_room(store, state, store.list("saves"))]
 
 
 def _skipped_examples(origin: Origin, order: DataOrder) -> str:
