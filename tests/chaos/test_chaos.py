@@ -219,6 +219,14 @@ def test_the_eviction_of_a_dead_worker_is_found_if_it_is_late_or_repeated(
     assert [found in finding for finding in of_the_dead(log, evicted, faults, 1, named=True)] == [True] * bool(found)
 
 
+def test_a_warning_shows_that_a_worker_in_no_layout_is_from_before_its_host_s_restart() -> None:
+    evicted, faults = events.Evicted(20, "host0-old-0-0", "silent"), [InjectedFault(10, "crash", (0,), 12)]
+    for time, is_dead in ((11, True), (13, False)):
+        log = [events.Warned(time, f"The coordinator misses {evicted.worker}."), evicted]
+        assert of_the_healthy(log, faults, 1, named=True) == [evicted] * (not is_dead)
+        assert len(list(of_the_dead(log, [[evicted]], faults, 1, named=True))) == is_dead
+
+
 def test_every_kind_of_fault_is_injected_and_every_promise_holds(tmp_path: Path) -> None:
     kinds = ["crash", "freeze", "slow", "cut", "join", "leave", "coordinator", "stage", "power"]
     faults = _fault_file(tmp_path, *({"at": 2 * n, "kind": k, "seconds": 4} for n, k in enumerate(kinds)))

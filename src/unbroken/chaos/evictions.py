@@ -145,7 +145,8 @@ def _killer(
     host = host_of(event.worker)
     placed = (e.time for e in log if isinstance(e, events.LaidOut) and any(host_of(w.id) == host for w in e.workers))
     evicted = (e.time for e in log if isinstance(e, events.Evicted) and host_of(e.worker) == host)
-    known_at = min((*placed, *evicted), default=event.time)
+    missed = (e.time for e in log if isinstance(e, events.Warned) and event.worker in e.message)
+    known_at = min((*placed, *evicted, *missed), default=event.time)
     fatal = (f for f in faults if f.kind in FATAL and _is_on(event.worker, f.hosts, named, numbers))
     return next((f for f in fatal if f.time <= event.time and known_at < (f.until or math.inf)), None)
 

@@ -103,7 +103,7 @@ class Mandate:
     def may_report(self, worker: str, reason: Reason) -> bool:
         """Whether an eviction is known to be the worker's fault, and not that of the coordinator's own network."""
         now, settling = self._membership.now, self._settling
-        if self._is_turn_of_a_watcher(worker):
+        if reason is not Reason.DEAF and self._is_turn_of_a_watcher(worker):  # To a watcher, a deaf one looks well.
             return False
         if reason not in SILENCES:
             return True

@@ -258,10 +258,11 @@ class Membership:
 
     def _note_sighting(self, worker: str, record: _Record) -> None:
         stamped_at = self.elapsed - self._age(record.report)
+        usual_age = _STAMP_AGE * self._deadline + hold(self._deadline, self.world_size)
         if record.report.stamp is None:
             record.seen_at = max(record.seen_at, record.heard_at + self.skipped)
-        elif stamped_at + _STAMP_AGE * self._deadline + hold(self._deadline, self.world_size) >= record.back_at:
-            # With an older stamp it may have woken into a one-way cut, which starts no new deadline.
+        elif not record.seen_at < stamped_at < record.back_at - usual_age:
+            # A ping that has waited through a stall proves nothing: the worker may have woken into a one-way cut.
             record.seen_at = max(record.seen_at, min(self.elapsed, stamped_at + _STAMP_AGE * self._deadline))
         if worker in self.sightings.present:
             self.sightings.see(worker, record.seen_at)
@@ -451,7 +452,7 @@ class Membership:
                 found[worker] = Eviction(Reason.STUCK, record.report.hung_call)
             elif record.heard_at - max(record.lagging_since, record.in_touch_since) > _DEAF * self._deadline:
                 found[worker] = Eviction(Reason.DEAF)
-            elif self.now - unread - record.lagging_since > UNSEEN * self._deadline:
+            elif max(self.now - unread, record.heard_at) - record.lagging_since > UNSEEN * self._deadline:
                 is_deaf = record.heard_at - record.lagging_since > _GAP * self._deadline
                 found[worker] = Eviction(Reason.DEAF if is_deaf else Reason.SILENT, self.now - record.heard_at)
         return found

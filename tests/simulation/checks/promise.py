@@ -99,7 +99,8 @@ class PromiseCheck:
             raise Violation("healthy", f"no fault touched {worker.name}, which was evicted: {event.reason}")
 
     def published(self, leader: "Leader", event: Event) -> None:
-        self.terms[leader].take(event, self._world.now)
+        if not (isinstance(event, Evicted) and event.time < self._listed_at.get(event.worker, -math.inf)):
+            self.terms[leader].take(event, self._world.now)  # A copy from before the worker's return excuses nothing.
         if isinstance(event, LaidOut):
             self._size = len(event.workers)
             self._listed_at |= {worker.id: self._world.now for worker in event.workers}
