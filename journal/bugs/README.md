@@ -12,6 +12,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A stop without a coordinator can fail for one wrong replica, and is reported wrongly](gaps-in-emergency-checkpoints.md) | fixed |
 | [A stop saves nothing if one optimizer update outlasts --stop-timeout](stop-in-a-long-update-saves-nothing.md) | fixed |
 | [An emergency checkpoint of thousands of small layers runs out of time on S3](many-layers-outlast-a-stop.md) | fixed |
+| [A stop saved nothing if one stage's only worker had lost the store](stop-with-one-host-without-the-store.md) | fixed |
 | [A full disk cost the snapshot that covered a damaged entry of the ledger](full-disk-deletes-a-needed-snapshot.md) | fixed |
 | [A second `run` displaced a live run on a slow store, or one that was electing](second-run-displaces-a-live-one.md) | fixed |
 | [A stop could not save 10 kB in a minute, at 2 s a request](stop-makes-too-many-requests.md) | fixed |

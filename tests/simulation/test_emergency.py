@@ -223,6 +223,14 @@ def test_a_stop_is_not_called_failed_while_a_frozen_worker_can_complete_it(seed:
     assert not any("could not save" in warning.message for warning in script.events(events.Warned))
 
 
+@pytest.mark.usefixtures("with_and_without_witnesses")
+def test_a_stop_saves_although_a_stage_s_only_worker_lacks_the_store(seed: int) -> None:
+    script = _training(seed, (1, 1, 1), 2)
+    (lone,) = min(script.dp_groups(), key=len)
+    script.cut([m.machine_of(lone.name)], ["store"])
+    assert _stop(script)[0] == 4  # The hosts then start new workers, which may save later steps.
+
+
 def test_one_host_that_leaves_a_live_run_writes_nothing(seed: int) -> None:
     script = _training(seed, (1, 1, 1), 2)
     (lone,) = min(script.dp_groups(), key=len)

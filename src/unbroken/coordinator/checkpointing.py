@@ -438,7 +438,10 @@ class Checkpointing:
         """Whether an attempt is being uploaded, or one of `step` began its commit under `patience` seconds ago."""
         if (attempt := self.checkpoint) and attempt.committing:
             return attempt.step >= step and self._membership.now - attempt.progress_at < patience
-        return attempt is not None and attempt.opened_at is not None
+        if attempt is None or attempt.opened_at is None:
+            return False
+        # Witnesses may write what its last writers cannot. In a full store they would only compete for the room.
+        return bool(attempt.refusals) or not (attempt.writers and attempt.writers <= self.unable)
 
     def abandon_if_unagreed(self) -> None:
         if self.checkpoint is not None and self.checkpoint.digests is None:

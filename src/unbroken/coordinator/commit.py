@@ -560,7 +560,8 @@ class CommitProtocol:
         members, reports, avoided = self.round.members, self.round.reports(), self.recovery.avoided(self.round.members)
         workers = self.balancer.usable(members - self.membership.leaving - avoided)
         if not workers and state and state.step > self.log.saved:
-            workers = self.balancer.usable(members)  # Workers that are leaving stay for one more checkpoint.
+            # Workers that are leaving stay for one more checkpoint.
+            workers = self.balancer.usable(members - self.checkpointing.unable) or self.balancer.usable(members)
         held, previous = state, self.balancer.layout
         if not workers:
             return self._pause(held)

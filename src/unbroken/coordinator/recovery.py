@@ -349,7 +349,10 @@ class Recovery:
                 self.blame.note(m.Fault(worker, "cut", self._log.progress + 1, generation, peer))
 
     def can_do_without_writers(self, unable: Set[str]) -> bool:
-        return bool(self._balancer.usable(self._membership.outsiders(unable) - self._membership.leaving))
+        """Workers that are leaving stay for one more checkpoint, if no pipeline remains without them."""
+        usable, membership = self._balancer.usable, self._membership
+        able = membership.outsiders(unable)
+        return bool(usable(able - membership.leaving if usable(membership.outsiders(membership.leaving)) else able))
 
     def lay_out_without(self, blocking: Set[str], unable: Set[str], generation: int) -> bool:
         """A checkpoint waits for the `blocking` workers. Returns whether those that can write are to take over."""

@@ -119,7 +119,10 @@ class EmergencyWriter:
         must_look = self._must_write or silence > self._deadline
         held = protocol.held(state) if must_look else None
         self._held = held if held and not self._is_saved(held) else None
-        protocol.emergency = progress if progress and progress.step >= state.step else None
+        # A new layout may have given this worker other layers of the same step.
+        is_done = self._effort and self._effort.state == state and self._effort.done_at < math.inf
+        is_current = progress and progress.step >= state.step and (progress.is_committed or is_done)
+        protocol.emergency = progress if is_current else None
         if self._held and not self._is_running:
             self._is_running = True
             self._system.start("emergency", self._work)

@@ -185,6 +185,8 @@ class WorkerProtocol:
 
     def finished(self, task: Task, outcome: Outcome) -> None:
         """Records a task's outcome. After a command's last task, the answer to that command is ready."""
+        if self.emergency and not self.emergency.is_committed and outcome.state_hashes != self._state_hashes:
+            self.emergency = None
         self._state_hashes = outcome.state_hashes
         if not outcome.state_hashes.digests:
             self._prepared, self._is_vetted = None, False
