@@ -147,3 +147,18 @@ def test_a_coordinator_that_is_stopped_first_saves_a_run_that_a_cut_has_paused(s
     script.until(lambda: not script.leader.machine.owes_checkpoint())
     if not script.events(events.Saved):
         pytest.fail("it leaves with the steps unsaved")
+
+
+@pytest.mark.parametrize("delay", [0, 0.3, 2])
+@pytest.mark.parametrize("is_crossed", [False, True])
+def test_two_broken_links_leave_each_stage_a_holder(is_crossed: bool, delay: float, seed: int) -> None:
+    script = Script(scenario((0, 1, 1, 1, 1), Shape(4, False, 6), LayoutConfig(2, 2, "1f1b"), steps=200), seed)
+    script.until_event(events.Saved)
+    script.declare("cut_pair")
+    first, second = script.dp_groups()
+    for one, other in zip(first, second[::-1] if is_crossed else second, strict=True):
+        script.cut([one.name], [other.name])
+        script.wait(delay * DEADLINE)
+    script.wait(2 * DEADLINE)
+    script.until_event(events.Stepped)
+    assert len(script.evicted()) == 2 and not script.events(events.Restored)

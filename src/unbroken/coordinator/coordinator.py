@@ -281,7 +281,7 @@ class Coordinator:
             replicas = next((len(group) for group in groups if worker in group), len(placed))
             return [*cuts()(worker), replicas]
 
-        if cut_off := membership.cut_off(placed, rank, linked):
+        if cut_off := membership.cut_off(placed, rank, linked, groups):
             self.recovery.note_cuts(membership.cuts, self.command.seq.generation)
         self.commit.evict(cut_off)
 

@@ -52,6 +52,8 @@ _MANY_STUTTERERS, _STUTTER_MEMORY = 3, 2
 _RECALLS = 3
 """So often a worker is recalled with no step in between. Then it would cost more time than its state saves."""
 
+_Groups = Sequence[Sequence[str]]
+
 
 @dataclass(slots=True)
 class _Record:
@@ -480,8 +482,11 @@ class Membership:
         reports = (self.live[worker] for worker in self._troubled() if worker in self.live)
         return bool(had_some) or any(report.unreachable or report.peer_silences for report in reports)
 
-    def cut_off(self, workers: Collection[str], rank: Callable[[str], Any], linked: bool = True) -> dict[str, Eviction]:
-        """A small set of `workers` whose eviction leaves no broken link. Ties go against the highest `rank`.
+    def cut_off(
+        self, workers: Collection[str], rank: Callable[[str], Any], linked: bool = True, groups: _Groups = ()
+    ) -> dict[str, Eviction]:
+        """A small set of `workers` whose eviction leaves no broken link. Ties go against the highest `rank`,
+        but spare the last worker of each of the `groups`, since its state would be lost.
 
         `linked` is false between two layouts. No link is mended then, so only a cut that is due by itself counts.
         """
@@ -495,7 +500,7 @@ class Membership:
         lasting = self._lasting_cuts({*workers, *(self._charged_ends & self.live.keys())})
         lasting = {pair: since for pair, since in lasting.items() if self._may_charge(pair)}
         self._charged_ends = {end for pair in lasting for end in pair}
-        ends = self._ends_to_evict(set(lasting), stutterers, rank)
+        ends = self._ends_to_evict(set(lasting), stutterers, rank, groups)
         self._cut_charges = {}
         for worker, eviction in ends.items():
             since, (a, b) = min((since, pair) for pair, since in lasting.items() if worker in pair)
@@ -504,7 +509,7 @@ class Membership:
             self._cuts = dict.fromkeys(sorted(lasting), self.now) | self._cuts
         elif not stutterers and all(self.now - since < _COMPLAINTS * self._deadline for since in self._cuts.values()):
             return {}
-        return self._ends_to_evict(set(self._cuts), stutterers, rank)
+        return self._ends_to_evict(set(self._cuts), stutterers, rank, groups)
 
     def keeping_others_out(self, is_paused: bool) -> dict[str, Eviction]:
         """The live workers of a paused run that a larger number of evicted ones cannot reach.
@@ -532,14 +537,16 @@ class Membership:
         )
 
     def _ends_to_evict(
-        self, pairs: set[tuple[str, str]], stutterers: set[str], rank: Callable[[str], Any]
+        self, pairs: set[tuple[str, str]], stutterers: set[str], rank: Callable[[str], Any], groups: _Groups
     ) -> dict[str, Eviction]:
         found, reported = {}, self.evictions.announced
         while pairs:
             counts = Counter(worker for pair in pairs for worker in pair)
             counts.update(w for w in list(counts) for peer in self.live[w].peer_silences if peer in self.awaited)
-            spare = {worker for worker in stutterers if rank(worker)[-1] > 1}  # Each has a replica.
-            worst = max(counts, key=lambda w: (counts[w], w in reported, w in spare, rank(w), w))
+            holders = ((self.live.keys() & group) - self.suspected - found.keys() for group in groups)
+            last = {worker for left in holders if len(left) == 1 for worker in left}
+            spare = stutterers - last
+            worst = max(counts, key=lambda w: (counts[w], w not in last, w in reported, w in spare, rank(w), w))
             others = sorted(a if b == worst else b for a, b in pairs if worst in (a, b))
             found[worst] = Eviction(Reason.CUT_OFF, ", ".join(others[:3]))
             pairs = {pair for pair in pairs if worst not in pair}
