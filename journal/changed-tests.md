@@ -1565,7 +1565,8 @@ By a third such reader.
 
 | change | why |
 |---|---|
-| `checks/promise.py` and `checks/unreported.py` read no state of a coordinator or a watcher | They go by the faults, the events and the messages that the network delivers (`checks/terms.py`). A closing coordinator is no longer excused. |
+| `checks/promise.py` and `checks/unreported.py` read no state of a coordinator or a watcher | They go by the faults, the events and the messages that the network delivers (`checks/terms.py`). A closing coordinator is no longer excused. Run beside the old `promise.py` on about 850 seeds, the new one demanded all but one of the 1,704 evictions as early. That one was excused by a copy from before the worker's return, which no longer counts. |
+| The storm's check takes a warning that names a worker as proof that it is from before its host's restart | The check was wrong: it called a killed worker healthy if no layout had listed it. Its event is now judged for lateness instead. |
 | A copy of a host's eviction is judged against what its coordinator had heard | Stricter. It failed 8 of 889 runs before the fix. |
 | Where `unreported` excuses an event, it demands a warning that names the worker | Stricter. |
 | A worker that is heard in touch between a cut and a stop has a new fault (seed 63673) | The check was wrong. It already allowed that between two stops, and between a cut and a stop if one of its looks fell in the gap. |

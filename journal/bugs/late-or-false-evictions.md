@@ -17,7 +17,6 @@ the first and forbids it in the second, so every design breaks it in one of them
 | A host is cut off from etcd for good, and so never finds the new coordinator. | It gets etcd back after a deadline. | In time. |
 | A link is broken at one end. | It is broken at the other. | The end with more cuts of late, so a first cut can go against the healthy one. |
 | A link is broken, and one end keeps stalling. | The link is sound, and that end is never awake when a ping is due. | Late, until three stalls have passed. |
-| A worker dies with every host that knew of it. | All hosts were stopped on purpose while the store was away, and the run is resumed. | No event. The `layout` events show who is gone. |
 
 **Test.** `tests/simulation/test_known_issues.py` has an expected failure for each row but the fifth, which is in
 `tests/coordinator/test_large_runs.py::test_a_successor_evicts_on_time_while_a_large_run_still_gathers`.

@@ -20,6 +20,6 @@ A seed draws other faults after any change of timing, so each cause has a script
 | 8377, 44016, 63673 | The check was wrong. In the last, the worker was in touch for 0.05 s between a cut and a freeze. | [Changed tests](../changed-tests.md). |
 | 26924 | A successor that misses most workers must again rule out its own cut. | None: the event is [late or false](late-or-false-evictions.md). |
 
-Seeds 6000002030 and 6000002898 stopped all hosts during a worker's silence. That is the case of a worker that is [lost with all who knew of it](late-or-false-evictions.md).
+Seeds 6000002030 and 6000002898 stopped all hosts during a worker's silence. They no longer draw those faults, and were not traced again. They look like a worker that is [lost with all who knew of it](worker-is-lost-with-all-who-knew-of-it.md).
 
 **Test.** `tests/simulation/test_clocks.py` and `tests/simulation/test_authority.py`.
