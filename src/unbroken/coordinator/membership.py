@@ -539,7 +539,7 @@ class Membership:
     def _ends_to_evict(
         self, pairs: set[tuple[str, str]], stutterers: set[str], rank: Callable[[str], Any], groups: _Groups
     ) -> dict[str, Eviction]:
-        found, reported = {}, self.evictions.announced
+        found, reported = dict[str, Eviction](), self.evictions.announced
         while pairs:
             counts = Counter(worker for pair in pairs for worker in pair)
             counts.update(w for w in list(counts) for peer in self.live[w].peer_silences if peer in self.awaited)
