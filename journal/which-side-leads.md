@@ -22,6 +22,7 @@ An estimate that is too high wins one election, and is then replaced by the meas
 | Keep the three rules, behind a test for a halted side. | Built first. Two halted sides took turns for ever, and a larger side without the store led, and never saved. |
 | Count a side by roll calls alone. | Not built. A side without a watcher would count one host, and a host that misses only the coordinator would count everyone. |
 | Compare a doubt only with the coordinator's present rank. | A store that was away for all let one cut-off host win. Its doubt had copied "reaches the store" from the claim just before that changed. So a doubt must beat the stored rank too. |
+| Remember only the coordinator's last count. | If the workers were cut off just before their hosts, as on a flapping link, most hosts remembered a run of one worker, and never took over. They now take its highest recent count. |
 | Let hosts that still have a coordinator, which lacks etcd, replace an unreachable newcomer. | Three tests of failovers failed, since that ended a sound coordinator. Such hosts doubt with the lowest rank. |
 
 **Costs.**

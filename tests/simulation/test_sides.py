@@ -79,6 +79,16 @@ def test_an_outage_of_the_store_gives_a_cut_off_host_no_reason_to_lead(outage: f
 
 
 @jitters
+def test_most_hosts_take_over_although_their_last_answer_came_before_their_workers_were_back(seed: int) -> None:
+    script = _training((1,) * 4, 1, seed)
+    most = script.run.hosts[1:]
+    script.cut(["h0"], [worker.name for host in most for worker in host.workers])
+    script.until(lambda: all(host.standing.rank.workers == 1 for host in most))
+    script.cut(["h0"], [host.name for host in most])
+    script.until(lambda: script.leader.home in most, within=DEADLINE)
+
+
+@jitters
 def test_two_sides_without_a_pipeline_stop_electing(seed: int) -> None:
     script = _training((1, 1), 2, seed)
     script.cut(["h0"], ["h1"])

@@ -5,6 +5,7 @@ and was wrong, its side remembers the true rank from then on. That is why electi
 """
 
 import math
+from collections import deque
 from collections.abc import Set
 
 from unbroken.comm.messages import Rank, coordinator_of
@@ -12,6 +13,7 @@ from unbroken.coordinator.election import Claim, Election
 
 _RETRY = 4
 """Deadlines after which a side that could not train tries again, if others may have joined it and nobody trains."""
+_RECENT_ANSWERS = 120  # Those of twelve deadlines.
 
 
 class Standing:
@@ -21,12 +23,17 @@ class Standing:
         self._deadline, self._has_workers = deadline, has_workers
         self._own_workers: Set[str] = frozenset()
         self._most_workers = 0
+        self._recent_workers = deque[int](maxlen=_RECENT_ANSWERS)
+        """That coordinator's last counts. A cut may reach the workers before it reaches their hosts."""
         self._store_worked = math.inf, -math.inf
         """The first and the last of this host's own requests to the store, of those that succeeded in a row."""
         self._proof_seconds = deadline
         """How long that row must be. It doubles each time that the side has failed to save, until the side does."""
 
     def hear(self, generation: int, rank: Rank) -> None:
+        if generation != self.generation:
+            self._recent_workers.clear()
+        self._recent_workers.append(rank.workers)
         self.generation, self.rank = generation, rank
         self._most_workers = max(self._most_workers, rank.workers)
         if self._store_worked[1] - self._store_worked[0] >= self._proof_seconds:
@@ -71,7 +78,9 @@ class Standing:
     def _workers_beyond(self, claim: Claim) -> int:
         """How many of the workers that this host remembers may be out of that coordinator's reach."""
         own, predecessor = coordinator_of(self.generation), coordinator_of(claim.predecessor)
-        if own > predecessor and self.generation != claim.generation:
+        if self.generation == claim.generation:
+            return max(max(self._recent_workers, default=0) - claim.rank.workers, 0)
+        if own > predecessor:
             return self.rank.workers  # None of them has gone over to it.
         before_the_cut = max(self.rank.workers, claim.inherited if own == predecessor else 0)
         return max(before_the_cut - claim.rank.workers, 0)
