@@ -488,6 +488,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A firewall that begins to reject a host's connections costs an election](new-firewall-rule-costs-an-election.md) | **open** |
 | [After two hangs that ended by themselves, a third in the same call is noticed late](third-hang-is-noticed-late.md) | **cannot be fixed** |
 | [A coordinator that was behind with its messages delayed a stop by two deadlines](backlog-delays-a-stop.md) | fixed |
+| [A dead worker's eviction was shown twice after a failover](newer-layout-redates-an-eviction.md) | fixed |
 | [An outage of the data's S3 server holds up a stop, and silences `reference`](outage-of-the-data-holds-up-a-stop.md) | fixed |
 | [A host never reads a renewed certificate for etcd](renewed-certificate-is-never-read.md) | fixed |
 | [A hang is noticed late in a first call, or in one that has been slow twice](slow-call-looks-like-a-hung-one.md) | **cannot be fixed** |
