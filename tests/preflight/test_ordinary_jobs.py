@@ -99,8 +99,12 @@ def test_an_optimizer_that_scales_only_large_weights_by_the_model_s_depth_trains
                 parameter.data.div_(len(named))
         return torch.optim.SGD([p for _, p in named], lr=0.001)
 
+    def seeded(inputs: int, outputs: int) -> nn.Module:
+        torch.manual_seed(0)
+        return nn.Linear(inputs, outputs)
+
     sizes = (4, 3000), (3000, 3000), (3000, 4)
-    job = job_with(layers=[functools.partial(nn.Linear, *size) for size in sizes], optimizer=optimizer, steps=2)
+    job = job_with(layers=[functools.partial(seeded, *size) for size in sizes], optimizer=optimizer, steps=2)
     assert not plain_loop.disagreements(inprocess.train(job)[0], plain_loop.train(job))
 
 
