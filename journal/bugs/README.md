@@ -9,6 +9,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A job that crashed at once lost its last good step](crash-outruns-the-report.md) | fixed |
 | [Two broken links cost both holders of a stage, and all unsaved steps](cuts-evict-the-last-holders.md) | fixed |
 | [A stop without a coordinator can fail for one wrong replica, and is reported wrongly](gaps-in-emergency-checkpoints.md) | fixed |
 | [A stop saves nothing if one optimizer update outlasts --stop-timeout](stop-in-a-long-update-saves-nothing.md) | fixed |

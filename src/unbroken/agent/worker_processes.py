@@ -197,12 +197,13 @@ class WorkerProcesses:
         if call.generation or (watchdog.has_started and now - slot.started > _SHORT_LIFE):
             self.setbacks.started(slot.name)
         if status is not None:
-            self._note_death(slot, child, call, watchdog.step, now)
+            self._note_death(slot, child, call, step := watchdog.step, now)
             watchdog.close()
             slot.vacate(now)
             culprit = _CAUSES.get(status, call.name)
             crashed = culprit and status not in _EXTERNAL_EXITS
-            return [Incident(slot.name, culprit, call.generation, 0, not self._may_restart(slot))] if crashed else []
+            is_final = not self._may_restart(slot)
+            return [Incident(slot.name, culprit, call.generation, 0, is_final, step)] if crashed else []
         overrun = watchdog.overrun(now)
         was, slot.overrun = slot.overrun, overrun
         slot.start_timeouts = 1 if watchdog.has_started else slot.start_timeouts

@@ -801,6 +801,8 @@ class Incident(msgspec.Struct, frozen=True):
     """How many of its timeouts the call has lasted. 0 for a crash."""
     final: bool = False
     """The worker has crashed, and will not be restarted."""
+    applied: int = 0
+    """The step of a crashed worker's state. It may have died before it could report that."""
 
 
 class Setback(msgspec.Struct, frozen=True, array_like=True):

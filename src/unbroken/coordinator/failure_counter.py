@@ -61,6 +61,7 @@ class FailureCounter:
         them count again. Otherwise a crash in each checkpoint would let the run creep on for ever, and save nothing.
         """
         crashed, slot = incident.deadlines == 0, incident.slot
+        step += incident.applied == step + 1
         fault = m.Fault(f"{slot}-", "crashed" if crashed else "hung", step + 1, incident.generation, incident.call)
         is_new = self._blame.note(fault)
         if incident.final or incident.deadlines >= _LIMIT:
