@@ -81,8 +81,6 @@ class JobProfile(msgspec.Struct, frozen=True):
     footprint: int
     """Bytes that a process uses before it holds any layer."""
     held_out: HeldOut | None = None
-    step_readers: tuple[int, ...] = ()
-    """The layers whose passes call `current_step()`. The first and the last include the load and the loss."""
     allowed_uses: dict[int, InputUses] = {}
     """By layer: the uses of related inputs that the preflight saw, and that gave the plain loop's results."""
     sparse_dims: dict[str, int] = {}
@@ -91,6 +89,8 @@ class JobProfile(msgspec.Struct, frozen=True):
     """Whether the run has chosen what it hashes of a batch, so that a hash may be compared with a later one."""
     skips_nonfinite: bool = False
     updates_run_job_code: bool = False
+    step_readers: tuple[int, ...] = ()
+    """The layers whose passes call `current_step()`. The first and the last include the load and the loss."""
 
     def layer_states(self, layers: tuple[int, ...] | None = None) -> list[str]:
         """The names of the layer states that these layers need (default: all): one per layer and one per tied weight.
