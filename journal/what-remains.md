@@ -42,7 +42,7 @@ The design's list of what may remain has none of these.
 | A data file is read in C by a path that the data set does not hold, or only for rare examples, or it is a cache that the data set writes. | An edit goes unnoticed in a live run. A resume [loads the steps again](bugs/resume-compares-one-second.md) for up to 5 minutes, and installed packages' files are now pinned. | No. |
 | A block or file is edited before its first use. | No wrong answer: [the run equals the reference on the edited data](edited-resumes.md#data-that-is-edited-before-its-first-use). | No. |
 | Code, an argument or a file of settings is edited in a way that only a later step shows. | Closed: [the run pins those texts](edited-resumes.md#pinning-what-the-user-wrote). | |
-| A host leaves within 32 steps of going wrong, dies with its last 16 checks, or skips its checks with a warning. | Wrong weights. | No. It is a case of sampling. |
+| A host leaves within 32 steps of going wrong, dies while its checker is late, or skips its checks with a warning. | Wrong weights. | No. It is a case of sampling. |
 | A layer passes a value on outside its outputs, or acts on an alias, only after the preflight. | Wrong weights. | No. It is a case of a layer that is not a function. |
 | A worker that was cut off before a mismatch trains on while the store is away. A barred host is restarted. | Both gave wrong bits, and [are closed](bugs/caught-machine-trains-alone.md) (tried). A bar still ends with its host if the rest of its machine trained on. The machine is then trusted like one that was never caught. | No. |
 | The ledger's last entries and its snapshot are lost together, and so are etcd's entry and the hosts' notes. | The run resumes from an older checkpoint. | No. It is a backup that nobody recognises, with every host down. |

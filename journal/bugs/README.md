@@ -688,3 +688,4 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A store that was full for 10 s cost the checkpoint that is kept for silent hosts](full-store-drops-the-reserve.md) | fixed |
 | [A second bad machine could still end the run](second-bad-machine-ends-the-run.md) | fixed |
 | [A host whose store was a copy that is kept in sync joined a paused original](synced-copy-joins-the-original.md) | fixed |
+| [A host that went wrong and then died took its open checks with it](host-dies-with-its-open-checks.md) | fixed |

@@ -2,7 +2,7 @@
 
 Severity: wrong answer. Status: open.
 
-**How it showed.** A machine that miscalculates one micro-batch is found only by chance. So is a wrong update in a stage that is on one machine. A host that dies whole takes its open checks with it. A rare fault may have begun before the checkpoint that a finding names.
+**How it showed.** A machine that miscalculates one micro-batch is found only by chance. So is a wrong update in a stage that is on one machine. A host that dies while its checker is late takes its open checks with it. A rare fault may have begun before the checkpoint that a finding names.
 
 **Found by.** Not recorded.
 
@@ -10,17 +10,19 @@ Severity: wrong answer. Status: open.
 
 **Fix.** None that keeps sampling. [`--checks all`](../checks-all.md) closes it for steps, at less than half the speed. What is systematic is now closed: counts, evaluations, the checks of dead workers and of a stop, late answers, [the additions and roundings of the sum](../checked-sums.md), and [the updates of a stage on one machine](../evidence.md#a-stage-on-one-machine). These were weighed, and not built:
 
-- Waiting for each answer before the vote would save the last 16 steps of a host that dies. It would put the checker on every step's critical path, and with many replicas that host has few samples in those steps.
 - Advising step 0 is the only advice that is always right. After going back, the steps between the checkpoint and the doubt are computed again and compared with the history, which is a full check of those.
 - Waiting for a checker that lacks memory or never answers would let a check stop a sound job. Those checks are skipped with a warning.
 
-The first was tried later, as one line in `SpotChecks.submit`. In three pairs of runs with no idle core, a step of local-12 took 1,318, 1,182 and 1,205 ms against 1,239, 1,110 and 1,114.
-One of `benchmarks/jobs/slow_data.py` on 4 workers took 215, 214 and 221 ms against 190, 187 and 166. It was only timed. Every step would also wait for a checker that is starting or frozen, which was not tested under faults.
+A vote now [waits for its host's checks](host-dies-with-its-open-checks.md), unless the checker is starting, hangs or needs over 10 s.
+
+For each case that remains, take a run with one wrong result that was never computed a second time. The job's code is a black box, so there is a sound job that gives just that result for that input.
+Every process gets the same values in both runs. The sound one must finish, so the faulty one does. That covers a micro-batch that is not sampled, and a check for which no host has the memory or the time.
+It covers a stage for which no other machine has room too: all its updates could be checked only by sending that stage's whole state and gradients away in each step. Refusing such a run would refuse any model that needs all of its machines.
 
 A host that is always wrong agrees with its own checker, so it would still escape by leaving within 32 steps, before another host gets a sample. The run that it leaves looks just like one that a sound host has left.
 To be safe, every loss of a host would have to undo those steps, against the promise that none is lost while a replica lives.
 
-**Left to try.** That wait before the vote, for a host that errs at random and then dies. Nothing else for the default.
+**Left to try.** Nothing for the default.
 
 **Test.** `tests/preflight/test_recompute.py::test_one_wrong_micro_batch_is_found_whichever_it_is`, expected to fail.
 In each, a side of a dispute computes the disputed result rightly, and so is cleared. In that same step it gets another layer's result wrong, which it holds alone and nobody has disputed.

@@ -169,6 +169,25 @@ def train(folder: Path, *flags: object) -> Command:
     return Command("run", *job, "--dir", folder / "run", "--json", "--workers", 1, "--save-every", 5, *flags)
 
 
+_LATE_ANSWERS = """
+import time
+from unbroken.agent.spot_checks import checker
+from unbroken.worker import spot_checks
+
+spot_checks._SHORTEST_WAIT = spot_checks.CHECK_SECONDS = 1000  # For a loaded machine.
+checker._check = lambda *arguments, check=checker._check: time.sleep(0.5) or check(*arguments)
+"""
+
+
+def test_a_step_whose_check_fails_never_counts(tmp_path: Path) -> None:
+    """So its host may die at any moment, with its checker."""
+    (tmp_path / "wrong").write_text("3")
+    (job := tmp_path / "job.py").write_text((JOBS / "failing_machine.py").read_text() + _LATE_ANSWERS)
+    flags = "--dir", tmp_path / "run", "--json", "--workers", 1, *sets(folder=str(tmp_path))
+    run = unbroken("run", job, *flags, status=1)
+    assert "at step 3," in run.errors and max(run.bits()) == 2
+
+
 def test_a_stop_waits_for_the_last_checks(tmp_path: Path) -> None:
     first = 5
     for switch in ("slow", "wrong"):
