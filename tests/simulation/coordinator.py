@@ -199,7 +199,8 @@ class Leader(Process):
         self._woke, self._last = now if now - self._last > 0.06 * DEADLINE else self._woke, now
         if now - self._woke > DEADLINE:
             self.lease.lapsed = False
-        self.machine.mandate.hear_lease(self.lease.confirmations, self.lease.confirmed, self.lease.replaceable)
+        lease = self.lease
+        self.machine.mandate.hear_lease(lease.confirmations, lease.confirmed, lease.replaceable, lease.doubts)
         self.machine.tick(now + self.skew, now)
         self.eviction_check.look_at_suspects()
         call(*arguments)

@@ -76,6 +76,32 @@ def test_the_heartbeats_of_hosts_give_no_authority_over_their_running_workers(se
     assert not script.evicted() and len(script.events(events.LaidOut)[-1].workers) == 4
 
 
+@pytest.mark.parametrize("has_etcd_for", [0.4, 0.6, 2])
+def test_a_coordinator_that_is_doubted_gives_its_rival_time_to_reach_the_store(has_etcd_for: float, seed: int) -> None:
+    """Over a link that flaps, it clears a doubt now and then, so the election comes late."""
+    script = training(seed, (1, 1, 1, 1))
+    script.declare("partition")
+    for host in script.run.hosts:
+        host.may_stand = False
+    script.cut(["h0"], ["h1", "h2", "h3"])
+    script.world.after(has_etcd_for * DEADLINE, None, script.cut, ["h0"], ["etcd"])
+    script.wait(DEADLINE)
+    script.elect(script.run.hosts[1])
+    script.wait(DEADLINE)
+    assert script.evicted() == {"h0-0-0"}
+
+
+def test_the_time_for_a_rival_counts_from_a_host_s_last_heartbeat(seed: int) -> None:
+    """Over a link that flaps, a host may lose the coordinator long after its worker has."""
+    script = training(seed, (1, 1, 1, 1))
+    script.declare("partition")
+    script.cut([script.leader.name], ["h1-0-0", "h2-0-0", "h3-0-0"])
+    script.wait(0.5 * DEADLINE)
+    script.cut(["h0"], ["h1", "h2", "h3", "etcd"])
+    script.wait(2 * DEADLINE)
+    assert script.evicted() == {"h0-0-0"}
+
+
 def test_a_worker_that_trains_stays_if_all_watchers_freeze_while_its_host_lacks_etcd(seed: int) -> None:
     """The cause of seed 34713: the other hosts judged by notices, and by times that nobody refreshed."""
     script = Script(scenario((1,) * 6, Shape(4, False, 6), LayoutConfig(1, 1), steps=200), seed, relayed=True)

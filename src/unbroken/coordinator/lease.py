@@ -28,6 +28,8 @@ class Lease:
         """The claim has been missing from etcd, so a rival may have come and gone. The server clears this."""
         self.confirmed, self.confirmations = True, 1
         """Whether the last renewal left the claim in etcd and undoubted, and how many renewals have done so."""
+        self.doubts = 0
+        """How many renewals have found the claim doubted."""
         self._election, self._claim, self._deadline = election, claim, deadline
         self._seconds = self._granted = lease_seconds(deadline)
         self._lease = 0
@@ -94,6 +96,7 @@ class Lease:
         stored = leadership.claim
         lapsed = stored is None or stored.generation != self._claim.generation
         self.lapsed |= lapsed
+        self.doubts += bool(stored and stored.doubted)
         current = self._current_claim()
         if self._renew_lease():
             yields = stored and not lapsed and stored.doubted and stored.doubters > max(stored.rank, current.rank)

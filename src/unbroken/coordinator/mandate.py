@@ -8,7 +8,7 @@ cut may keep the others from the store. Only then does it report nobody.
 
 import math
 
-from unbroken.comm.messages import Report
+from unbroken.comm.messages import Report, host_of
 from unbroken.comm.timings import DISCOVERY_SECONDS, doubt_seconds, timeout_scale
 from unbroken.coordinator.liveness import SILENCES, Reason
 from unbroken.coordinator.membership import SILENCE, Membership
@@ -43,6 +43,7 @@ class Mandate:
         self._on_trial_until = max(self._settling, SILENCE * deadline * was_away)
         """Until then, a coordinator that most workers have not reached assumes that it won while it was cut off."""
         self._confirmations, self._confirmed_at, self._is_replaceable = 0, math.inf, True
+        self._doubts, self._doubted_at = 0, 0.0
         self._unconfirmed_at = self._blind_at = -math.inf
         """When etcd last failed to confirm the leadership, and when half of the workers were missing as well."""
         self._was_findable = False
@@ -52,13 +53,16 @@ class Mandate:
         """When etcd last confirmed the leadership, and since when half of the workers have been missing."""
         self._asked_at = self._unrivalled_at = self._rivalled_at = -math.inf
         """When the store was last asked for a rival, when it had none, and when it had one."""
+        self._host_heard_at: dict[str, float] = {}
         self._named: set[str] = set()
         self._pause_seconds = max(_PAUSE * deadline, _MIN_PAUSE_SECONDS)
         self._paused_at = self._starved_at = -math.inf
 
-    def hear_lease(self, confirmations: int, confirmed: bool, replaceable: bool) -> None:
+    def hear_lease(self, confirmations: int, confirmed: bool, replaceable: bool, doubts: int) -> None:
         """`Lease` describes the arguments."""
         self._is_replaceable = replaceable
+        if doubts != self._doubts:
+            self._doubts, self._doubted_at = doubts, self._membership.now
         if confirmations != self._confirmations or not confirmed:
             self._confirmations, self._confirmed_at = confirmations, self._membership.now if confirmed else -math.inf
             self._etcd_seen_at = max(self._etcd_seen_at, self._confirmed_at)
@@ -86,6 +90,9 @@ class Mandate:
 
     def hear_of_a_rival(self, asked_at: float) -> None:
         self._rivalled_at = asked_at
+
+    def hear_host(self, host: str) -> None:
+        self._host_heard_at[host] = self._membership.now
 
     def review(self, last_return: float) -> None:
         """Call this before evicting. `last_return` is when a worker of the previous coordinator last arrived."""
@@ -126,7 +133,7 @@ class Mandate:
     def _is_turn_of_a_watcher(self, worker: str) -> bool:
         """If the coordinator and a watcher reported at once, each host would show one event, but not all the same."""
         membership = self._membership
-        if worker not in membership.sightings.present or not membership.has_hosts:
+        if worker not in membership.sightings.present or not self._host_heard_at:
             return False
         deadlines = (membership.elapsed - membership.sightings.deadline_began(worker)) / self._deadline
         return TURNS[0] - _TURN_MARGIN < deadlines < TURNS[-1] + _TURN_MARGIN
@@ -140,11 +147,12 @@ class Mandate:
         return is_time
 
     def _rival_due(self, worker: str) -> float:
-        """When the store would show a rival, if this worker had gone over to one when it fell silent."""
+        """When the store would show a rival, if an election began at the last sign of life from this worker's side."""
         if self._looks_cut_off or not self.lacks_majority:
             return math.inf
         seconds = max(_RIVAL * self._deadline, _MIN_RIVAL_SECONDS) * timeout_scale(self._membership.world_size)
-        return max(self._membership.last_heard(worker), 0.0) + seconds
+        host_heard_at = self._host_heard_at.get(host_of(worker), 0.0)
+        return max(self._membership.last_heard(worker), host_heard_at, self._doubted_at) + seconds
 
     @property
     def _looks_cut_off(self) -> bool:

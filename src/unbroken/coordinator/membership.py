@@ -620,10 +620,6 @@ class Membership:
         living = self._living.get(host_of(worker))
         return living is not None and worker not in living[0]
 
-    @property
-    def has_hosts(self) -> bool:
-        return bool(self._living)
-
     def has_stalled(self, worker: str) -> bool:
         """Whether its host says that it has long not run. No fault of the network can explain that."""
         silences, time = self._living.get(host_of(worker), ({}, -math.inf))

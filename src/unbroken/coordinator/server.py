@@ -201,7 +201,8 @@ class _Server:
             self._resumed_at, last = now if now - last > _FREEZE * deadline else self._resumed_at, now
             if now - self._resumed_at > deadline:
                 self._lease.lapsed = False
-            coordinator.mandate.hear_lease(self._lease.confirmations, self._lease.confirmed, self._lease.replaceable)
+            lease = self._lease
+            coordinator.mandate.hear_lease(lease.confirmations, lease.confirmed, lease.replaceable, lease.doubts)
             self._dispatcher.tick(now, time.time, busy.since_last())
             if self._agent.fileno() in ready:
                 poller.unregister(self._agent.fileno())
