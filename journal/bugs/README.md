@@ -9,6 +9,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A flaky newcomer put all of a sound machine's lone steps in doubt](flaky-newcomer-costs-sound-checkpoints.md) | fixed |
 | [A job that crashed at once lost its last good step](crash-outruns-the-report.md) | fixed |
 | [Two broken links cost both holders of a stage, and all unsaved steps](cuts-evict-the-last-holders.md) | fixed |
 | [A stop without a coordinator can fail for one wrong replica, and is reported wrongly](gaps-in-emergency-checkpoints.md) | fixed |
@@ -503,6 +504,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A quota that stays exceeded leaves a listed checkpoint without its files](exceeded-quota-leaves-a-checkpoint-without-files.md) | fixed |
 | [A compiled layer makes a float64 of a mask times a number from `random`](compiled-mask-times-a-random-float.md) | fixed |
 | [The job's own optimizer is refused if its groups come from a configuration](own-optimizer-with-configured-groups.md) | fixed |
+| [`--retract` on a live run ended a healthy host](live-retract-ends-a-slow-host.md) | fixed |
 | [`replay` blamed a worker for an older fork's first weights](replay-blames-an-older-fork.md) | fixed |
 | [A resume could not turn `global_batch` into a function, or add a metric with more epochs](allowed-changes-are-refused.md) | fixed |
 | [A wrong variable at the upgrade locked out the right job](upgrade-pins-a-wrong-variable.md) | fixed |

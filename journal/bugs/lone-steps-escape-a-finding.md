@@ -8,7 +8,7 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** Going back trusted all but the last 100 steps, although nobody had checked the lone ones. And whether another machine was involved was read from the history, which lags behind.
 
-**Fix.** Lone steps are never trusted for their age, and a finding says itself whether two machines differed.
+**Fix.** Lone steps are never trusted for their age, and a finding says itself which machines differed.
 
 **Cost.** None.
 

@@ -402,8 +402,8 @@ def test_a_going_back_that_fails_lifts_no_bar() -> None:
     ("finding", "first"),
     [
         (Finding("wrong.", 252, 252, culprit="lone"), 1),
-        (Finding("wrong.", 252, 252, is_between_machines=True), 1),
-        (Finding("its own second result differs.", 252, 252), 153),
+        (Finding("wrong.", 252, 252, machines=("lone", "new")), 1),
+        (Finding("its own second result differs.", 252, 252, machines=("lone",)), 153),
     ],
 )
 def test_a_machine_that_another_contradicts_puts_its_lone_steps_in_doubt(
@@ -417,3 +417,20 @@ def test_a_machine_that_another_contradicts_puts_its_lone_steps_in_doubt(
     assert not goes_back or obeys(files, 250)
     failure = in_doubt.record(files, finding, 252, 10**6, current(files))
     assert failure and failure.in_doubt == (first, 253)
+
+
+def test_a_newcomer_that_contradicts_itself_puts_no_other_machine_s_lone_steps_in_doubt() -> None:
+    log = logs.history_log(files := Files(), first_generation(1, 0))
+    log.append(events.Stepped(0, 330, 1.0, 1.0, 1, "", 0, alone=(events.LoneSteps("lone", 1, 300),)))
+    log.flush()
+    failure = in_doubt.record(files, Finding("wrong.", 330, 330, machines=("new",)), 330, 10**6)
+    assert failure and failure.in_doubt == (231, 331)
+
+
+def test_only_a_host_that_was_away_stays_out_of_a_retraction_that_is_final() -> None:
+    save(files := Files(), 0, 10)
+    assert obeys(files, 10, retract=True)
+    save(files, 1, 20)
+    going_back.refuse_to_follow_after_a_finding(files, 0, was_away=False)
+    with pytest.raises(JobFailed, match="retracted as wrong"):
+        going_back.refuse_to_follow_after_a_finding(files, 0, was_away=True)

@@ -122,13 +122,12 @@ def describe_spent(store: Store, step: int, retract: bool = False) -> str:
     return f"--from-save {step} has been obeyed already, so it is ignored. To go back there again, use {again}."
 
 
-def refuse_to_follow_after_a_finding(store: Store, timeline: int) -> None:
+def refuse_to_follow_after_a_finding(store: Store, timeline: int, was_away: bool = True) -> None:
     """For a host that was left behind on `timeline`. Unless the finding named another, it may be the faulty one."""
     state = ledger.read(store)
     if bar := in_doubt.describe_bar(state, machine_name(socket.gethostname())):
         raise JobFailed(bar)
-    # A pending `--retract` with no finding behind it is the user's own, and was given while this host was running.
-    missed = [later for later in state.timelines[timeline:] if later.retracted or not later.is_pending]
+    missed = [one for one in state.timelines[timeline:] if not one.is_user_s or (was_away and not one.is_pending)]
     if found := [later.start for later in missed if later.start.retracts_from and not later.barred]:
         cause = "some steps were retracted as wrong" if found[-1].retract else "a spot check failed"
         raise JobFailed(

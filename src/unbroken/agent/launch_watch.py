@@ -48,11 +48,18 @@ class LaunchWatch:
         self._last = LastEntry.of(self._run, membership.state)
         self._noted: LastEntry | None = None
         self._noting, self._has_left = threading.Lock(), False
+        self._ran_at, self._was_away = time.monotonic(), False
+
+    @property
+    def was_away(self) -> bool:
+        """Whether this host has been frozen, or has lacked the store, since it last saw that its launch stands."""
+        return self._was_away or time.monotonic() - self._ran_at > self._host.settings.deadline + _LONGEST_PAUSE
 
     def run(self) -> NoReturn:
         """Needs a thread of its own, since the store may hang."""
         deadline, looked_at = self._host.settings.deadline, -math.inf
         while True:
+            self._was_away, self._ran_at = self.was_away, time.monotonic()
             if self._client.connections.route:
                 self._host.crowd.leave()  # The coordinator now knows of this host's workers.
             takes_news = self.has_news and random.random() * self._client.hosts < _HOSTS_AT_ONCE
@@ -122,8 +129,9 @@ class LaunchWatch:
         except (MustStartAgain, Refused):
             raise
         except UnbrokenError:
-            self.has_news = True
+            self.has_news = self._was_away = True
             return False
+        self._was_away = False
         return True
 
     def _note(self) -> None:

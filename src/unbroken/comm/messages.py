@@ -10,6 +10,7 @@ One such sequence is a generation. A report is the worker's whole state, and the
 worker whose report lags behind. So a message that is lost, late or duplicated costs only time.
 """
 
+from collections.abc import Iterable
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -177,8 +178,12 @@ class Finding(_Message, frozen=True):
     """The machine that computes wrongly, if the others' results single it out. Otherwise the job may be at fault."""
     suspect: str = ""
     """The one machine that a finding without a `culprit` is about, if it is left to the user to go back."""
-    is_between_machines: bool = False
-    """Whether two machines got other results."""
+    machines: tuple[str, ...] = ()
+    """Those whose results differed, each once. Empty if that is not known."""
+
+
+def machines_of(workers: Iterable[str]) -> tuple[str, ...]:
+    return tuple(sorted(set(map(machine_of, workers))))
 
 
 def most_serious(*findings: Finding | None) -> Finding | None:

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 import msgspec
 
-from unbroken.comm.messages import Finding, machine_of
+from unbroken.comm.messages import Finding, machines_of
 from unbroken.comm.settings import CHECK_LAG, CHECK_PERIOD
 
 _LARGEST_MESSAGE = 1 << 16
@@ -33,10 +33,9 @@ class SpotCheck(msgspec.Struct, frozen=True, tag=True):
     def finding(self, result: "SpotCheckResult") -> Finding:
         """What the difference in `result` means, as far as one checker can tell."""
         described = describe_mismatch(self.worker, [(self.checked_by or self.worker, result.difference)], "")
-        between = machine_of(self.checked_by or self.worker) != machine_of(self.worker) and not result.certain
-        return Finding(
-            result.difference if result.certain else described, self.step, self.due, is_between_machines=between
-        )
+        workers = [self.worker] if result.certain else [self.worker, self.checked_by or self.worker]
+        message = result.difference if result.certain else described
+        return Finding(message, self.step, self.due, machines=machines_of(workers))
 
 
 class SpotCheckResult(msgspec.Struct, frozen=True, tag=True):

@@ -229,4 +229,5 @@ def _own_nan(fault: m.Fault, votes: Votes) -> m.Finding:
         )
         return m.Finding(message, fault.step, fault.step, culprit=machine)
     advice = "Its host is faulty, or the job is not deterministic. Remove the host, or fix the job."
-    return m.Finding(f"{found}, but a second attempt at that step did not. {advice}", fault.step, fault.step)
+    message = f"{found}, but a second attempt at that step did not. {advice}"
+    return m.Finding(message, fault.step, fault.step, machines=(machine,))

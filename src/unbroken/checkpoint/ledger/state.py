@@ -45,6 +45,8 @@ class Timeline(msgspec.Struct, frozen=True, omit_defaults=True):
     """For earlier timelines, the first step that was given up as wrong. None means `start.retracts_from` for all."""
     is_pending: bool = False
     """Whether its `--retract` can still be taken back. It hides the history, but only sets checkpoints aside."""
+    is_user_s: bool = False
+    """Whether it retracts only by `--retract`, with no finding behind that."""
 
     def first_retracted(self, timeline: int) -> int:
         """0 if it retracts nothing of that earlier timeline for good."""
@@ -337,7 +339,7 @@ def _go_back(state: LedgerState, change: c.GoBack) -> LedgerState:
     elif change.barred:  # This entry takes the place of the finding's.
         timeline = timeline.retracting(retracted, _author(state, state.timeline, retracted))
     if start.retract and all(accepted.last <= step for accepted in state.accepted):  # Or doubted steps could return.
-        timeline = replace(timeline, is_pending=True)
+        timeline = replace(timeline, is_pending=True, is_user_s=not timeline.retracted)
     elif start.retract or (retracted and not (doubt or change.barred)):
         timeline = timeline.retracting(retracted, since=0)
     state = replace(
@@ -411,7 +413,9 @@ def _doubt(state: LedgerState, doubt: c.Doubt) -> LedgerState:
         last = max(found.last for found in (earliest, state.doubt, doubt) if found)
         return replace(state, doubt=replace(earliest, last=last))
     timelines = list(state.timelines)
-    timelines[heir] = timelines[heir].retracting(doubt.first, _author(state, doubt.timeline, doubt.first))
+    timelines[heir] = replace(timelines[heir], is_user_s=False).retracting(
+        doubt.first, _author(state, doubt.timeline, doubt.first)
+    )
     return give_up(replace(state, timelines=tuple(timelines)))
 
 

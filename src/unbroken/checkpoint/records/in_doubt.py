@@ -54,15 +54,16 @@ def _with_lone_steps(store: Store, finding: Finding) -> Finding:
         return finding
     machine = finding.culprit or finding.suspect
     for lone in event.alone:
-        has_company = lone.last < event.step or finding.is_between_machines  # The history may lag behind.
-        is_suspect = lone.machine == machine if machine else has_company
+        has_company = lone.last < event.step or len(finding.machines) > 1  # The history may lag behind.
+        took_part = lone.machine in finding.machines or not finding.machines
+        is_suspect = lone.machine == machine if machine else has_company and took_part
         due = lone.first + DOUBT_STEPS - 1
         if is_suspect and due < finding.due:
             # Only a user may give up many more steps than a finding usually costs.
             culprit = finding.culprit if finding.due - due <= DOUBT_STEPS else ""
             steps = f"steps {lone.first} to {lone.last}, or some of them,"
             why = f"{lone.machine} computed {steps} with no other machine to check it."
-            finding = Finding(f"{finding.message} {why}", finding.step, due, culprit, lone.machine)
+            finding = Finding(f"{finding.message} {why}", finding.step, due, culprit, lone.machine, finding.machines)
     return finding
 
 
