@@ -9,6 +9,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A `--retract` to a damaged checkpoint was no longer taken back](failed-retract-is-not-taken-back.md) | fixed |
 | [A flaky newcomer put all of a sound machine's lone steps in doubt](flaky-newcomer-costs-sound-checkpoints.md) | fixed |
 | [A job that crashed at once lost its last good step](crash-outruns-the-report.md) | fixed |
 | [Two broken links cost both holders of a stage, and all unsaved steps](cuts-evict-the-last-holders.md) | fixed |
@@ -136,6 +137,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A filtered held-out `Mixture` evaluated other examples](filtered-mixture-evaluates-other-examples.md) | fixed |
+| [A start whose data check was killed made a later fork swap two sources](brief-data-check-forgets-the-sources.md) | fixed |
 | [An evaluation sees values that the next step has left](evaluation-sees-the-next-step.md) | fixed |
 | [A file that only later passes read is not pinned](file-of-a-later-pass-is-not-pinned.md) | **open** |
 | [An injected loss or a clipping hook that acts only for a short while is accepted](gradient-that-is-added-between-the-trials.md) | fixed |
@@ -345,6 +348,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [`verify` failed sound runs, and passed a fork that could not resume](verify-misjudges-forks-and-retractions.md) | fixed |
 | [`verify` passed a damaged log of pins](verify-passes-a-damaged-pin.md) | fixed |
 | [`verify` passed a directory whose fingerprints or hint kept every host from resuming](verify-skips-the-newer-records.md) | fixed |
+| [`verify` passed a run of 0.2 whose hashes of the batches were damaged](verify-passes-older-hashes.md) | fixed |
 | [`verify` passed a run whose arithmetic.json was damaged or missing, which no host can resume](verify-passes-a-run-that-cannot-resume.md) | fixed |
 | [`verify` passed a run whose older checkpoint had been deleted with its folder](verify-misses-a-deleted-older-checkpoint.md) | fixed |
 | [verify failed a mended run for good, if a spot check had failed after the run's end](retracted-finish-fails-verify.md) | fixed |

@@ -10,6 +10,7 @@ from tests.agent.test_going_back import obeys
 from tests.checkpoint.test_capacity import written
 from tests.checkpoint.test_timelines import clean, current, mark, reinstate, save, seq, start
 from tests.simulation.store import Files
+from tests.support.harness import JOBS, sets, unbroken
 from unbroken import events
 from unbroken.agent.startup_checks import claim_directory
 from unbroken.checkpoint import attempts, catalog, forgotten, ledger
@@ -17,6 +18,7 @@ from unbroken.checkpoint.ledger import Ledger, entries
 from unbroken.checkpoint.ledger import changes as c
 from unbroken.checkpoint.manifest import folder, manifest_path
 from unbroken.checkpoint.records import in_doubt, logs
+from unbroken.checkpoint.records.fingerprints import check_readable
 from unbroken.checkpoint.records.open_checks import read_open_checks, read_reserve
 from unbroken.checkpoint.store import open_store
 from unbroken.comm.messages import Finding
@@ -156,3 +158,18 @@ def test_a_new_run_refuses_to_overwrite_a_user_s_file(tmp_path: Path) -> None:
     (tmp_path / "status.json").write_text("mine")
     with pytest.raises(Refused, match=r"would overwrite: status\.json"):
         claim_directory(open_store(str(tmp_path)), str(tmp_path), ExitStack(), alone=False)
+
+
+def test_a_real_retraction_to_a_damaged_checkpoint_leaves_the_run_as_it_was(tmp_path: Path) -> None:
+    line = "run", JOBS / "recorded.py", "--dir", tmp_path, "--json", "--workers", 1, "--deadline", 60
+    unbroken(*line, "--keep-every", 2)
+    shard = next((tmp_path / folder(4)).glob("*.safetensors"))
+    shard.write_bytes(shard.read_bytes()[:-4] + b"oops")
+    unbroken(*line, "--from-save", 4, "--retract", status=1)
+    assert unbroken(*line, *sets(steps=9)).all("started")[0]["from_step"] == 8
+
+
+def test_the_hashes_of_a_run_without_pins_are_checked() -> None:
+    (files := Files()).data["fingerprints/steps-000000000.json"] = b"[1, x]"
+    with pytest.raises(Damaged, match="steps-000000000"):
+        check_readable(files)

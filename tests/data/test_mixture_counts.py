@@ -17,6 +17,7 @@ from torch.utils.data import ConcatDataset, Subset
 from tests.jobs.counted_mixture import BATCH, BOOKS, CODE, WEB, Numbers, counting
 from tests.support.harness import JOBS, sets, unbroken
 from unbroken import Job
+from unbroken.agent.init_from.mixtures import read_mixture, record_mixture
 from unbroken.checkpoint.records import checked_json
 from unbroken.checkpoint.records.run import read_run
 from unbroken.checkpoint.store import open_store
@@ -128,6 +129,21 @@ def test_an_evaluation_has_each_example_once(seed: int) -> None:
             assert sorted(evaluated(held_out)) == list(range(sources[-1].stop))
 
 
+def test_indices_that_a_filter_has_chosen_never_give_other_examples() -> None:
+    mixture = Mixture([Numbers(WEB), Numbers(CODE)], (1, 1))
+    assert mixture[0] and len(evaluated(Subset(mixture, range(len(mixture))))) == len(mixture)
+    chosen = [index for index in range(len(mixture)) if mixture[index][0] in CODE]
+    with pytest.raises(Refused, match="Filter the data sets within it"):
+        evaluated(Subset(mixture, chosen))
+
+
+def test_a_start_that_loads_no_example_keeps_the_recorded_hashes(tmp_path: Path) -> None:
+    model, store = empty_model(counting(Mixture([Numbers(WEB), Numbers(CODE)], (1, 1)))), open_store(str(tmp_path))
+    for loads in (True, False):
+        record_mixture(store, record_of(model, loads))
+        assert read_mixture(store) == record_of(model)
+
+
 def test_the_start_of_a_held_out_mixture_follows_its_weights() -> None:
     used = evaluated(Subset(Mixture([Numbers(WEB), Numbers(CODE)], (1, 3)), range(20)))
     assert sum(number in CODE for number in used) == 15
@@ -224,7 +240,7 @@ def test_a_run_with_the_earlier_order_of_a_nested_mixture_needs_a_fork(tmp_path:
     run = read_run(open_store(str(tmp_path / "old")))
     assert run
     settings = {name: value for name, value in run.job.settings.items() if "Mixture" not in name}
-    older = msgspec.structs.replace(run, job=msgspec.structs.replace(run.job, settings=settings))
+    older = msgspec.structs.replace(run, job=msgspec.structs.replace(run.job, settings=settings), texts=0)
     (tmp_path / "old/run.json").write_bytes(checked_json.encode(older, indent=1))
     (tmp_path / "old/fingerprints/mixture.record").unlink()
     refused = unbroken("run", JOB, "--dir", tmp_path / "old", "--workers", 1, status=2)

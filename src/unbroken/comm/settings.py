@@ -77,6 +77,8 @@ class Settings(msgspec.Struct, frozen=True):
     """Seconds. None for the deadline, or more where the measured times need it."""
     retract: bool = False
     """Whether `from_save` also discards the results of all later steps, which then need not be reproduced."""
+    retracts_to: int | None = None
+    """With `retract`, the step that `from_save` names until it has been obeyed."""
     accept_doubt: bool = False
     """Whether `from_save` may be a checkpoint that a spot check has put in doubt."""
     forget_run: str | None = None

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 import msgspec
 
-from unbroken.comm.messages import Finding, machines_of
+from unbroken.comm.messages import Finding, machine_of, machines_of
 from unbroken.comm.settings import CHECK_LAG, CHECK_PERIOD
 
 _LARGEST_MESSAGE = 1 << 16

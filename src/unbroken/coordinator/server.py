@@ -166,7 +166,7 @@ class _Server:
             self._coordinator,
             self._inbox.post,
             candidacy.credentials.launch,
-            candidacy.settings.from_save if candidacy.settings.retract else None,
+            candidacy.settings.retracts_to,
         )
         self._dispatcher = Dispatcher(candidacy, self._coordinator, lease, self._listener, claim.address)
         self._subscribers = self._dispatcher.subscribers

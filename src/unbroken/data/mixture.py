@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from functools import cached_property
 from itertools import accumulate
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import torch
 
@@ -16,6 +17,8 @@ from unbroken.numerics.digests import keyed
 from unbroken.numerics.reading import Reading, current_reading
 
 _FORK_IT = "If a run has trained on it as it is, go on in a fork, with --init-from."
+_looked_at = WeakKeyDictionary["Mixture", set[int]]()
+"""The positions that the job itself has read, as to filter them. It is no attribute, since those are pinned."""
 
 
 class Mixture(torch.utils.data.Dataset[Any]):
@@ -37,6 +40,7 @@ class Mixture(torch.utils.data.Dataset[Any]):
         self._seed, self._shuffle, self._is_changing = 0, False, callable(weights)
         self._lengths = PinsItself(repr(self._sizes))
         self.turns = Turns(weights, len(datasets))
+        _looked_at[self] = set()
 
     def in_order_of_a_run(self, seed: int, shuffle: bool) -> "Mixture":
         """`Job` calls this, and then reads the result by position."""
@@ -74,13 +78,20 @@ class Mixture(torch.utils.data.Dataset[Any]):
 
     def __getitem__(self, position: int) -> Any:
         position = int(position) if position >= 0 else range(len(self))[position]
-        reading = current_reading() or Reading(self)
-        if reading.is_held_out:
-            return self._each_once(position)
-        if reading.dataset is not self:
+        if (reading := current_reading()) is None:
+            if position < len(self):
+                _looked_at.get(self, set()).add(position)
+            return self._by_turns(position, ())
+        if reading.dataset is self:
+            return self._each_once(position) if reading.is_held_out else self._by_turns(position, reading.sources)
+        if not reading.is_held_out:
             self._refuse_unless_epochs_fit()
-            return self._each_once(position)
-        return self._by_turns(position, reading.sources)
+        if position in _looked_at.get(self, ()) and self._turn_of_each_once(position) != self.turns.at(position):
+            raise Refused(
+                f"The job has read example {position} of a Mixture by its weights, but within another data set that "
+                f"index gives another, so that each comes once. Filter the data sets within it instead. {_FORK_IT}"
+            )
+        return self._each_once(position)
 
     def _by_turns(self, position: int, inherited: Sequence[DataOrder]) -> Any:
         """`inherited` is this mixture's part of `DataOrder.sources`, and all after that."""
@@ -93,8 +104,11 @@ class Mixture(torch.utils.data.Dataset[Any]):
 
     def _each_once(self, index: int) -> Any:
         """The order that has each example once. It follows the weights until a source has no example left."""
-        number, earlier = (self.turns if index < self._rest.starts[0] else self._rest).at(index)
+        number, earlier = self._turn_of_each_once(index)
         return self.datasets[number][self._order_of(number).example(earlier)]
+
+    def _turn_of_each_once(self, index: int) -> tuple[int, int]:
+        return (self.turns if index < self._rest.starts[0] else self._rest).at(index)
 
     def _refuse_unless_epochs_fit(self) -> None:
         """Another data set asks for the same indices in each epoch, so it can only give each example once in each."""

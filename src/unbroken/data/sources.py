@@ -54,6 +54,11 @@ class MixtureRecord(msgspec.Struct, frozen=True):
         index = min((index for index in examples if index >= 0), default=0)
         return cls(Schedule(), (Source(_as_a_source(order), examples.get(index, ""), index),))
 
+    def with_hashes_of(self, earlier: "MixtureRecord") -> "MixtureRecord":
+        """For the examples that could not be loaded this time."""
+        known = {source.order: source for source in earlier.sources}
+        return replace(self, sources=tuple(one if one.first else known.get(one.order, one) for one in self.sources))
+
     def begins_with(self, other: "MixtureRecord") -> bool:
         shortened = replace(self.schedule, counts=self.schedule.counts[: len(other.schedule.counts)])
         return replace(self, schedule=shortened) == other

@@ -31,8 +31,10 @@ def record_mixture(store: Store, record: MixtureRecord | None) -> None:
     if not record:
         return
     with suppress(Damaged):
-        if (stored := read_mixture(store)) and stored.begins_with(record):
-            return
+        if stored := read_mixture(store):
+            record = record.with_hashes_of(stored)
+            if stored.begins_with(record):
+                return
     store.put(_PATH, zlib.compress(msgspec.json.encode(record), 1))
 
 

@@ -43,7 +43,10 @@ def check_readable(store: Store) -> None:
     has_old_hashes(store)
     read_rates(store)
     TextPin(store)
-    pins.read_pins(store, *pins.read_baseline(store))
+    number, baseline = pins.read_baseline(store)
+    pins.read_pins(store, number, baseline)
+    for name in () if baseline else ("steps", "held-out"):
+        HashList(store, name).read()
 
 
 class HashList:
