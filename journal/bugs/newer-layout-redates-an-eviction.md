@@ -8,6 +8,6 @@ Severity: broken promise. Status: fixed.
 
 **Cause.** The first worker to report had been away, so the successor awaited the workers of its old layout. Readers drop an eviction that is based on so old a layout. But the successor gave each event the generation of the newest layout that it had since learned of, which did not have that worker.
 
-**Fix.** It remembers for each worker the last layout that had it.
+**Fix.** It remembers for each worker the last layout that had it. That travels with the table of sightings, since the same storm had such a repeat from a watcher too.
 
 **Test.** `tests/coordinator/test_inherited_evictions.py`

@@ -10,6 +10,7 @@ from unbroken.comm.settings import Cadence
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import Emit
+from unbroken.coordinator.sightings import SightingTable
 from unbroken.events import Evicted, Process, SeenEvictions, is_repeated
 from unbroken.plan.layout import Chunk, Layout, LayoutConfig
 
@@ -17,7 +18,10 @@ _EARLIER = m.first_generation(1, 0)
 
 
 @pytest.mark.parametrize("had_returned", [False, True])
-def test_an_eviction_is_shown_again_only_if_a_later_layout_had_the_worker(had_returned: bool) -> None:
+@pytest.mark.parametrize("by_a_watcher", [False, True])
+def test_an_eviction_is_shown_again_only_if_a_later_layout_had_the_worker(
+    had_returned: bool, by_a_watcher: bool
+) -> None:
     """`a` was away from generation 10 on, and reports first. `dead` was evicted in generation 15."""
     generation, serials = m.first_generation(2, 0), count(1)
     config = CoordinatorConfig(_PROFILE, LayoutConfig(), Cadence(50), 5, 1 << 30, generation, Process("host", 1))
@@ -30,13 +34,17 @@ def test_an_eviction_is_shown_again_only_if_a_later_layout_had_the_worker(had_re
         own = answer if coordinator.round.is_quiesce else None
         coordinator.hear(m.Report(peer, next(serials), seq, own, _STATE, None, None, (), (), "", False))
 
-    effects = []
+    effects, watched = [], SightingTable(5)
     for tick in range(100):
         coordinator.tick(tick / 10, tick / 10)
         report("a", 10, ("a", "b", "dead"))
+        if tick < 10:
+            watched.merge(coordinator.membership.sightings.copy(tick / 10), tick / 10.1, tick / 10)
         report("b", 20, ("a", "b", "dead")[: 2 + had_returned])
         effects += coordinator.effects()
     [again] = [one.event for one in effects if isinstance(one, Emit) and isinstance(one.event, Evicted)]
+    if by_a_watcher:
+        again = watched.evict("dead", "silent", 4.5, 4.5)
     seen: SeenEvictions = {}
     assert not is_repeated(Evicted(-9, "dead", "", key="1000000", generation=_EARLIER + 15), seen)
     assert is_repeated(again, seen) != had_returned

@@ -859,6 +859,8 @@ class Sighting(NamedTuple):
     is_gone: bool
     time: float
     """When it was last known to be running and in touch, or else when it went."""
+    as_of: int = 0
+    """If only an earlier coordinator's layout shows that the worker exists, that layout's generation."""
 
 
 class Charge(NamedTuple):

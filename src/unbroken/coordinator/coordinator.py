@@ -134,8 +134,6 @@ class Coordinator:
         self._checked_at = self._plan_at = self._warned_timeout = 0.0
         self._inherited_from = m.SequenceNumber(0, 0)
         """The latest command of an earlier coordinator that a worker has reported. Its layout is the one inherited."""
-        self._known_as_of: dict[str, int] = {}
-        """By worker, the generation of the last inherited layout that had it."""
 
     @property
     def command(self) -> m.Command:
@@ -427,10 +425,7 @@ class Coordinator:
         table, now = self.membership.sightings, self.membership.elapsed
         if worker not in table.present:  # It was leaving, or is evicted again before its next report.
             table.admit(worker, now)
-        is_unheard = self.membership.liveness.of(worker) in (Liveness.AWAITED, Liveness.GIVEN_UP)
-        is_from_a_layout = is_unheard and table.present[worker].incarnation == table.first_incarnation
-        as_of = self._known_as_of.get(worker, 0) if is_from_a_layout else 0
-        event = table.evict(worker, reason, now, self.out.wall, self.command.seq.generation, as_of)
+        event = table.evict(worker, reason, now, self.out.wall, self.command.seq.generation)
         self._evictions_logged.append(event)
         self.out.emit(event)
 
@@ -494,9 +489,11 @@ class Coordinator:
         newer = not self.commit.laid_out and self._inherited_from < inventory.as_of < m.SequenceNumber(generation, 0)
         if (layout := inventory.layout) and (newer or self.balancer.layout is None):
             self.balancer.layout, self._inherited_from = layout, inventory.as_of
-            self._known_as_of |= dict.fromkeys((*layout.workers, *inventory.absent), inventory.as_of.generation)
             membership.world_size = max(membership.world_size, m.size_of(layout))
             self.rendezvous.inherit_layout(layout, inventory.absent, self.command.seq.generation == generation + 1)
+            for worker in (*layout.workers, *inventory.absent):
+                if membership.liveness.of(worker) in (Liveness.AWAITED, Liveness.GIVEN_UP):
+                    membership.sightings.date(worker, inventory.as_of.generation)
         if not self.checkpointing.is_current(report.writing):
             self.checkpointing.lose(report.peer.id)
 

@@ -222,6 +222,7 @@ class Membership:
             for missing in (self.awaited, self._lost_at, self.evictions.withheld):
                 missing.pop(worker, None)
             record.seen_at = self.elapsed
+            self.sightings.date(worker, 0)
             self.liveness.move(worker, Liveness.ACTIVE, self.now)
         elif worker in self.suspected and not stale:
             self.liveness.move(worker, Liveness.ACTIVE, self.now)

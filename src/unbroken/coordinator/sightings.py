@@ -55,12 +55,19 @@ class SightingTable:
 
     def see(self, worker: str, time: float) -> None:
         if (entry := self.present.get(worker)) and time > entry.time:
-            self.present[worker] = Sighting(entry.incarnation, False, time)
+            self.present[worker] = Sighting(entry.incarnation, False, time, entry.as_of)
 
     def admit(self, worker: str, time: float) -> None:
         """Begins the worker's next incarnation. Only a coordinator does that."""
         last = self.gone.get(worker)
         self._put(worker, Sighting(max(last.incarnation + 1 if last else 0, self.first_incarnation), False, time))
+
+    def date(self, worker: str, as_of: int) -> None:
+        """Sets `Sighting.as_of`, for an incarnation that this coordinator has begun."""
+        entry = self.present.get(worker)
+        if entry and entry.incarnation == self.first_incarnation and entry.as_of != as_of:
+            self.present[worker] = entry._replace(as_of=as_of)
+            self.edition += 1
 
     def renew(self, worker: str) -> None:
         """For a worker that has been away. The table that named it may have missed its eviction."""
@@ -76,8 +83,8 @@ class SightingTable:
         if entry := self.present.get(worker):
             self._put(worker, Sighting(entry.incarnation, True, now))
 
-    def evict(self, worker: str, reason: str, now: float, wall: float, generation: int = 0, as_of: int = 0) -> Evicted:
-        incarnation = self.present[worker].incarnation
+    def evict(self, worker: str, reason: str, now: float, wall: float, generation: int = 0) -> Evicted:
+        incarnation, _, _, as_of = self.present[worker]
         as_of = as_of or first_generation(incarnation // INCARNATIONS_PER_TERM + 1, 0) - 1  # The last of its term.
         event = Evicted(wall, worker, reason, key=str(incarnation), generation=generation, as_of=as_of)
         self.remove(worker, now)
@@ -114,11 +121,14 @@ class SightingTable:
         """
         oldest = now - _MEMORY * self._deadline
         news = [event for event in copy.unwritten if not has_ended(self.entry(event.worker), event)]
-        for worker, (incarnation, is_gone, time) in copy.workers.items():
+        for worker, (incarnation, is_gone, time, as_of) in copy.workers.items():
             own = self.entry(worker)
             last_known = own.time if own else oldest
-            other = Sighting(incarnation, is_gone, last_known if made_at is None else time + (made_at - copy.time))
-            if other > own if own else other.time > oldest:
+            dated = last_known if made_at is None else time + (made_at - copy.time)
+            other = Sighting(incarnation, is_gone, dated, as_of)
+            if own and own.as_of != as_of and own[:2] == other[:2]:  # A later layout counts, and a report even more.
+                self._put(worker, max(own, other)._replace(as_of=own.as_of and as_of and max(own.as_of, as_of)))
+            elif other > own if own else other.time > oldest:
                 self._put(worker, other)
                 if not is_gone:
                     self.merged_at.setdefault(worker, now)
