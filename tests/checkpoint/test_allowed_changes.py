@@ -1,5 +1,8 @@
 """Each change that a resume may make is accepted, and gives the bits of a run that had it from the start."""
 
+import os
+import secrets
+import signal
 from pathlib import Path
 
 import pytest
@@ -57,9 +60,28 @@ def test_a_resume_may_redefine_a_metric(tmp_path: Path) -> None:
     text = WITH_METRIC.replace("micro_batch=2,", "micro_batch=2, eval_dataset=[(rows[0], rows[1])], eval_every=3,")
     train(tmp_path, text, steps=3)
     train(tmp_path, in_percent := text.replace("(error.sum(), 1)", "(100 * error.sum(), 1)"), steps=5)
-    train(tmp_path, in_percent, "--from-save", 0, steps=5)
+    train(tmp_path, in_percent.replace("100 *", "1000 *"), "--from-save", 0, steps=5)
     unbroken("replay", tmp_path / "run", "--step", 2)
     unbroken("verify", tmp_path / "run")
+
+
+def test_all_workers_of_a_launch_compute_the_same_metrics(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("UNBROKEN_TOKEN", secrets.token_hex(32))
+    (job := tmp_path / "job.py").write_text(JOB)
+    words = (job, "--dir", tmp_path / "run", "--json", "--deadline", 60, *sets(steps=10**6))
+    with Command("run", *words, "--workers", 1, "--save-every", 5) as run:
+        etcd = run.wait_for("started")["etcd"]
+        workers = run.wait_for("layout")["workers"]
+        run.wait_for("saved")
+        job.write_text(WITH_METRIC)
+        with Command("join", *words, "--etcd", etcd) as host:
+            assert "other metrics" in host.wait(2).errors
+        os.kill(workers[0]["pid"], signal.SIGKILL)
+        old = {worker["pid"] for worker in workers}
+        run.wait_for("layout", lambda layout: any(worker["pid"] not in old for worker in layout["workers"]))
+        last = run.all("step")[-1]["step"]
+        run.wait_for("step", lambda step: step["step"] > last + 10)
+    assert not any("error" in step["metrics"] for step in run.all("step"))
 
 
 def test_a_run_may_go_back_and_end_before_its_batch_has_grown(tmp_path: Path) -> None:

@@ -88,6 +88,7 @@ class WorkerRole(msgspec.Struct, frozen=True, tag="ub-worker"):
     settings: Settings
     credentials: Credentials
     preflight: PreflightResult
+    sources: dict[str, bytes]  # See spot_checks/source_snapshot.py.
     name: str  # Ends in the number of earlier starts in the worker's slot.
 
     @property

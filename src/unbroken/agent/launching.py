@@ -36,6 +36,7 @@ from unbroken.checkpoint.records.run import agree_on_rates, read_status, record_
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.settings import Credentials
 from unbroken.comm.shared_flags import shared_flags
+from unbroken.errors import Refused
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.preflight.fingerprint import PreflightResult
 
@@ -78,6 +79,7 @@ class Entrance:
         self._announcer, self._glimpse, self._began = announcer, glimpse, began
         self._flags = flags = shared_flags(host.settings, preflight.profile.steps)
         self._own = Launch(secrets.token_hex(16), 0, host.settings.etcd, socket.gethostname(), flags.job, flags.steps)
+        self._own = replace(self._own, metrics=preflight.texts.metrics)
         self._rates = preflight.rates if host.settings.workers else RateHashes()
         self._started: events.Started | None = None
         self._address_problem = host.retry(partial(describe_unreachable, host.settings))
@@ -168,6 +170,11 @@ class Entrance:
                 return None
             course = resuming.new_course(host.store, state, self._rates, self._preflight.job.order)
             self._own = replace(self._own, course=course)
+        elif outcome is Outcome.JOIN and state.launch and state.launch.metrics != self._own.metrics:
+            raise Refused(
+                "The loss has other metrics than on the hosts that are training. Undo the change, or stop all hosts "
+                "and then resume with it."
+            )
         else:
             agree_on_rates(host.store, self._rates, is_first=False)
         update_run_record(host.store, self._preflight, is_first=outcome is not Outcome.JOIN)

@@ -167,7 +167,8 @@ def _assemble(
     set_urgent(True)  # Before any of the threads that carry heartbeats is started.
     keys = Keys(credentials.token, credentials.run, credentials.launch)
     network, election = Network(keys, settings), Election(host.etcd, credentials.run, keys)
-    workers = WorkerProcesses(settings, fork_client, partial(WorkerRole, settings, credentials, preflight), warn)
+    role = partial(WorkerRole, settings, credentials, preflight, checker.sources)
+    workers = WorkerProcesses(settings, fork_client, role, warn)
     candidacy = Candidacy(
         replace(settings, keep_every=membership.state.keep_every),
         credentials,

@@ -1,4 +1,7 @@
-"""The job's Python files as they were when the agent started. Checkers import these, and so ignore later edits."""
+"""The job's Python files as they were when the agent started. Checkers import these, and so ignore later edits.
+
+So does a worker that starts after the loss's metrics have been edited.
+"""
 
 import linecache
 import os

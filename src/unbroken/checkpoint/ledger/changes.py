@@ -39,6 +39,8 @@ class Launch(_Change, frozen=True, tag="launch"):
     steps: int = 0
     """`job` and `steps` are as in `SharedFlags`."""
     course: NewCourse | None = None
+    metrics: str = ""
+    """`JobTexts.metrics`."""
 
 
 class Save(_Change, frozen=True, tag="save"):

@@ -3,7 +3,7 @@
 A run that has ended without a checkpoint computes every step again, so the first host after it may pin other texts.
 """
 
-from itertools import count, pairwise, takewhile
+from itertools import count, takewhile
 
 import msgspec
 
@@ -44,7 +44,7 @@ class _Pinned(msgspec.Struct, frozen=True):
 def has_changed_metrics(store: Store) -> bool:
     """Whether a resume has edited the loss's metrics. Two values under one name then need not agree."""
     pins = takewhile(bool, (checked_json.read(store, texts_path(number), _Pinned) for number in count()))
-    return any(one.has_other_metrics_than(later) for one, later in pairwise(pin.job for pin in pins if pin))
+    return len({pin.job.metrics for pin in pins if pin and pin.job.inputs}) > 1  # Older pins have no such hash.
 
 
 class TextPin:

@@ -30,6 +30,8 @@ class Text(msgspec.Struct, frozen=True):
     """Each string's hash, and whether it is a path. That depends on the disk, so it counts only if the hash differs."""
     stricter: "Text | None" = None
     """As version 0.3.0 pinned it, if that differs: with a file's formatting, say, or a loss's metrics."""
+    metrics: str = ""
+    """The hash of what the loss's metrics use in it and `essence` leaves out, or ""."""
 
 
 class Inputs(msgspec.Struct, frozen=True):
@@ -58,8 +60,12 @@ class JobTexts(msgspec.Struct, frozen=True):
         return self.has_other_metrics_than(here) or bool(here.inputs and not self.inputs)
 
     def has_other_metrics_than(self, here: "JobTexts") -> bool:
-        modules = ((text, here.texts.get(name, text)) for name, text in self.texts.items() if text.kind == "module")
-        return any((was.stricter or was).shape != (now.stricter or now).shape for was, now in modules)
+        return self.metrics != here.metrics
+
+    @property
+    def metrics(self) -> str:
+        """A step sums each metric over all workers, so this must be the same throughout a launch."""
+        return " ".join(sorted({text.metrics for text in self.texts.values()} - {""}))
 
 
 class Changes(NamedTuple):

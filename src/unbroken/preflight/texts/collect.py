@@ -23,7 +23,7 @@ from unbroken.preflight.texts.formatting import without_formatting
 from unbroken.preflight.texts.libraries import library_texts
 from unbroken.preflight.texts.own_code import JOB_FILE, OwnModule, own_modules, parse
 from unbroken.preflight.texts.pass_inputs import PassInputs
-from unbroken.preflight.texts.slicing import FREE_FIELDS, called_name, idle_nodes, job_function
+from unbroken.preflight.texts.slicing import FREE_FIELDS, called_name, idle_nodes, job_function, metric_nodes
 from unbroken.preflight.texts.variables import PATH_OR_URL, hash_variables
 
 Token = str | ast.Constant
@@ -115,6 +115,15 @@ def has_other_sources(profiled: PreflightResult) -> bool:
         return True
 
 
+def has_other_metrics(sources: Mapping[str, bytes]) -> bool:
+    """Whether a Python file has other metrics now than with these contents. Any of them may be the job file."""
+    for path, was in sources.items():
+        with suppress(OSError):
+            if (now := Path(path).read_bytes()) != was and _metrics(parse(was), True) != _metrics(parse(now), True):
+                return True
+    return False
+
+
 def _argument(value: object, shown: str) -> Text:
     tokens = list(_tokens(parse(repr(sorted(value, key=repr) if isinstance(value, set) else value))))
     return _text("argument", tokens, tokens, shown)
@@ -124,7 +133,9 @@ def _arguments(job_file: ast.Module, file: JobFile) -> dict[str, Text]:
     """Takes the literal defaults out of the tree, so that it does not matter where a value is given."""
     given, defaults = split_settings(file.arguments), _take_defaults(job_file)
     texts, stricter = (_sliced_arguments(job_file, given, defaults, is_stricter) for is_stricter in (False, True))
-    return {name: _with_stricter(text, stricter[name]) for name, text in texts.items()}
+    texts = {name: _with_stricter(text, stricter[name]) for name, text in texts.items()}
+    of_metrics = {f"--set {node.arg}" for node in metric_nodes(job_file, True) if isinstance(node, ast.arg)}
+    return texts | {name: replace(texts[name], metrics=stricter[name].essence) for name in of_metrics & texts.keys()}
 
 
 def _with_stricter(text: Text, stricter: Text) -> Text:
@@ -163,7 +174,14 @@ def _take_defaults(job_file: ast.Module) -> dict[str, object]:
 
 
 def _code(kind: Kind, tree: ast.Module, is_job_file: bool = False) -> Text:
-    return _with_stricter(*(_sliced_code(kind, tree, is_job_file, is_stricter) for is_stricter in (False, True)))
+    text = _with_stricter(*(_sliced_code(kind, tree, is_job_file, is_stricter) for is_stricter in (False, True)))
+    return replace(text, metrics=_metrics(tree, is_job_file))
+
+
+def _metrics(tree: ast.Module, is_job_file: bool) -> str:
+    docstrings = idle_nodes(tree, (), False, is_stricter=True)
+    metrics = [token for node in metric_nodes(tree, is_job_file) for token in _tokens(node, docstrings)]
+    return _hash(metrics) if metrics else ""
 
 
 def _sliced_code(kind: Kind, tree: ast.Module, is_job_file: bool, is_stricter: bool) -> Text:

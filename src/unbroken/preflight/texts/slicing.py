@@ -49,6 +49,16 @@ def idle_nodes(
     return idle | _unused_definitions(module, idle) if is_job_file else idle
 
 
+def metric_nodes(module: ast.Module, is_job_file: bool) -> list[ast.AST]:
+    """The loss's metrics, and those of the `idle_nodes` that they use."""
+    others = idle_nodes(module, fields := FREE_FIELDS | {"steps"}, is_job_file, is_stricter=True)
+    if is_job_file:
+        others.update(_replaced_fields(module, fields, is_job_file))
+        others |= _unused_definitions(module, others)
+    own = idle_nodes(module, fields, is_job_file) - others
+    return [node for node in ast.walk(module) if node in own]
+
+
 def _replaced_fields(module: ast.Module, fields: Collection[str], is_job_file: bool) -> Iterator[ast.AST]:
     """What `job()` returns is a `Job`, even if `dataclasses.replace` has made it."""
     match job.body[-1] if is_job_file and (job := job_function(module)) else None:
