@@ -5,13 +5,14 @@ import os
 import shutil
 from functools import partial
 from pathlib import Path
+from types import FunctionType
 from typing import Any
 
 import pytest
 import torch
 from safetensors import safe_open
 from safetensors.torch import load_file, save_file
-from transformers import AutoModelForCausalLM
+from transformers import AutoConfig, AutoModelForCausalLM
 from transformers.models.llama import modeling_llama
 
 from tests.integrations import evaluated_model
@@ -209,13 +210,75 @@ def test_a_source_is_read_as_from_pretrained_reads_it(tmp_path: Path) -> None:
     assert {CausalLM(tmp_path, dtype=dtype).skeleton.dtype for dtype in ("auto", "bfloat16")} == {torch.bfloat16}
 
 
-@pytest.mark.parametrize("change", ["nothing", "order", "rotate_half", "create_causal_mask", "attention", "softmax"])
+def test_an_export_keeps_the_order_of_patterns_and_names_that_load(tmp_path: Path) -> None:
+    """Loading renames Laguna's `shared_expert.` by a pattern that also matches the new name."""
+    base, run, out = (tmp_path / name for name in ("base", "run", "out"))
+    sizes = {"vocab_size": 1 + int(TOKENS.max()), "hidden_size": 32, "intermediate_size": 32, "head_dim": 8}
+    sizes |= {"num_hidden_layers": 2, "num_attention_heads": 4, "num_key_value_heads": 4, "num_experts": 4}
+    sizes |= {"num_experts_per_tok": 2, "moe_intermediate_size": 16, "shared_expert_intermediate_size": 16}
+    torch.manual_seed(0)
+    AutoModelForCausalLM.from_config(AutoConfig.for_model("laguna", **sizes)).save_pretrained(base)
+    (base / "model.safetensors").rename(base / "other.safetensors")
+    settings = json.loads((base / "config.json").read_text()) | {"transformers_weights": "other.safetensors"}
+    (base / "config.json").write_text(json.dumps(settings))
+    pattern = {"model.layers.0.mlp.down_proj": 64, "down_proj": 16}
+    trained = train(base, run, lora=LORA | {"target_modules": "all-linear", "alpha_pattern": pattern})
+    export(str(run), str(out))
+    assert trained == loss_of(peft.AutoPeftModelForCausalLM.from_pretrained(out)(TOKENS).logits)
+    shutil.rmtree(base)
+    export(str(run), str(out))
+    assert trained == loss_of(loaded_logits(out)) and trained == loss_of(first_logits(out))
+
+
+def test_a_setting_that_loading_would_undo_is_not_exported_in_silence(tmp_path: Path) -> None:
+    save_model("qwen3_moe", base := tmp_path / "base", depth=1, output_router_logits=False)
+    trained = train(base, run := tmp_path / "run", settings={"sliding_window": 2})
+    with pytest.raises(Refused, match="sliding_window=2, but transformers loads that as None"):
+        export(str(run), str(out := tmp_path / "out"))
+    export(str(run), str(out), changed_layers=True)
+    both = {"sliding_window": 2, "use_sliding_window": True}
+    (file := out / "config.json").write_text(json.dumps(json.loads(file.read_text()) | both))
+    assert trained == loss_of(loaded_logits(out))
+
+
+def test_a_small_adapter_survives_the_merge_into_bfloat16(tmp_path: Path) -> None:
+    model = save_model("llama", base := tmp_path / "base", depth=1, intermediate_size=4096).bfloat16()
+    model.model.layers[0].mlp.up_proj.weight.data.fill_(1)
+    model.save_pretrained(base)
+    lora = peft.LoraConfig(r=1, lora_alpha=1, target_modules=["up_proj"])
+    model = peft.get_peft_model(AutoModelForCausalLM.from_pretrained(base), lora)
+    for weight in (weight for weight in model.parameters() if weight.requires_grad):
+        weight.data.fill_(2**-5)
+    model.save_pretrained(tuned := tmp_path / "tuned")
+    first, again = (CausalLM(tuned, dtype="bfloat16").layers[1]().state_dict() for _ in range(2))
+    torch.testing.assert_close(first, again, rtol=0, atol=0)
+    assert first["block.mlp.up_proj.weight"].double().mean().item() - 1 == pytest.approx(2**-10, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        *("nothing", "order", "rotate_half", "create_causal_mask", "attention", "softmax"),
+        *("package", "activation", "norm", "frequency"),
+    ],
+)
 def test_a_change_that_an_export_cannot_hold_is_noted(change: str, monkeypatch: pytest.MonkeyPatch) -> None:
     library = CausalLM(tiny_config("llama", depth=2))
     if change == "order":
         library.layers[1:3] = library.layers[2], library.layers[1]
     elif change == "attention":
         monkeypatch.setitem(modeling_llama.ALL_ATTENTION_FUNCTIONS._global_mapping, "sdpa", lambda: None)
+    elif change == "package":  # A function of the same name from an installed package.
+        patch = FunctionType(modeling_llama.rotate_half.__code__, vars(pytest))
+        monkeypatch.setattr(modeling_llama, "rotate_half", patch)
+    elif change == "activation":
+        monkeypatch.setitem(modeling_llama.ACT2FN, "own", torch.nn.ReLU)
+    elif change == "norm":
+        monkeypatch.setattr(modeling_llama, "LlamaRMSNorm", torch.nn.LayerNorm)
+    elif change == "frequency":
+        layer = library.layers[1]()
+        layer.get_buffer("rotary_emb.inv_freq")[-1] *= 0.99
+        library.layers[1] = partial(lambda: layer)
     elif change != "nothing":
         monkeypatch.setattr(torch.nn.functional if change == "softmax" else modeling_llama, change, lambda: None)
     (model := empty_model(job_of(library))).build(1, at_start=True)

@@ -25,6 +25,7 @@ import torch
 from torch import Tensor, nn
 
 from unbroken.data.modules import is_own_module
+from unbroken.device.host import tensor_digest
 from unbroken.job import Job
 from unbroken.numerics.digests import digest
 from unbroken.numerics.model import Model
@@ -42,7 +43,9 @@ AS_BUILT = "definition_as_built"
 """The attribute in which a library's layer keeps `describe_layer(layer, with_patches=False)` from its own builder."""
 PLACES = "places_as_built"
 """The attribute in which it keeps the indices that it may have among the job's layers."""
-_IDLE = {AS_BUILT, PLACES, "training", "transformers_version", "use_cache", "architectures"}
+CONSTANTS = "constants_as_built"
+"""The attribute in which it keeps `exact_constants(layer)`."""
+_IDLE = {AS_BUILT, PLACES, CONSTANTS, "training", "transformers_version", "use_cache", "architectures"}
 _HOOKS = ("_forward_hooks", "_forward_pre_hooks")
 _BACKWARD_HOOKS = ("_backward_hooks", "_backward_pre_hooks")
 _NOT_IN_A_PASS = {f"__{name}__" for name in ("init", "post_init", "repr", "eq", "hash", "setattr", "delattr")}
@@ -63,6 +66,7 @@ def define(model: Model, index: int) -> Definition:
     functions = {} if index else describe_functions(model.job)
     functions[f"a function that layer {index} calls"] = _IndirectText(layer).hash()
     is_library_s = vars(layer).get(AS_BUILT) == modules and index in vars(layer).get(PLACES, ())
+    is_library_s = is_library_s and vars(layer)[CONSTANTS] == exact_constants(layer)
     return Definition(modules, values, is_library_s, functions, may_keep)
 
 
@@ -80,6 +84,15 @@ def describe_layer(layer: nn.Module, with_patches: bool = True) -> dict[str, str
     Patches are functions of the job that it has put into a library's class or module.
     """
     return {path: _ModuleText(module, with_patches).hash() for path, module in layer.named_modules()}
+
+
+def exact_constants(layer: nn.Module) -> list[str]:
+    """The hashes of the tensors that no checkpoint holds. They depend on the processor, so they are never stored."""
+    constants = []
+    for module in layer.modules():
+        constants += (one for name, one in module.named_buffers(recurse=False) if not is_persistent(module, name))
+        constants += (one for one in vars(module).values() if isinstance(one, Tensor))
+    return [tensor_digest(one.float() if one.is_floating_point() else one) for one in constants if not one.is_meta]
 
 
 def hooks_by_place(layer: nn.Module) -> tuple[tuple[str, int], ...]:

@@ -3,13 +3,16 @@
 import copy
 import json
 import warnings
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import torch
+from transformers.conversion_mapping import get_model_conversion_mapping
+from transformers.core_model_loading import WeightRenaming, rename_source_key
 
 from unbroken.errors import Refused
 
+PREFIX = "base_model.model."
 _METHODS = ("LORA", "IA3", "LOHA", "LOKR")
 """These only wrap modules. Other methods share tensors among layers, or add to the model's inputs or loss."""
 _INITIALIZATIONS = (True, False, "gaussian", "orthogonal")
@@ -70,14 +73,28 @@ class Adapters:
         weights = self._wrapped.state_dict()
         numbered = {name: torch.full((1,), number) for number, name in enumerate(weights)}
         saved = get_peft_model_state_dict(self._wrapped, state_dict=numbered, save_embedding_layers=False)
-        names = [name.removeprefix("base_model.model.") for name in weights]
+        names = [name.removeprefix(PREFIX) for name in weights]
         return {names[int(number)]: name for name, number in saved.items()}
 
     def config_file(self, origin: Mapping[str, str | None]) -> bytes:
         """`origin` has the settings that say where peft finds the model without its adapters."""
         settings = self._wrapped.peft_config["default"].to_dict()
         settings |= {**origin, "inference_mode": True, "task_type": settings["task_type"] or "CAUSAL_LM"}
-        return json.dumps(settings, indent=2, sort_keys=True, default=sorted).encode()
+        # Inner keys keep their order, since peft takes the first key of `rank_pattern` that matches.
+        return json.dumps(dict(sorted(settings.items())), indent=2, default=sorted).encode()
+
+
+def loadable_names(skeleton: Any, names: Iterable[str]) -> dict[str, str]:
+    """Loading renames an adapter's weights as it does the model's. A name that this would spoil gets its older form."""
+    transforms = get_model_conversion_mapping(skeleton, add_legacy=False)
+    renamings = [one for one in transforms if isinstance(one, WeightRenaming)]
+    reversals = [one.reverse_transform() for one in reversed(renamings)]
+
+    def renamed(name: str, by: list[Any]) -> str:
+        return PREFIX + str(rename_source_key(name.removeprefix(PREFIX), by, [])[0])
+
+    older = {name: renamed(name, reversals) for name in names if renamed(name, renamings) != name}
+    return {name: old for name, old in older.items() if renamed(old, renamings) == name}
 
 
 def _check(config: Any) -> None:

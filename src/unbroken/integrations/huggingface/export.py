@@ -1,6 +1,7 @@
 """Exports a checkpoint for `from_pretrained` or peft, without holding the entire model in memory."""
 
 import copy
+import json
 from collections import Counter
 from collections.abc import Iterable, Mapping
 from typing import Any
@@ -14,9 +15,16 @@ from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records.model_record import read_definitions, read_model_record
 from unbroken.checkpoint.records.run import RunRecord
 from unbroken.errors import Damaged, Refused
+from unbroken.integrations.huggingface.adapters import loadable_names
 from unbroken.integrations.huggingface.base_model import names_its_base, settings_unlike_the_run_s
 from unbroken.integrations.huggingface.model import new_skeleton
-from unbroken.integrations.huggingface.record import BALANCE_LOSS, ModelRecord, config_file, parse_config
+from unbroken.integrations.huggingface.record import (
+    BALANCE_LOSS,
+    ModelRecord,
+    config_file,
+    other_settings,
+    parse_config,
+)
 from unbroken.integrations.huggingface.source import (
     ADAPTER_CONFIG,
     CONFIG,
@@ -64,6 +72,8 @@ def export(
             f"The job has changed the code, the hooks or the settings of layer {changed[0]}, so transformers may "
             "compute something else from these weights. If the change does not matter, add --changed-layers."
         )
+    if not changed_layers:
+        form.check_configuration()
     if source is not None:
         form.add_files_of(source)
     return safetensors_export.export(directory, out, form, step=step, dtype=dtype)
@@ -79,10 +89,22 @@ class _Form(safetensors_export.Form):
         config = parse_config(record.files[CONFIG])
         trained_as = config.dtype or getattr(torch, next(iter(types.values())).partition("[")[0])
         self._as_trained, self._dtype = new_skeleton(copy.deepcopy(config), trained_as), dtype or trained_as
+        vars(config).pop("transformers_weights", None)  # It names the source's file.
         for part in (config, config.get_text_config(decoder=True)):
             if getattr(part, BALANCE_LOSS, False):  # `generate` would compute that loss too, and fail on padding.
                 setattr(part, BALANCE_LOSS, False)
         self._skeleton = new_skeleton(config, self._dtype)
+
+    def check_configuration(self) -> None:
+        """transformers derives some settings from others as it loads, and so may undo one that the job has set."""
+        trained, loaded = json.loads(self._stored.files[CONFIG]), json.loads(config_file(self._as_trained))
+        shared = trained.keys() & loaded.keys()  # Another version of transformers may have others.
+        for name, was, now in other_settings(*({key: one[key] for key in shared} for one in (trained, loaded))):
+            if was is not None:
+                raise Refused(
+                    f"The run has {name}={was!r}, but transformers loads that as {now!r}, because of another setting. "
+                    f"Add --changed-layers, and then correct both in the export's {CONFIG}."
+                )
 
     def add_files_of(self, source: Source) -> None:
         folders = find_folders(source, weights=False)
@@ -102,6 +124,10 @@ class _Form(safetensors_export.Form):
             self._record = record.whole
             _check_names(record.whole)
         self._converter = _Converter(self._skeleton, self._record.names.values())
+        # peft renames only LoRA's own weights. transformers, which loads an export with the model, renames all.
+        renamed = (name for name in record.adapter_names.values() if self._record.names or ".lora_" in name)
+        older = loadable_names(self._skeleton, renamed)
+        self._adapter_names = {name: older.get(saved, saved) for name, saved in record.adapter_names.items()}
 
     def keeps_type(self, name: str) -> bool:
         in_model = (self._stored.whole or self._stored).names.get(name.replace(_SAVED_COPY, ".original_module."), "")
@@ -112,7 +138,7 @@ class _Form(safetensors_export.Form):
         return self._converter.add({names[name]: tensor for name, tensor in tensors.items() if name in names})
 
     def adapters(self, tensors: State) -> State:
-        names = self._record.adapter_names
+        names = self._adapter_names
         found = {names[name]: tensor for name, tensor in tensors.items() if name in names}
         # transformers skips DoRA's magnitudes under their short names. peft takes both.
         return {name + ".weight" * name.endswith(_MAGNITUDE): tensor for name, tensor in found.items()}
