@@ -32,6 +32,7 @@ from unbroken.coordinator.crowd import Crowd
 from unbroken.coordinator.election import Claim, Election
 from unbroken.coordinator.proofs import ProofReader
 from unbroken.numerics.rate_hashes import RateHashes
+from unbroken.preflight.texts.changes import JobTexts
 
 TOKEN, RUN, STEPS = "the secret of a test", "run", 9
 _registered = SimpleNamespace(job=None)
@@ -53,7 +54,7 @@ def memory_of(host: Host) -> Memory:
 
 def enter(host: Host, steps: int = STEPS, rate: int = 1) -> Membership:
     preflight: Any = SimpleNamespace(profile=SimpleNamespace(steps=steps), job=_registered.job, file=None)
-    preflight.rates = RateHashes(constant=rate)
+    preflight.rates, preflight.texts = RateHashes(constant=rate), JobTexts()
     announcer = Announcer(host, steps, None, None)
     entered = Entrance(host, memory_of(host), RUN, preflight, announcer, Glimpse(), time.time()).enter()
     assert isinstance(entered, Membership)
