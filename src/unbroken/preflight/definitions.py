@@ -88,7 +88,7 @@ def describe_layer(layer: nn.Module, with_patches: bool = True) -> dict[str, str
 
 def exact_constants(layer: nn.Module) -> list[str]:
     """The hashes of the tensors that no checkpoint holds. They depend on the processor, so they are never stored."""
-    constants = []
+    constants: list[Tensor] = []
     for module in layer.modules():
         constants += (one for name, one in module.named_buffers(recurse=False) if not is_persistent(module, name))
         constants += (one for one in vars(module).values() if isinstance(one, Tensor))

@@ -99,7 +99,7 @@ class _Form(safetensors_export.Form):
         """transformers derives some settings from others as it loads, and so may undo one that the job has set."""
         trained, loaded = json.loads(self._stored.files[CONFIG]), json.loads(config_file(self._as_trained))
         shared = trained.keys() & loaded.keys()  # Another version of transformers may have others.
-        for name, was, now in other_settings(*({key: one[key] for key in shared} for one in (trained, loaded))):
+        for name, was, now in other_settings({key: trained[key] for key in shared}, loaded):
             if was is not None:
                 raise Refused(
                     f"The run has {name}={was!r}, but transformers loads that as {now!r}, because of another setting. "
