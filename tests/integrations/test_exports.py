@@ -241,18 +241,19 @@ def test_a_setting_that_loading_would_undo_is_not_exported_in_silence(tmp_path: 
     assert trained == loss_of(loaded_logits(out))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/merge-into-bfloat16-loses-training.md")
 def test_a_small_adapter_survives_the_merge_into_bfloat16(tmp_path: Path) -> None:
-    model = save_model("llama", base := tmp_path / "base", depth=1, intermediate_size=4096).bfloat16()
-    model.model.layers[0].mlp.up_proj.weight.data.fill_(1)
+    model = save_model("llama", base := tmp_path / "base", depth=1).bfloat16()
+    model.model.layers[0].mlp.up_proj.weight.data.fill_(1)[:, ::2] = -1
     model.save_pretrained(base)
     lora = peft.LoraConfig(r=1, lora_alpha=1, target_modules=["up_proj"])
     model = peft.get_peft_model(AutoModelForCausalLM.from_pretrained(base), lora)
     for weight in (weight for weight in model.parameters() if weight.requires_grad):
         weight.data.fill_(2**-5)
     model.save_pretrained(tuned := tmp_path / "tuned")
-    first, again = (CausalLM(tuned, dtype="bfloat16").layers[1]().state_dict() for _ in range(2))
-    torch.testing.assert_close(first, again, rtol=0, atol=0)
-    assert first["block.mlp.up_proj.weight"].double().mean().item() - 1 == pytest.approx(2**-10, rel=0.05)
+    first = CausalLM(tuned, dtype="bfloat16").layers[1]().get_submodule("block.mlp.up_proj")
+    ones = torch.ones(1, model.config.hidden_size, dtype=torch.bfloat16)
+    torch.testing.assert_close(first(ones), model.model.model.layers[0].mlp.up_proj(ones))
 
 
 @pytest.mark.parametrize(

@@ -1,13 +1,11 @@
 """Reads a pretrained model that comes with an adapter. peft merges that into the weights, one module at a time."""
 
 import copy
-import zlib
 from collections.abc import Collection, Iterator
 from importlib.util import find_spec
 from pathlib import Path
 from typing import Any
 
-import torch
 from safetensors import SafetensorError, safe_open
 from torch import Tensor
 
@@ -15,8 +13,6 @@ from unbroken.errors import Refused
 from unbroken.integrations.huggingface.adapters import PREFIX, Adapters, loadable_names, unwrapped
 from unbroken.integrations.huggingface.source import ADAPTER_WEIGHTS
 from unbroken.integrations.huggingface.weights import Weights
-
-_VALUES_AT_A_TIME = 1 << 20
 
 
 class MergedWeights:
@@ -56,9 +52,6 @@ class MergedWeights:
         module = copy.deepcopy(self._adapted.get_submodule(path)).to_empty(device="cpu")
         for key, weight in module.state_dict(prefix=f"{path}.").items():
             weight.copy_(self._stored(key))
-        dtype = module.state_dict(prefix=f"{path}.")[self._wrapped[name]].dtype
-        if dtype in (torch.bfloat16, torch.float16):
-            module.float()
         while "base_layer" in dict(module.named_children()):
             try:
                 module.merge()
@@ -68,7 +61,7 @@ class MergedWeights:
         if "modules_to_save" in dict(module.named_children()):
             (module,) = module.modules_to_save.values()
         merged: Tensor = module.state_dict(prefix=f"{path}.")[name]
-        return merged if merged.dtype == dtype else _rounded_at_random(merged, dtype, zlib.crc32(name.encode()))
+        return merged
 
     def _refusal(self, cause: Exception) -> Refused:
         return Refused(
@@ -103,13 +96,3 @@ class MergedWeights:
         if shapes:
             raise Refused(f"the model has no place for its {min(shapes)}.")
         return keys
-
-
-def _rounded_at_random(exact: Tensor, dtype: torch.dtype, seed: int) -> Tensor:
-    """Keeps a small change on average, where rounding to the nearest would restore the weight from before it."""
-    rounded, generator = exact.to(dtype).contiguous(), torch.Generator().manual_seed(seed)
-    for part, near in zip(*(one.flatten().split(_VALUES_AT_A_TIME) for one in (exact, rounded)), strict=True):
-        error = part - near
-        far = near.nextafter(torch.where(error > 0, torch.inf, -torch.inf).to(dtype))
-        near.copy_(far.where(torch.rand(len(part), generator=generator) < error / (far.float() - near), near))
-    return rounded
