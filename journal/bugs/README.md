@@ -695,3 +695,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A second bad machine could still end the run](second-bad-machine-ends-the-run.md) | fixed |
 | [A host whose store was a copy that is kept in sync joined a paused original](synced-copy-joins-the-original.md) | fixed |
 | [A host that went wrong and then died took its open checks with it](host-dies-with-its-open-checks.md) | fixed |
+| [A metric that was added to a live run's job put sound checkpoints in doubt](metric-edited-within-a-launch.md) | fixed |
+| [An export missed a patch of transformers that used none of the job's code](export-misses-a-package-s-patch.md) | fixed |
+| [An export missed a small edit of a constant](export-misses-an-edited-constant.md) | fixed |
+| [An export's configuration did not load as the run's](export-s-configuration-loads-otherwise.md) | fixed |
+| [An exported adapter loaded with other scales, or only in part](exported-adapter-loads-otherwise.md) | fixed |
+| [A job in bfloat16 loses part of its source's adapter](merge-into-bfloat16-loses-training.md) | **open** |
