@@ -36,6 +36,20 @@ def test_stalls_add_up_if_the_worker_takes_no_command_between_them(
     assert script.evicted() == {worker.name}
 
 
+def test_a_suspect_that_is_sent_no_command_is_not_evicted_as_deaf(seed: int) -> None:
+    """The cause of seed 23000000451."""
+    script = training(seed, (0, 1, 1, 1, 1))
+    script.declare("lose_commands", "cut_coordinator")
+    (worker := script.run.workers["h4-0-0"]).misses_commands = True
+    script.until_command(m.Work)
+    script.wait(0.4 * DEADLINE)
+    script.world.after(0.55 * DEADLINE, None, script.cut([script.leader.name], [worker.name], both_ways=False))
+    script.wait(0.01 * DEADLINE)
+    worker.misses_commands = False
+    script.wait(DEADLINE)
+    assert not script.evicted()
+
+
 def test_a_ping_that_has_waited_through_a_stall_gives_no_new_deadline(seed: int) -> None:
     """The cause of seed 6000002784. The worker wakes into a one-way cut, and soon falls silent."""
     script = training(seed, (0, 1, 1, 1))

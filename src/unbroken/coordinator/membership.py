@@ -78,7 +78,7 @@ class _Record:
     must_reach: frozenset[str] = frozenset()
     """The peers that it was cut off from. It may return only once it reaches them."""
     lagging_since: float = math.inf
-    """While it has not taken its command: `heard_at` as it was before that. No stall or suspicion resets this."""
+    """While it has not taken its command: `heard_at` as it was before that. No stall resets this."""
     obeyed_at: float = math.inf
     """What `lagging_since` becomes if its latest report turns out to lag."""
     relay_died_at: float = math.inf
@@ -195,8 +195,7 @@ class Membership:
         self._disturb(record)
         has_obeyed = record.eviction or report.seq != record.report.seq
         record.obeyed_at = self.now if has_obeyed else min(record.lagging_since, record.heard_at)
-        if has_obeyed or worker not in self.suspected:  # A suspect is sent no command, so it cannot be found to lag.
-            record.lagging_since = math.inf
+        record.lagging_since = math.inf
         # TCP delivers reports for a while after a one-way cut, so they count only if the worker hears the replies.
         stale = 0.0 if record.eviction else max(report.coordinator_silence - self._reply_interval(), 0.0)
         sent_by = min(self.now - stale, self._latest_sending(record, report))
