@@ -11,6 +11,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 |---|---|
 | [A `--retract` to a damaged checkpoint was no longer taken back](failed-retract-is-not-taken-back.md) | fixed |
 | [A flaky newcomer put all of a sound machine's lone steps in doubt](flaky-newcomer-costs-sound-checkpoints.md) | fixed |
+| [A host with other rates could take a live run back](other-rates-take-a-live-run-back.md) | fixed |
 | [A job that crashed at once lost its last good step](crash-outruns-the-report.md) | fixed |
 | [Two broken links cost both holders of a stage, and all unsaved steps](cuts-evict-the-last-holders.md) | fixed |
 | [A stop without a coordinator can fail for one wrong replica, and is reported wrongly](gaps-in-emergency-checkpoints.md) | fixed |
@@ -495,6 +496,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [After two hangs that ended by themselves, a third in the same call is noticed late](third-hang-is-noticed-late.md) | **cannot be fixed** |
 | [A coordinator that was behind with its messages delayed a stop by two deadlines](backlog-delays-a-stop.md) | fixed |
 | [A dead worker's eviction was shown twice after a failover](newer-layout-redates-an-eviction.md) | fixed |
+| [A restart with few `--ports` took its own port for a frozen run](restart-waits-for-its-own-port.md) | fixed |
 | [An outage of the data's S3 server holds up a stop, and silences `reference`](outage-of-the-data-holds-up-a-stop.md) | fixed |
 | [A host never reads a renewed certificate for etcd](renewed-certificate-is-never-read.md) | fixed |
 | [A hang is noticed late in a first call, or in one that has been slow twice](slow-call-looks-like-a-hung-one.md) | **cannot be fixed** |

@@ -423,6 +423,22 @@ def test_a_frozen_launch_gets_twelve_deadlines_if_its_unsaved_steps_are_wanted(
     assert watcher.look_for(20) is Outcome.LAUNCH
 
 
+def test_no_starting_host_s_port_is_taken_for_a_frozen_launch(founder: Host, watch: Watch) -> None:
+    with StandInCoordinator(founder, enter(founder)) as killed:
+        killed.step = 5
+    killed.write_status()
+    killed.lose_claim()
+    ports = "{0}-{0}".format(killed.address.rpartition(":")[2])
+    for watcher in (watch("--workers", 0, "--ports", ports), watch()):
+        assert watcher.look_for(15) is Outcome.LAUNCH
+
+
+def test_a_host_with_other_rates_cannot_take_a_live_run_back(live: StandInCoordinator, founder: Host) -> None:
+    with pytest.raises(Refused, match="the learning rate of step 1 "):
+        enter(host_of(Path(founder.settings.directory), founder.settings.etcd, "--from-save", 0), rate=2)
+    assert ledger.read(live.store).timeline == 0
+
+
 def test_so_does_a_paused_one_that_the_host_cannot_reach(live: StandInCoordinator, watch: Watch) -> None:
     freeze(live)
     live.address, live.step = "127.0.0.2:1", 5

@@ -159,6 +159,9 @@ class Entrance:
         """Only a host that has passed every check gets here. Going back ends the launch, so it then looks again."""
         host = self._host
         resuming.check_from_save(host)  # Again, since a finding or a bar may have come while this host waited.
+        if outcome is Outcome.JOIN:
+            agree_on_rates(host.store, self._rates, is_first=False)
+            update_run_record(host.store, self._preflight)
         if host.settings.from_save is not None:
             assert self._started
             self._went_back = resuming.go_back_if_due(host, self._started)  # This may still refuse.
@@ -175,9 +178,7 @@ class Entrance:
                 "The loss has other metrics than on the hosts that are training. Undo the change, or stop all hosts "
                 "and then resume with it."
             )
-        else:
-            agree_on_rates(host.store, self._rates, is_first=False)
-        update_run_record(host.store, self._preflight, is_first=outcome is not Outcome.JOIN)
+            update_run_record(host.store, self._preflight, is_first=True)
         keep = self._unspent_keep_flags(outcome, state)
         if outcome is Outcome.JOIN:
             remember_keep(host.store, *keep)

@@ -3,6 +3,7 @@
 import math
 import secrets
 import select
+import socket
 import time
 from contextlib import suppress
 from enum import Enum, auto
@@ -34,9 +35,8 @@ class Prover:
         self._store, self._network = store, network
         self._connection: Connection[m.Proof] | None = None
         self._name, self._repeats, self._asked_at = "", 0, -math.inf
-        self._door, self._address = Streams(network.settings).listen()
-        self._callers = select.poll()
-        self._callers.register(self._door, select.POLLIN)
+        self._door: socket.socket | None = None
+        self._address, self._callers = "", select.poll()
 
     def ask(self, address: str, seconds: float) -> Verdict:
         """Waits at most `seconds` for an answer. One that comes later is returned by the next call."""
@@ -48,7 +48,10 @@ class Prover:
         if time.monotonic() > self._asked_at + _REPEAT_SECONDS:
             self._send(connection)
         while True:
-            for proof in connection.receive():
+            proofs = connection.receive()
+            if self._door is None and (proofs or connection.has_shaken_hands()):
+                self._ask_for_a_call(connection)
+            for proof in proofs:
                 if proof.name == self._name and proof.is_found is not None:
                     self._remove_file()  # The next try takes a new name, since a mount may cache that one is absent.
                     return Verdict.SHARED if proof.is_found else Verdict.NOT_SHARED
@@ -62,9 +65,16 @@ class Prover:
         return bool(self._callers.poll(int(1000 * seconds)))
 
     def close(self) -> None:
-        self._door.close()
+        if self._door:
+            self._door.close()
         self._disconnect()
         self._remove_file()
+
+    def _ask_for_a_call(self, connection: Connection[m.Proof]) -> None:
+        """Only of a coordinator that lives. The port may be one of a dead launch, which would then look frozen."""
+        self._door, self._address = Streams(self._network.settings).listen()
+        self._callers.register(self._door, select.POLLIN)
+        connection.send(m.ProofRequest(self._name, 0, self._address))
 
     def _send(self, connection: Connection[m.Proof]) -> None:
         if not self._name:

@@ -242,7 +242,7 @@ class Connection(_Client[T]):
         self._unsent: deque[bytes] = deque(maxlen=_BACKLOG)
         """What is sent while the name is being looked up."""
         self._monitor = self.socket.get_monitor_socket(zmq.EVENT_DISCONNECTED | zmq.EVENT_HANDSHAKE_SUCCEEDED)
-        self._closed = self._dropped = False
+        self._closed = self._dropped = self._has_shaken_hands = False
         self._connect()
 
     def send(self, message: msgspec.Struct) -> None:
@@ -253,6 +253,10 @@ class Connection(_Client[T]):
     def receive(self) -> list[T]:
         self._flush()
         return super().receive()
+
+    def has_shaken_hands(self) -> bool:
+        self._read_monitor()
+        return self._has_shaken_hands
 
     def dropped(self) -> bool:
         """Whether the connection has closed since the last call."""
@@ -278,6 +282,7 @@ class Connection(_Client[T]):
         for event in drain(self._monitor):
             self._closed = parse_monitor_message(event)["event"] == zmq.EVENT_DISCONNECTED
             self._dropped |= self._closed
+            self._has_shaken_hands |= not self._closed
 
 
 def has_message(socket: Socket) -> bool:
