@@ -434,3 +434,10 @@ def test_only_a_host_that_was_away_stays_out_of_a_retraction_that_is_final() -> 
     going_back.refuse_to_follow_after_a_finding(files, 0, was_away=False)
     with pytest.raises(JobFailed, match="retracted as wrong"):
         going_back.refuse_to_follow_after_a_finding(files, 0, was_away=True)
+
+
+@pytest.mark.parametrize("switch", ["retract", "accept_doubt"])
+def test_no_retraction_lifts_the_bar_of_a_spot_check(switch: str) -> None:
+    save(files := Files(), 0, 10)
+    assert in_doubt.record(files, Finding("wrong.", 150, 150, culprit="bad"), 150, 10**6) is None
+    assert obeys(files, 0, **{switch: True}) and ledger.read(files).barred_machines == {"bad"}

@@ -3,16 +3,20 @@
 import os
 import select
 import socket
+import subprocess
+import sys
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
 from tests.support import attacks
 from tests.support.browser import fetch
+from tests.support.harness import ROOT
 from tests.support.loopback import KEYS, RawPeer, network_of
 from tests.support.servers import eventually
 from unbroken.agent.linux import allow_many_descriptors
@@ -105,3 +109,36 @@ def test_idle_connections_keep_nobody_from_the_dashboard(tmp_path: Path, monkeyp
         stack.callback(server.shutdown)
         with flood(address, EXCESS):
             assert eventually(get_a_file, "an answer")
+
+
+WITH_FEW_FILES = """
+import os, resource
+from tests.support.loopback import KEYS, network_of
+from msgspec.structs import replace
+from unbroken.comm.listener import open_listener
+from unbroken.comm.sockets import Network
+
+resource.setrlimit(resource.RLIMIT_NOFILE, (200, 200))
+with network_of(KEYS) as usual:
+    listener, address = open_listener(Network(KEYS, replace(usual.settings, deadline=10_000)))
+    print(address, flush=True)
+    input()
+    listener.note_hang_ups(0)
+    try:
+        os.dup(0)
+    except OSError:
+        os._exit(1)
+    os._exit(0)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/burst-exhausts-a-low-limit-of-files.md")
+def test_a_burst_leaves_a_descriptor_however_low_the_limit_is() -> None:
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with (
+        subprocess.Popen([sys.executable, "-c", WITH_FEW_FILES], cwd=ROOT, text=True, **pipes) as host,
+        flood(host.stdout.readline().strip(), EXCESS) as strangers,
+    ):
+        eventually(lambda: psutil.Process(host.pid).num_fds() == 200 or hung_up_on(strangers), "the burst to arrive")
+        host.communicate("\n")
+    assert host.returncode == 0

@@ -113,7 +113,7 @@ def _going_back(store: Store, state: LedgerState, start: Started, flags: FromSav
         retracts_from=step + 1 if retract else state.doubt.first if state.doubt else 0,
         checked_up_to=max(min(step, state.newest_step - DOUBT_STEPS), 0),
     )
-    bars = state.bars if flags.retract else ()  # No history will check the steps that a caught machine computes again.
+    bars = state.bars if retract else ()  # No history will check the steps that a caught machine computes again.
     return [c.AcceptDoubt(), c.GoBack(start), *bars] if accepts else [c.GoBack(start), *bars]
 
 

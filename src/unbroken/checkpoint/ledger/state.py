@@ -153,12 +153,12 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
 
     @property
     def barred_machines(self) -> frozenset[str]:
-        """Those for which the run has gone back by itself, since the user last took it back."""
+        """Those for which the run has gone back by itself, since the last plain `--from-save`."""
         machines: set[str] = set()
         for timeline in self.timelines:
             if timeline.barred:
                 machines.add(timeline.barred)
-            elif not timeline.has_failed:
+            elif not (timeline.has_failed or timeline.start.retract):
                 machines.clear()
         return frozenset(machines)
 
