@@ -26,6 +26,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Going back deleted checkpoints that were kept for good](going-back-deletes-permanent-checkpoints.md) | fixed |
 | [A finding after going back deleted the sound checkpoints that were set aside](finding-deletes-another-timeline.md) | fixed |
 | [The doubt about one machine's lone steps also takes in another's](doubt-takes-in-a-sound-machine.md) | fixed |
+| [With a long `--stop-timeout`, a stop in a hung update saved nothing without a coordinator](stage-leaves-before-the-earlier-step-is-saved.md) | fixed |
 | [`--retract` to a damaged checkpoint discarded the intact ones](retract-to-a-damaged-checkpoint.md) | fixed |
 | [The advice for a damaged entry of the ledger destroyed the run](advice-for-the-ledger-destroys-the-run.md) | fixed |
 | [Brief errors of S3 passed for a full store](brief-errors-pass-for-a-full-store.md) | fixed |

@@ -9,7 +9,7 @@ Severity: lost work. Status: fixed.
 **Cause.** An update changes the state in place, on all replicas at once. Until it ends, nobody holds a whole step.
 
 **Fix.** Before an update, each worker copies its state to a temporary file: before every update if that runs any of the job's code, and otherwise before every 32nd.
-A worker whose update has taken a twentieth of `--stop-timeout` writes that copy for the emergency checkpoint, and the other stages then write theirs. They try their live state first, so a stop with no long update takes no longer.
+A worker whose update has taken a twentieth of `--stop-timeout`, or a deadline, writes that copy for the emergency checkpoint, and the other stages then write theirs. They try their live state first, so a stop with no long update takes no longer.
 An update that outlasts both `--stop-timeout` and the deadline also makes a checkpoint due.
 
 | option | why not |

@@ -154,6 +154,11 @@ def test_an_update_that_does_not_end_leaves_an_earlier_step_to_save(
     assert _stop(script) == [3]
 
 
+def test_no_stage_leaves_before_that_however_long_the_stop_may_take(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("unbroken.worker.emergency._LONG_UPDATE", 0.5)  # As with ten times the --stop-timeout.
+    test_an_update_that_does_not_end_leaves_an_earlier_step_to_save(seed, 1, "dies", monkeypatch)
+
+
 def test_one_machine_suffices_once_it_has_heard_that_the_hashes_matched(seed: int) -> None:
     script = _training(seed, (1, 1), 1)
     script.wait(0.1)

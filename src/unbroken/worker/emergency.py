@@ -141,7 +141,8 @@ class EmergencyWriter:
 
     @property
     def _is_in_a_long_update(self) -> bool:
-        return self._access.is_updating and self._system.monotonic() - self._readable_at > _LONG_UPDATE * self._timeout
+        patience = min(_LONG_UPDATE * self._timeout, self._deadline)  # The other stages wait only for `_LINGER`.
+        return self._access.is_updating and self._system.monotonic() - self._readable_at > patience
 
     def _is_saved(self, held: HeldState) -> bool:
         progress = self._progress
