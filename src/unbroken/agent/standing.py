@@ -82,6 +82,8 @@ class Standing:
             return max(max(self._recent_workers, default=0) - claim.rank.workers, 0)
         if own > predecessor:
             return self.rank.workers  # None of them has gone over to it.
+        if own < predecessor and 2 * claim.rank.workers <= self.rank.workers:
+            return self.rank.workers  # Probably a newcomer has won twice in a row.
         before_the_cut = max(self.rank.workers, claim.inherited if own == predecessor else 0)
         return max(before_the_cut - claim.rank.workers, 0)
 

@@ -136,3 +136,14 @@ def test_a_newcomer_that_wins_while_the_run_lacks_etcd_evicts_no_healthy_worker(
     heal_last()
     script.finish()
     assert not script.evicted()
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_a_newcomer_that_wins_twice_in_a_row_gives_way_to_twice_as_many_workers(seed: int) -> None:
+    """The cause of seed 45000000230."""
+    script = _training((1, 1), seed)
+    newcomer = add_unreachable(script.run)
+    for _ in range(2):
+        _let_win(script, newcomer)
+        script.until(lambda: newcomer.workers and newcomer.workers[0].protocol.seq == script.leader.machine.command.seq)
+    _until_the_members_lead(script, (1, 1), within=3 * DEADLINE)
