@@ -163,6 +163,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A fork kept its parent's rates under a new schedule, or was refused a lower rate](fork-keeps-its-parent-s-rates.md) | fixed |
 | [A compiled layer lost its hooks](compile-drops-hooks.md) | fixed |
 | [An evaluation without items had the loss 0](evaluation-without-items.md) | fixed |
+| [An added metric hid an edit of the loss](added-metric-hides-an-edited-loss.md) | fixed |
 | [A changed variable passed if the job held it as a table, a text or a long float](variable-behind-a-table.md) | fixed |
 | [The check of labels skipped a wrapped first layer, and refused a denoising loss](labels-of-wrapped-and-denoising-models.md) | fixed |
 | [More `steps` changed a loss that read them from a configuration object](steps-behind-a-configuration.md) | fixed |
@@ -514,6 +515,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [The job's own optimizer is refused if its groups come from a configuration](own-optimizer-with-configured-groups.md) | fixed |
 | [`--retract` on a live run ended a healthy host](live-retract-ends-a-slow-host.md) | fixed |
 | [`replay` blamed a worker for an older fork's first weights](replay-blames-an-older-fork.md) | fixed |
+| [A stored run could not raise its steps, since two hashes had changed their meaning](stored-hashes-changed-their-meaning.md) | fixed |
+| [More steps were refused if each step read a file of the same name](later-files-of-one-name.md) | fixed |
+| [The guards for older runs refused sound ones](guards-refuse-sound-stored-runs.md) | fixed |
 | [A resume could not turn `global_batch` into a function, or add a metric with more epochs](allowed-changes-are-refused.md) | fixed |
 | [A wrong variable at the upgrade locked out the right job](upgrade-pins-a-wrong-variable.md) | fixed |
 | [A host that kept stalling for less than the deadline held the whole run back](stuttering-host-holds-the-run-back.md) | fixed |

@@ -8,7 +8,7 @@ Severity: broken promise. Status: fixed.
 
 **Cause.** A layer's fingerprint sums at another scale if `global_batch` is a function. And the hash that shows whether the loss holds the changed number covered its code too.
 
-**Fix.** Such a job also computes the fingerprint that a number would give, since runs have stored both kinds. After an edit of the metrics, only the values that the loss holds are compared.
+**Fix.** Such a job also computes the fingerprint that a number would give, since runs have stored both kinds. After an edit of the metrics, the loss is [compared without them](added-metric-hides-an-edited-loss.md).
 
 **Cost.** With such a `global_batch`, the preflight builds and runs each layer once more.
 

@@ -8,7 +8,7 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** They changed what some jobs compute, but `REVISION` stayed 2. It could not be raised, since a run's revision was read from its format.
 
-**Fix.** A run records its revision, which is now 3. Each fix since 0.3.0 that can change a bit was gone through:
+**Fix.** A run records its revision. Each fix since 0.3.0 that can change a bit was gone through:
 
 | fix | an older run that it concerns |
 |---|---|

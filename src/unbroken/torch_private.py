@@ -262,7 +262,7 @@ def raise_recompile_limit() -> None:
 
 
 @cache
-def correct_compiler(on_random_float: Callable[[], None]) -> None:
+def correct_compiler(on_random_float: Callable[[bool], None]) -> None:
     """Removes two ways in which `torch.compile` computes something else than the code that it is given.
 
     It would use the graph of a module without hooks for one that has some. And it would compile for a float32 where
@@ -287,8 +287,8 @@ def correct_compiler(on_random_float: Callable[[], None]) -> None:
     def compile_checked(self: Any, *arguments: Any) -> Any:
         drawn = (one for one in self.graphargs if isinstance(one.source, dynamo.source.RandomValueSource))
         if any(one.fake_tensor.is_floating_point() for one in drawn):
-            on_random_float()
-            if self.root_tx.f_globals.get("__name__", "").startswith("unbroken."):
+            on_random_float(is_a_break := self.root_tx.f_globals.get("__name__", "").startswith("unbroken."))
+            if is_a_break:
                 raise dynamo.exc.Unsupported("a float from `random`")
         return compile_graph(self, *arguments)
 

@@ -96,6 +96,21 @@ def test_a_file_that_is_read_only_after_step_1_is_refused(resume: Resume, tmp_pa
     assert "(later.txt) has other contents" in resume(2)
 
 
+def test_a_later_file_is_compared_although_both_its_folder_and_the_steps_move(resume: Resume, tmp_path: Path) -> None:
+    Path(folder := write_files(tmp_path / "other", 0.125), "later.txt").write_text("1")
+    assert "(later.txt) has other contents" in resume(2, FOLDER=folder)
+
+
+def test_files_of_one_name_in_the_folders_of_different_steps_are_not_compared(tmp_path: Path) -> None:
+    (tmp_path / "job.py").write_text(JOB.replace('"later.txt"', 'str(unbroken.current_step()), "later.txt"'))
+    folder = write_files(tmp_path / "first", 0.125)
+    for steps in (2, 3):
+        write_files(Path(folder, str(steps)), steps / 8)
+        unbroken(
+            "reference", tmp_path / "job.py", "--dir", tmp_path / "run", *sets(steps=steps), env={"FOLDER": folder}
+        )
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/file-of-a-later-pass-is-not-pinned.md")
 def test_a_file_that_only_one_step_reads_is_refused(resume: Resume, tmp_path: Path) -> None:
     (tmp_path / "first" / "once.txt").write_text("1")

@@ -133,7 +133,7 @@ def test_a_path_or_the_number_that_moves_steps_is_left_to_the_check_of_the_data(
         (("10, 2.0", "10, 2.5", "more=5"), "the code of the job file has changed"),
         (("10, 2.0, 3", "10, 2.5, 4"), "the code of the job file has changed"),
         (("horizon, 1)", "horizon, 1, {'error': (output.abs_().sum(), 1)})"), "the code of the job file has changed"),
-        (("horizon, 1)", "horizon, 1, {'sum': (output.sum(), 1)})", "horizon=60"), "what the loss holds has other"),
+        (("horizon, 1)", "horizon, 1, {'sum': (output.sum(), 1)})", "horizon=60"), "without its metrics has other"),
         (("+ 1", "- 1"), "the code of the module texts_model has changed"),
         (("0.5", "0.6"), "the code of the module texts_late.factors has changed"),
         (("0.25", "0.3"), "overrides.py, which job() reads, has changed"),

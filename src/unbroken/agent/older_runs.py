@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from unbroken.agent.init_from.forked_preflight import needs_first_weights
 from unbroken.checkpoint.records.logs import read_backwards
 from unbroken.checkpoint.records.run import RunRecord, read_run
+from unbroken.checkpoint.records.texts import began_with_inputs
 from unbroken.checkpoint.store import Store
 from unbroken.device.arithmetic import REVISION, OlderRun, describe_older_run
 from unbroken.errors import Refused
@@ -28,16 +29,19 @@ def guarded(preflight: PreflightResult, store: Store, directory: str) -> Preflig
     run = read_run(store)
     if run is None or run.job.revision >= REVISION:
         return preflight
-    for doubt in _doubts(preflight, run, store):
+    revision = run.job.revision
+    if (run.job.first_format or run.job.format) == 3 and began_with_inputs(store):
+        revision = max(revision, 3)  # It was not recorded, but came with those pins.
+    for doubt in _doubts(preflight, run, store) if revision < 3 else ():
         raise Refused(describe_older_run(directory, doubt))
-    return replace(preflight, older_run=OlderRun(directory, run.job.revision))
+    return replace(preflight, older_run=OlderRun(directory, revision))
 
 
 def _doubts(preflight: PreflightResult, run: RunRecord, store: Store) -> Iterator[str]:
     hooks = {pair for layer in preflight.definitions for pair in layer.compiled_hooks}
     if len(dict(hooks)) < len(hooks):
         yield "a compiled module used to lose its hooks if one like it had none"
-    had_first_weights = any(layer.first_values for layer in preflight.definitions)
+    had_first_weights = run.job.accepted_by_revision or any(layer.first_values for layer in preflight.definitions)
     if run.origin and run.origin.weights_only and needs_first_weights(preflight) and not had_first_weights:
         yield from _rebuilds(store)
     if run.job.revision > 1:

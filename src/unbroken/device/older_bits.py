@@ -30,9 +30,11 @@ class Change(Enum):
     COMPILED_VARIANTS = f"torch.compile has made more than {_OLD_VARIANT_LIMIT} variants, and used to go on eagerly"
     COMPILED_DRAW = "compiled code computes with a float from `random`, which it used to misread"
     SHARED_GROUPS = "`optimizer` uses the same group dictionaries in each call, which the layers used to share"
+    EAGER_DRAW = "a layer that computes with a float from `random` used to be compiled, and is now eager"
 
 
-_SINCE_REVISION_2 = Change.COMPILED_DRAW, Change.SHARED_GROUPS
+_LAST_REVISION = {Change.COMPILED_DRAW: 2, Change.SHARED_GROUPS: 2, Change.EAGER_DRAW: 3}
+"""The last that had the other bits, unless that is revision 1."""
 
 
 class OlderBits:
@@ -49,7 +51,7 @@ class OlderBits:
         return self._run is not None
 
     def forbids(self, change: Change) -> bool:
-        return self._run is not None and self._run.revision <= (2 if change in _SINCE_REVISION_2 else 1)
+        return self._run is not None and self._run.revision <= _LAST_REVISION.get(change, 1)
 
     def guard(self, run: OlderRun) -> None:
         """From now on this process computes for that run. Call it before the job loads."""

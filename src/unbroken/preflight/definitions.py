@@ -35,7 +35,8 @@ from unbroken.numerics.update.contents import attributes_of, by_class, is_value
 from unbroken.numerics.update.libraries import is_standard, package_of
 from unbroken.numerics.update.sealed import SealedUpdate
 from unbroken.preflight.fingerprint import Definition
-from unbroken.preflight.texts.changes import HELD_BY_THE_LOSS
+from unbroken.preflight.texts.bare_loss import without_metrics
+from unbroken.preflight.texts.changes import BARE_LOSS, DEEPER
 from unbroken.preflight.texts.variables import values_of_variables
 from unbroken.torch_private import gradient_hooks, is_persistent
 
@@ -64,7 +65,7 @@ def define(model: Model, index: int) -> Definition:
     values = {name: first_values(update) for name, update in updates.items() if update and update.graph}
     may_keep = any(update and update.may_keep_first_weights for update in updates.values())
     functions = {} if index else describe_functions(model.job)
-    functions[f"a function that layer {index} calls"] = _IndirectText(layer).hash()
+    functions |= indirect_hashes(f"layer {index}", layer)
     is_library_s = vars(layer).get(AS_BUILT) == modules and index in vars(layer).get(PLACES, ())
     is_library_s = is_library_s and vars(layer)[CONSTANTS] == exact_constants(layer)
     return Definition(modules, values, is_library_s, functions, may_keep)
@@ -73,9 +74,20 @@ def define(model: Model, index: int) -> Definition:
 def describe_functions(job: Job) -> dict[str, str]:
     """The hash of the code and the settings of all but the layers and the data set."""
     parts = {"the loss": job.loss, "`collate`": job.collate, "`optimizer`": optimizer_function(job)}
-    indirect = {f"a function that {name} calls": _IndirectText(part).hash() for name, part in parts.items()}
-    indirect[HELD_BY_THE_LOSS] = _HeldValues(job.loss).hash()
-    return {name: _FunctionText(part).hash() for name, part in parts.items()} | indirect
+    hashes = {name: _FunctionText(part).hash() for name, part in parts.items()}
+    for name, part in parts.items():
+        hashes |= indirect_hashes(name, part)
+    bare = without_metrics(job.loss)
+    return hashes | {BARE_LOSS: _FunctionText(bare).hash() + _IndirectText(bare).hash()}
+
+
+def indirect_hashes(name: str, holder: object) -> dict[str, str]:
+    name = f"a function that {name} calls"
+    return {name: _IndirectText(holder, is_deeper=False).hash(), name + DEEPER: _IndirectText(holder).hash()}
+
+
+def settings_hashes(name: str, holder: object) -> dict[str, str]:
+    return {name: Holdings(holder, is_deeper=False).settings, name + DEEPER: Holdings(holder).settings}
 
 
 def describe_layer(layer: nn.Module, with_patches: bool = True) -> dict[str, str]:
@@ -211,6 +223,11 @@ class _IndirectText(_FunctionText):
     Its hashes have names of their own, since runs have stored the others, which must not change.
     """
 
+    def __init__(self, holder: object, is_deeper: bool = True) -> None:
+        """Only a hash that `is_deeper` looks into a library's containers."""
+        super().__init__(holder)
+        self._is_deeper = is_deeper
+
     def _text(self, value: Any, depth: int) -> str:
         if not isinstance(value, nn.Module):
             return super()._text(value, depth)
@@ -233,6 +250,8 @@ class _IndirectText(_FunctionText):
             yield from (value.func, value.args, sorted(value.keywords.items()))
         elif callable(value) and not isinstance(value, FunctionType | MethodType | type):
             yield attributes_of(value).get("__wrapped__")
+        elif not self._is_deeper:
+            return
         elif _is_a_configuration(type(value)) and value is not os.environ:
             with suppress(Exception):
                 named = [name for name in sorted(self._names) if name in value]
@@ -244,51 +263,30 @@ class _IndirectText(_FunctionText):
                 yield from islice(value, _MOST_OBJECTS)
 
 
-class _HeldValues(_IndirectText):
-    """Only the values that a function can reach, without its code."""
-
-    def __init__(self, function: object) -> None:
-        super().__init__(function)
-        self._values: list[str] = []
-
-    def hash(self) -> str:
-        super().hash()  # It finds all names.
-        self._values.clear()
-        super().hash()
-        return digest(" ".join(self._values).encode(errors="replace"))[:8]
-
-    def _text(self, value: Any, depth: int) -> str:
-        if value is None or (isinstance(value, FunctionType | ModuleType | type) and not is_the_job_s(value)):
-            return ""
-        text = super()._text(value, depth)
-        if is_value(value) or isinstance(value, Enum | Tensor | numpy.ndarray):
-            self._values.append(text)
-        return text
-
-    def _function_parts(self, function: FunctionType) -> Iterator[Any]:
-        return islice(super()._function_parts(function), 1, None)
-
-
 class Holdings(_IndirectText):
     """The arrays and the strings that the code of a module or a function can reach."""
 
-    def __init__(self, holder: object) -> None:
-        super().__init__(holder)
+    def __init__(self, holder: object, is_deeper: bool = True) -> None:
+        super().__init__(holder, is_deeper)
         self.arrays: dict[int, Any] = {}
         """Tensors and NumPy's arrays, by `id`."""
         self.words: set[str] = set()
-        self.reads_variables, self._given = False, values_of_variables()
+        self.reads_variables, self._given = False, values_of_variables() if is_deeper else ()
+        self._began = _BEFORE_THE_JOB if is_deeper else max(time.monotonic() - _DAY, 1)
         self.settings = self.hash()
         """Without what seems to name this host or this start."""
 
     def _text(self, value: Any, depth: int) -> str:
         if isinstance(value, Tensor | numpy.ndarray):
             self.arrays[id(value)] = value
+            if not self._is_deeper:
+                return ""
         elif isinstance(value, nn.Module):
             self.arrays |= {id(one): one for one in (*value.parameters(recurse=False), *value.buffers(recurse=False))}
         elif isinstance(value, str | PurePath):
             self.words.add(str(value))
-        return "" if value is os.environ or _names_a_start(value, self._given) else super()._text(value, depth)
+        is_left_out = value is os.environ or _names_a_start(value, self._given, self._began)
+        return "" if is_left_out else super()._text(value, depth)
 
     def _function_parts(self, function: FunctionType) -> Iterator[Any]:
         found = names_in(function.__code__)
@@ -297,7 +295,7 @@ class Holdings(_IndirectText):
         return super()._function_parts(function)
 
 
-def _names_a_start(value: object, given: Container[str]) -> bool:
+def _names_a_start(value: object, given: Container[str], began: float) -> bool:
     """Whether it looks like a time, the id of the process that has loaded the job, or a name with one of those."""
     if isinstance(value, str):
         has_digits = sum(map(str.isdigit, value)) > 2 and not _DECIMAL.fullmatch(value)
@@ -305,7 +303,7 @@ def _names_a_start(value: object, given: Container[str]) -> bool:
     if isinstance(value, bool) or not isinstance(value, int | float):
         return False
     is_a_date = any((time.time() - _DAY) * unit < value <= time.time() * unit for unit in (1, 1e3, 1e6, 1e9))
-    is_an_uptime = len(repr(value)) > 10 and _BEFORE_THE_JOB < value <= time.monotonic()
+    is_an_uptime = len(repr(value)) > 10 and began < value <= time.monotonic()
     return is_a_date or is_an_uptime or (isinstance(value, int) and value in (os.getpid(), os.getppid()))
 
 

@@ -53,10 +53,12 @@ class JobIdentity(msgspec.Struct, frozen=True):
     resized_from: int | None = None
     """The first step whose size of batch a resume has changed."""
     first_revision: int | None = None
+    accepted_by_revision: int | None = None
+    """Set once a later revision has found that it may go on with the run."""
 
     @property
     def revision(self) -> int:
-        """Of the arithmetic that the run began with. Revisions 1 and 2 were not recorded, but came with formats."""
+        """Of the arithmetic that the run began with. Those before 4 were not recorded, and 3 reads as 2 here."""
         return self.first_revision or min(self.first_format or self.format, 2)
 
 

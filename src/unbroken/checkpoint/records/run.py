@@ -190,6 +190,8 @@ def update_run_record(store: Store, preflight: PreflightResult, is_first: bool =
     if job.format < here.format:
         older_hosts.stop_coordinators(store, job.format)
         job = msgspec.structs.replace(job, format=here.format, first_format=job.first_format or job.format)
+    if job.revision < here.revision:
+        job = msgspec.structs.replace(job, accepted_by_revision=here.revision)
     if job != run.job:
         # `replay` trusts a record that this user wrote, so do not copy a path that someone else may have planted.
         if file and run.file and not TextPin(store).job:  # A host without workers has not compared the arguments.

@@ -47,6 +47,11 @@ def has_changed_metrics(store: Store) -> bool:
     return len({pin.job.metrics for pin in pins if pin and pin.job.inputs}) > 1  # Older pins have no such hash.
 
 
+def began_with_inputs(store: Store) -> bool:
+    first = checked_json.read(store, texts_path(0), _Pinned)
+    return bool(first and first.job.inputs)
+
+
 class TextPin:
     """What the store holds as a host starts."""
 

@@ -47,8 +47,10 @@ class CpuDevice(Device):
         least_squares.install(self.older_bits)
         raise_recompile_limit()  # How many variants a process needs depends on the layers that it has.
 
-    def _note_compiled_draw(self) -> None:
+    def _note_compiled_draw(self, stays_eager: bool) -> None:
         self.older_bits.changed(Change.COMPILED_DRAW)
+        if stays_eager:
+            self.older_bits.changed(Change.EAGER_DRAW)
 
     def describe(self) -> tuple[str, str]:
         return kernels.library(), kernels.processor()

@@ -11,8 +11,10 @@ Constants = dict[str, dict[str, str]]
 
 Messages leave out what follows a comma in the phrase.
 """
-HELD_BY_THE_LOSS = "what the loss holds"
-"""One of `JobTexts.parts`. Unlike the other two for the loss, it stays the same if a metric is added."""
+BARE_LOSS = "the loss without its metrics"
+"""One of `JobTexts.parts` and `Inputs.settings`. It stands for the loss's others if the metrics have been edited."""
+DEEPER = ", deeper"
+"""Ends the name of a part's second hash, which replaces the first in a run that has stored both."""
 
 
 class Text(msgspec.Struct, frozen=True):
@@ -118,12 +120,13 @@ def compare(run: JobTexts, here: JobTexts) -> Changes:
     if other_inputs:
         return Changes(other_inputs)
     was, now = run.parts, here.parts
-    if HELD_BY_THE_LOSS in was and run.has_other_metrics_than(here):
-        was = {part: was[part] for part in was if part not in ("the loss", "a function that the loss calls")}
     if run.inputs and here.inputs and not (edited or has_other_files):
         was, now = run.inputs.settings, here.inputs.settings
-    for part, hashed in was.items():
-        if now.get(part, hashed) != hashed:
+    is_bare = BARE_LOSS in was and run.has_other_metrics_than(here)
+    for name, hashed in was.items():
+        part = name.removesuffix(DEEPER)
+        is_replaced = name + DEEPER in was or (is_bare and part in ("the loss", "a function that the loss calls"))
+        if now.get(name, hashed) != hashed and not is_replaced:
             cause = edited[0].describe() if edited else moved or "job() reads other files"
             return Changes([f"{part} has other settings, and {cause}"])
     return Changes([], may_reach_the_data=True)

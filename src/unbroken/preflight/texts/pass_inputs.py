@@ -4,7 +4,6 @@ A trial of step 1 cannot vouch for these, since they may act only later, as a te
 """
 
 import os
-from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from itertools import islice
@@ -27,8 +26,9 @@ from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.digests import digest, keyed
 from unbroken.numerics.model import Model
 from unbroken.numerics.planned_optimizer import optimizer_function
-from unbroken.preflight.definitions import Holdings
-from unbroken.preflight.texts.changes import Constants
+from unbroken.preflight.definitions import Holdings, settings_hashes
+from unbroken.preflight.texts.bare_loss import without_metrics
+from unbroken.preflight.texts.changes import BARE_LOSS, Constants
 from unbroken.preflight.texts.variables import calling_modules, noting_variables
 from unbroken.step_number import later_steps
 from unbroken.torch_private import is_persistent
@@ -59,11 +59,12 @@ def noting_pass_inputs(model: Model, index: int) -> Iterator[PassInputs]:
     holders: dict[str, object] = {f"layer {index}": layer}
     if index == len(model.job.layers) - 1:
         holders |= {"the loss": model.job.loss, "`optimizer`": optimizer_function(model.job)}
+        found.settings[BARE_LOSS] = Holdings(without_metrics(model.job.loss)).settings
     saved = set(map(id, _saved_tensors(layer)))
     for name, holder in holders.items():
         held = Holdings(holder)
         words |= held.words
-        found.settings[name] = held.settings
+        found.settings.update(settings_hashes(name, holder))
         if held.reads_variables:
             found.variables.update(dict.fromkeys(held.words & os.environ.keys(), True))
         for array in (array for key, array in held.arrays.items() if key not in saved):
@@ -73,21 +74,23 @@ def noting_pass_inputs(model: Model, index: int) -> Iterator[PassInputs]:
     with _watching(model, words) as passes:
         yield found
     found.variables.update(passes.variables | found.variables)
-    for hashed, name in passes.hashed_files(model):
-        found.constants.setdefault(f"a file that layer {index} reads", {})[hashed] = name
+    for hashed, path in passes.hashed_files(model):
+        found.constants.setdefault(f"a file that layer {index} reads", {})[hashed] = printable(path.name)
 
 
 def files_of_later_steps(model: Model, index: int, forward_at: Callable[[int], object]) -> Constants:
-    """Other `steps` lead to other trials. So a file is compared by its name, and by the step if that is not enough."""
-    words, found = Holdings((model.layers[index], model.job.loss)).words, list[tuple[int, str, str]]()
-    for step in later_steps(model.job.steps):
+    """A file is compared with what the same step read, and with what was at its path.
+
+    Other `steps` lead to other trials, except for the powers of two.
+    """
+    words, constants, last = Holdings((model.layers[index], model.job.loss)).words, Constants(), model.job.steps
+    for step in sorted({*later_steps(last), *(1 << power for power in range(1, last.bit_length()))}):
         with _watching(model, words) as passes, suppress(JobFailed, Refused):  # It need not suit step 1's inputs.
             forward_at(step)
-        found += [(step, *file) for file in passes.hashed_files(model)]
-    contents, constants = Counter(name for _, name in {one[1:] for one in found}), Constants()
-    for step, hashed, name in found:
-        for when in (f"in step {step}", f"later as {name}") if contents[name] == 1 else (f"in step {step}",):
-            constants.setdefault(f"a file that layer {index} reads, {when}", {})[hashed] = name
+        for hashed, path in passes.hashed_files(model):
+            name = printable(path.name)  # It tells apart two files that began with the same contents.
+            for where in (f"in step {step}", f"in step {step} as {name}", f"at {digest(os.fsencode(path))}"):
+                constants.setdefault(f"a file that layer {index} reads, {where}", {})[hashed] = name
     return constants
 
 
@@ -133,12 +136,11 @@ class _Passes:
         elif found and not (self._is_loading or found[0].endswith(".py")) and _reads_for_the_job():
             self._read.add(found[0])
 
-    def hashed_files(self, model: Model) -> Iterator[tuple[str, str]]:
-        """The hash and the name of each."""
+    def hashed_files(self, model: Model) -> Iterator[tuple[str, Path]]:
         paths = sorted(self._read.union(self._read_in_c()) - self._written)
         for path in filter(DataPaths(model.job).may_be_data, paths) if paths else ():
             if hashed := _hash_file(path):
-                yield hashed, printable(Path(path).name)
+                yield hashed, Path(path)
 
     def _read_in_c(self) -> list[str]:
         opened = self._accesses.take() if self._accesses else []
