@@ -2,7 +2,7 @@
 
 **Problem.** If both sides of a lasting cut reach etcd, only one has a coordinator. Three rules let a host replace a live one: its claim was weak, it yielded to a larger side's doubt, or the host remembered a larger run. The first favoured a side that can train, and the other two a larger side, so they formed a cycle. Seeds 61791 and 90157 each had 34 elections. No rule asked whether a side can save.
 
-**Decision.** There is one order, `Rank`: can train, reaches the store, workers, and last whether the workers came with state. There is also one way to replace a coordinator. A host's doubt carries its side's rank, and a live coordinator lets it stand only if that is strictly higher than its own.
+**Decision.** There is one order, `Rank`: can train, reaches the store, workers, and last seniority. There is also one way to replace a coordinator. A host's doubt carries its side's rank, and a live coordinator lets it stand only if that is strictly higher than its own.
 
 A coordinator measures its rank (`coordinator/side.py`), and tells its hosts in each answer. A side without a coordinator can only estimate (`agent/standing.py`):
 
@@ -23,6 +23,7 @@ An estimate that is too high wins one election, and is then replaced by the meas
 | Count a side by roll calls alone. | Not built. A side without a watcher would count one host, and a host that misses only the coordinator would count everyone. |
 | Compare a doubt only with the coordinator's present rank. | A store that was away for all let one cut-off host win. Its doubt had copied "reaches the store" from the claim just before that changed. So a doubt must beat the stored rank too. |
 | Remember only the coordinator's last count. | If the workers were cut off just before their hosts, as on a flapping link, most hosts remembered a run of one worker, and never took over. They now take its highest recent count. |
+| Call a coordinator a newcomer if it has no predecessor. | In seed 45000000230 an unreachable newcomer won twice in a row. The members took its worker for one of theirs, and stood idle. A rank now names the earliest term that its side goes back to. |
 | Let hosts that still have a coordinator, which lacks etcd, replace an unreachable newcomer. | Three tests of failovers failed, since that ended a sound coordinator. Such hosts doubt with the lowest rank. |
 
 **Costs.**

@@ -8,7 +8,7 @@ import math
 from collections import deque
 from collections.abc import Set
 
-from unbroken.comm.messages import Rank, coordinator_of
+from unbroken.comm.messages import Rank, coordinator_of, term_of
 from unbroken.coordinator.election import Claim, Election
 
 _RETRY = 4
@@ -72,7 +72,7 @@ class Standing:
             trains=may_train and (workers > 0 or (is_lasting and self._has_workers)),
             saves=has_store or (self.rank.saves and claim.rank.saves),  # An outage of the store is no reason to lead.
             workers=workers if is_lasting else min(workers, counted),
-            has_past=self.rank.workers > 0 and self.generation != claim.generation,
+            seniority=self.rank.seniority,
         )
 
     def _workers_beyond(self, claim: Claim) -> int:
@@ -80,10 +80,8 @@ class Standing:
         own, predecessor = coordinator_of(self.generation), coordinator_of(claim.predecessor)
         if self.generation == claim.generation:
             return max(max(self._recent_workers, default=0) - claim.rank.workers, 0)
-        if own > predecessor:
+        if own > predecessor or -claim.rank.seniority > term_of(self.generation):
             return self.rank.workers  # None of them has gone over to it.
-        if own < predecessor and 2 * claim.rank.workers <= self.rank.workers:
-            return self.rank.workers  # Probably a newcomer has won twice in a row.
         before_the_cut = max(self.rank.workers, claim.inherited if own == predecessor else 0)
         return max(before_the_cut - claim.rank.workers, 0)
 

@@ -103,8 +103,8 @@ class Rank(NamedTuple):
     saves: bool = False
     """Whether it reaches the store."""
     workers: int = 0
-    has_past: bool = False
-    """Decides a tie against a coordinator whose workers came with no state."""
+    seniority: int = -(1 << 62)
+    """Minus the earliest term to which the side traces its workers. It decides a tie against a newcomer."""
 
 
 class _Message(msgspec.Struct, frozen=True, tag=True):

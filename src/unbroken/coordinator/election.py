@@ -10,7 +10,7 @@ import msgspec
 
 from unbroken import strict_json
 from unbroken.comm.etcd import Etcd
-from unbroken.comm.messages import Rank
+from unbroken.comm.messages import Rank, term_of
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.sockets import Keys
 from unbroken.events import Started
@@ -53,7 +53,7 @@ class Candidacy(msgspec.Struct, frozen=True):
     etcd_logins: tuple[str, ...] = ()
 
     def claim(self, generation: int, address: str) -> "Claim":
-        rank = self.inherited._replace(trains=True, has_past=self.predecessor > 0)
+        rank = self.inherited._replace(trains=True, seniority=max(self.inherited.seniority, -term_of(generation)))
         return Claim(generation, address, rank, predecessor=self.predecessor, inherited=rank.workers)
 
 

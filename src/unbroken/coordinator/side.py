@@ -2,7 +2,7 @@
 
 import math
 
-from unbroken.comm.messages import Rank
+from unbroken.comm.messages import Rank, term_of
 from unbroken.comm.timings import doubt_seconds
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.membership import Membership
@@ -19,11 +19,12 @@ class Side:
         self.predecessor = 0
         """The last generation of an earlier coordinator that any worker has reported."""
         self._config, self._membership, self._rendezvous = config, membership, rendezvous
+        self._seniority = max(config.inherited.seniority, -term_of(config.generation))
         self._store_away_since = math.inf if config.inherited.saves else -math.inf
 
     def hear_of(self, generation: int) -> None:
         if self.predecessor < generation < self._config.generation:
-            self.predecessor = generation
+            self.predecessor, self._seniority = generation, max(self._seniority, -term_of(generation))
 
     def note_store(self, works: bool) -> None:
         self._store_away_since = math.inf if works else min(self._store_away_since, self._membership.now)
@@ -33,4 +34,4 @@ class Side:
         if now < min(self._rendezvous.last_return + doubt_seconds(deadline) / 2, _GATHERING * deadline):
             workers = max(workers, self._config.inherited.workers)  # They are still arriving.
         lacks_store = waits_for_store or now - self._store_away_since > _STORE_AWAY * deadline
-        return Rank(not (is_paused or waits_for_store), not lacks_store, workers, self.predecessor > 0)
+        return Rank(not (is_paused or waits_for_store), not lacks_store, workers, self._seniority)

@@ -63,6 +63,16 @@ def test_a_newcomer_that_nobody_reaches_gives_way_each_time_it_wins(
     assert script.leader is last
 
 
+@pytest.mark.parametrize(("hosts", "own"), [((1, 1), 1), ((2, 2), 3), ((2, 2), 4)], ids=str)
+def test_so_does_one_that_wins_twice_in_a_row(hosts: tuple[int, ...], own: int) -> None:
+    script = _training(hosts, 0)
+    newcomer = add_unreachable(script.run, own)
+    _let_win(script, newcomer)
+    script.until(lambda: newcomer.standing.generation)
+    _let_win(script, newcomer)
+    _until_the_members_lead(script, hosts, 2 * DEADLINE)
+
+
 def _cut_off_a_member(script: Script) -> None:
     script.cut(["h3"], ["h0", "h1", "h2"])
 
