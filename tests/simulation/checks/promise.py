@@ -126,7 +126,7 @@ class PromiseCheck:
         """
         term, spans, now = self.terms[leader], self._in_touch[leader, name], self._world.now
         term.heard_at[name] = now
-        self._joined_at.setdefault(name, now - _LOOK)
+        self._joined_at.setdefault(name, now - _LOOK * leader.alive)  # If it died of that report, it has told no host.
         is_fresh = age < DEADLINE / 5
         if is_fresh and spans and now - spans[-1][1] < DEADLINE / 5:
             spans[-1][1] = now
