@@ -160,6 +160,11 @@ class Entrance:
         host = self._host
         resuming.check_from_save(host)  # Again, since a finding or a bar may have come while this host waited.
         if outcome is Outcome.JOIN:
+            if state.launch and state.launch.metrics != self._own.metrics:
+                raise Refused(
+                    "The loss has other metrics than on the hosts that are training. Undo the change, or stop all "
+                    "hosts and then resume with it."
+                )
             agree_on_rates(host.store, self._rates, is_first=False)
             update_run_record(host.store, self._preflight)
         if host.settings.from_save is not None:
@@ -173,11 +178,6 @@ class Entrance:
                 return None
             course = resuming.new_course(host.store, state, self._rates, self._preflight.job.order)
             self._own = replace(self._own, course=course)
-        elif outcome is Outcome.JOIN and state.launch and state.launch.metrics != self._own.metrics:
-            raise Refused(
-                "The loss has other metrics than on the hosts that are training. Undo the change, or stop all hosts "
-                "and then resume with it."
-            )
             update_run_record(host.store, self._preflight, is_first=True)
         keep = self._unspent_keep_flags(outcome, state)
         if outcome is Outcome.JOIN:
