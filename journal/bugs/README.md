@@ -134,6 +134,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [`reference`, given a run's directory, deleted that run's checkpoints](reference-prunes-a-run.md) | fixed |
 | [`run` deleted any of the user's folders in TMPDIR whose name began with `unbroken-etcd-`](run-deletes-folders-named-like-its-own.md) | fixed |
 | [etcd often missed a run's last checkpoint, so an old copy was resumed in silence](last-checkpoint-is-not-registered.md) | fixed |
+| [A launch no longer updated the run's record](launch-left-the-record-as-it-was.md) | fixed |
 
 ## Wrong answer
 
@@ -164,6 +165,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A compiled layer lost its hooks](compile-drops-hooks.md) | fixed |
 | [An evaluation without items had the loss 0](evaluation-without-items.md) | fixed |
 | [An added metric hid an edit of the loss](added-metric-hides-an-edited-loss.md) | fixed |
+| [An evaluation sees a flag that the next step sets for good](evaluation-sees-a-lasting-flag.md) | open |
 | [A changed variable passed if the job held it as a table, a text or a long float](variable-behind-a-table.md) | fixed |
 | [The check of labels skipped a wrapped first layer, and refused a denoising loss](labels-of-wrapped-and-denoising-models.md) | fixed |
 | [More `steps` changed a loss that read them from a configuration object](steps-behind-a-configuration.md) | fixed |

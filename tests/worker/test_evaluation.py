@@ -15,7 +15,7 @@ from torch import nn
 from tests.support.fault_trial import VARIED, Trial, boss, dp_groups, reference, settled
 from tests.support.harness import JOBS, Event, sets, unbroken
 from tests.support.inprocess import load
-from unbroken import Job, events
+from unbroken import Job, at_step, current_step, events
 from unbroken.agent.event_feed import EventFeed
 from unbroken.checkpoint.records.logs import history_log
 from unbroken.checkpoint.store import open_store
@@ -163,6 +163,41 @@ def test_an_evaluation_has_the_values_that_its_own_step_has_left(tmp_path: Path)
     evaluations = unbroken("run", JOBS / "annealed.py", *flags).all("evaluated")
     seen = {event["step"]: set(event["metrics"].values()) for event in evaluations}
     assert seen == {0: {1}, 2: {2}, 4: {4}, 6: {6}}
+
+
+LASTING_FLAG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/evaluation-sees-a-lasting-flag.md"
+)
+
+
+@pytest.mark.parametrize("is_cleared", [True, pytest.param(False, marks=LASTING_FLAG)])
+def test_an_evaluation_lacks_a_flag_that_the_next_step_sets(is_cleared: bool) -> None:
+    class Gate(nn.Linear):
+        is_hard = False
+
+        def forward(self, x: torch.Tensor) -> torch.Tensor:
+            if self.training and (is_cleared or current_step() > 4):
+                self.is_hard = current_step() > 4
+            return super().forward(x) * (10 if self.is_hard else 1)
+
+    data = torch.utils.data.TensorDataset(torch.ones(4, 2), torch.ones(4, 2))
+    job = Job(
+        layers=[lambda: Gate(2, 2)],
+        dataset=data,
+        eval_dataset=data,
+        eval_every=2,
+        loss=lambda output, target: ((output - target).square().sum(), len(target)),
+        optimizer=lambda named: torch.optim.SGD([p for _, p in named]),
+        global_batch=2,
+        micro_batch=2,
+        steps=8,
+    )
+    build_whole(model := empty_model(job))
+    model.step_readers = (0,)
+    before = evaluate(model, 2, micro_batches=2)
+    with at_step(5):
+        model.layers[0](torch.ones(2))
+    assert evaluate(model, 4, micro_batches=2) == before
 
 
 def test_an_evaluation_without_items_has_no_loss_even_in_a_stored_run() -> None:
