@@ -275,7 +275,7 @@ def test_a_wrong_token_cannot_join_and_etcd_cannot_steer(tmp_path: Path) -> None
         record, etcd = read_run(open_store(str(tmp_path / "run"))), Etcd(address, PATIENCE, TOKEN)
         assert record is not None
         election = Election(etcd, record.id, keys_of(tmp_path / "run"))
-        eventually(lambda: election.look().claim.workers, "the claim to count the workers")
+        eventually(lambda: election.look().claim.rank.workers, "the claim to count the workers")
         genuine = election.look().claim
         usurper = msgspec.json.encode(Claim(1 << 62, "127.0.0.1:1"))
         signature = etcd.under(f"/unbroken/{record.id}/")[0].value[:64]

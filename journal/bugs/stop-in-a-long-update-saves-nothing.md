@@ -23,5 +23,5 @@ An update that outlasts both `--stop-timeout` and the deadline also makes a chec
 **Test.** `tests/agent/test_stopping.py::test_a_stop_checkpoints_although_an_update_outlasts_the_stop_timeout`, `tests/agent/test_stopping.py::test_a_stop_saves_the_step_before_an_update_that_hangs_in_one_stage`,
 `tests/simulation/test_emergency.py::test_an_update_that_does_not_end_leaves_an_earlier_step_to_save`, `tests/agent/test_stopping.py::test_a_run_whose_updates_outlast_the_stop_timeout_does_not_wait_for_a_stop_to_save`.
 
-**Cost.** A copy of 384 MiB took 0.2 s of one core, about as long as AdamW's update of it. A job with its own optimizer, scheduler or `after_update` pays that in every step.
+**Cost.** A copy of 384 MiB took 0.2 s of one core, about as long as AdamW's update of it. A job with its own optimizer, scheduler or `after_update` pays that in every step, or less often in proportion if most of its weights are frozen.
 `TMPDIR` holds each worker's stage all the time. Without that room no copy is made, and such a stop still saves nothing.

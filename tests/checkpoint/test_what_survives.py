@@ -1,5 +1,6 @@
 """Random lives of a run, on the real ledger, clean-up and storage thread. A small model says what must survive."""
 
+import math
 import random
 import re
 from collections.abc import Callable
@@ -72,6 +73,8 @@ class Model:
     every: int = 0
     own_from: int = 1
     """The current timeline has computed the steps from this one on by itself."""
+    unproven: frozenset[int] = frozenset()
+    """The checkpoints that follow a step in doubt, and have not counted since. Only a user returns to those."""
 
 
 class Life:
@@ -139,6 +142,7 @@ class Life:
     def resume(self) -> None:
         before, every = self.stored(), self.model.every
         if not self.start() and (newest := catalog.newest_step(self.files)) > self.model.newest:
+            assert newest < min(self.model.unproven.intersection(before), default=math.inf)
             self.model.newest, self.model.own_from = newest, newest + 1  # Those that were set aside count again.
         if self.model.every != every:
             self.mark_permanent()
@@ -148,7 +152,8 @@ class Life:
         model, before, every = self.model, self.stored(), self.model.every
         step, retract = self.chance.choice([0, *before]), self.chance.random() < 0.3
         if not self.start(flags := going_back.FromSave(step, self.timeline + 1, retract)):
-            step = max([0, *before])
+            limit = min(model.unproven & {saved for saved in before if saved > step}, default=math.inf)
+            step = max([0, *(saved for saved in before if saved < limit)])
         elif retract:
             before = [saved for saved in before if saved <= step]
             model.permanent = {saved: by for saved, by in model.permanent.items() if saved <= step}
@@ -175,6 +180,7 @@ class Life:
         assert wrong & set(self.stored()) <= model.permanent.keys(), "a checkpoint in doubt has survived"
         self.savers |= {step: min(model.permanent[step]) for step in wrong & model.permanent.keys()}
         model.newest, model.own_from = int(advice[1]), int(advice[1]) + 1
+        model.unproven |= {step for step in self.stored() if step >= first}
         assert model.newest < first
         if model.every != every:
             self.mark_permanent()
@@ -199,6 +205,7 @@ class Life:
     def check(self) -> None:
         state, model = ledger.read(self.files), self.model
         assert state.newest_step == model.newest
+        model.unproven = frozenset(step for step in model.unproven if step > model.newest)
         assert model.permanent.keys() <= set(self.stored()), "a permanent checkpoint is gone"
         assert (state.keep.saves if state.keep else KEPT, state.keep_every) == (model.keep, model.every)
         assert all(catalog.read_checkpoint(self.files, save) for save in (*state.checkpoints, *state.set_aside))

@@ -27,6 +27,10 @@ def after_failure(state: LedgerState, was_refused: bool, retracts_to: int | None
 
 
 def _follows_a_doubted_step(state: LedgerState, save: c.Save) -> bool:
-    """Unless the run has got that far again since."""
-    latest = max(other.timeline for other in state.set_aside if other.step >= save.step)
-    return any(step <= save.step for later in state.timelines[latest:] for step in (later.retracted or {}).values())
+    """Unless the checkpoint has counted again since."""
+    for later in reversed(state.timelines[save.timeline :]):
+        if any(step <= save.step for step in (later.retracted or {}).values()):
+            return True
+        if later.left_at >= save.step:
+            return False
+    return False

@@ -12,10 +12,13 @@ from unbroken.checkpoint import spill
 from unbroken.checkpoint.shards import Contents, LayerStates, cut, encode
 from unbroken.comm.messages import ShardId, StateHashes
 from unbroken.numerics.state import State
+from unbroken.preflight.profile import JobProfile
 from unbroken.worker.replica import Replica
 
 _STEPS_BETWEEN_COPIES = 32
-"""For updates that are only PyTorch's arithmetic. The job's code may take any time, and so gets a copy each step."""
+"""For updates that are only PyTorch's arithmetic. The job's code may take any time, and so gets more copies."""
+_STATE_PER_GRADIENT = 3
+"""As with Adam: the weight and two moments."""
 
 
 class Copy(NamedTuple):
@@ -31,6 +34,15 @@ def shards_of(name: str, tensors: State) -> Iterator[tuple[ShardId, LayerStates]
     return (((name, index), shard) for index, shard in enumerate(cut({name: tensors}, writers=1)[0]))
 
 
+def steps_between_copies(profile: JobProfile) -> int:
+    """A copy has the frozen weights too. So a job that trains few weights, as with adapters, gets fewer copies."""
+    if not profile.updates_run_job_code:
+        return _STEPS_BETWEEN_COPIES
+    costs = [part.cost for parts in (profile.layers, profile.ties) for part in parts]
+    updated = _STATE_PER_GRADIENT * sum(cost.gradient for cost in costs) + spill.MIN_BYTES
+    return min(max(sum(cost.state for cost in costs) // updated, 1), _STEPS_BETWEEN_COPIES)
+
+
 class EarlierState:
     def __init__(self, deadline: float) -> None:
         self.copy: Copy | None = None
@@ -40,7 +52,7 @@ class EarlierState:
     def copy_if_due(self, replica: Replica, spare_memory: int) -> None:
         """Call it before each update. Training goes on without a copy if the disk is full, or hangs."""
         held, profile = replica.state_hashes, replica.profile
-        if not held.step or not (profile.updates_run_job_code or held.step % _STEPS_BETWEEN_COPIES == 1):
+        if not held.step or (held.step - 1) % steps_between_copies(profile):
             return
         self.drop()
         states = {name: replica.model.layer_states[name].state() for name in held.digests}

@@ -39,6 +39,8 @@ class Timeline(msgspec.Struct, frozen=True, omit_defaults=True):
     """Those that were open when it began. They count again if its checkpoints are reinstated."""
     bars: tuple[c.Bar, ...] = ()
     """Those that it lifted."""
+    left_at: int = 0
+    """The step of the newest checkpoint that counted when it began."""
     has_failed: bool = False
     """Whether it was ever `undone`. It then lifts no bar."""
     retracted: dict[int, int] | None = None
@@ -330,9 +332,11 @@ def _go_back(state: LedgerState, change: c.GoBack) -> LedgerState:
     _require(step == state.first_step or state.checkpoint(step), "a timeline begins at a checkpoint")
     _require(not 0 < retracted <= step, "a timeline begins before the steps that it retracts")
     _require(state.doubt is None or 0 < retracted <= state.doubt.first, "going back retracts the steps in doubt")
-    state = _split_at(_withdraw_retractions(state, step), step)
+    left_at, state = state.newest_step, _split_at(_withdraw_retractions(state, step), step)
     inherited = _highest_steps(state.checkpoints)
-    timeline = Timeline(start, inherited, False, change.barred, change.why, state.mismatches, state.bars, retracted={})
+    timeline = Timeline(
+        start, inherited, False, change.barred, change.why, state.mismatches, state.bars, left_at, retracted={}
+    )
     if doubt := state.doubt:
         since = min(_author(state, suspect, doubt.first) for suspect in (state.timeline, doubt.timeline))
         timeline = timeline.retracting(doubt.first if start.retract else retracted, since)
