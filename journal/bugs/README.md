@@ -515,6 +515,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A quota that stays exceeded leaves a listed checkpoint without its files](exceeded-quota-leaves-a-checkpoint-without-files.md) | fixed |
 | [A compiled layer makes a float64 of a mask times a number from `random`](compiled-mask-times-a-random-float.md) | fixed |
 | [The job's own optimizer is refused if its groups come from a configuration](own-optimizer-with-configured-groups.md) | fixed |
+| [The rule of one set of metrics for a launch kept sound workers out](metrics-of-a-launch-lock-out-workers.md) | fixed |
 | [`--retract` on a live run ended a healthy host](live-retract-ends-a-slow-host.md) | fixed |
 | [`replay` blamed a worker for an older fork's first weights](replay-blames-an-older-fork.md) | fixed |
 | [A stored run could not raise its steps, since two hashes had changed their meaning](stored-hashes-changed-their-meaning.md) | fixed |

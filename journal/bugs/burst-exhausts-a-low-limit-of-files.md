@@ -2,7 +2,7 @@
 
 Severity: security. Status: open.
 
-**How it showed.** With a hard limit of 1,024, a burst of 1,536 idle connections ended a host. With 4,096 it survived 6,144.
+**How it showed.** With a hard limit of 1,024, a burst of 1,536 idle connections ended a host. With 4,096, a burst of 6,144 did so once.
 
 **Found by.** An independent tester of [the limit on strangers](floods-exhaust-a-host.md).
 

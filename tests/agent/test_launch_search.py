@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, nullcontext
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -437,6 +438,14 @@ def test_a_host_with_other_rates_cannot_take_a_live_run_back(live: StandInCoordi
     with pytest.raises(Refused, match="the learning rate of step 1 "):
         enter(host_of(Path(founder.settings.directory), founder.settings.etcd, "--from-save", 0), rate=2)
     assert ledger.read(live.store).timeline == 0
+
+
+def test_the_first_host_with_workers_chooses_the_metrics(run_dir: Path, empty_etcd: Etcd) -> None:
+    host = partial(host_of, run_dir, empty_etcd.endpoints)
+    with StandInCoordinator(first := host("--workers", 0), enter(first)):
+        assert enter(host(), metrics="new").coordinator and enter(host("--workers", 0), metrics="old").coordinator
+        with pytest.raises(Refused, match="other metrics"):
+            enter(host(), metrics="old")
 
 
 def test_so_does_a_paused_one_that_the_host_cannot_reach(live: StandInCoordinator, watch: Watch) -> None:

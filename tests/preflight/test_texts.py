@@ -17,7 +17,7 @@ from unbroken.job import JOB_FILE_VARIABLE, load_job
 from unbroken.numerics.job_file import JobFile
 from unbroken.preflight.definitions import describe_functions
 from unbroken.preflight.texts.changes import Changes, JobTexts, Text, compare
-from unbroken.preflight.texts.collect import collect
+from unbroken.preflight.texts.collect import collect, has_other_metrics
 from unbroken.preflight.texts.formatting import without_formatting
 from unbroken.preflight.texts.libraries import library_texts
 from unbroken.preflight.texts.slicing import idle_nodes
@@ -270,3 +270,12 @@ def test_what_only_a_builder_loads_is_pinned(tmp_path: Path, monkeypatch: pytest
     monkeypatch.setenv(JOB_FILE_VARIABLE, "")
     paths = DataPaths(load_job(tmp_path / "job.py", ()), str(run))
     assert [path.name for path in run.iterdir() if paths.may_be_data(str(path))] == []
+
+
+@pytest.mark.parametrize(("old", "is_a_metric_s"), [("0.25", True), ("8", False)])
+def test_a_restarted_worker_notices_a_default_that_only_a_metric_uses(
+    old: str, is_a_metric_s: bool, tmp_path: Path
+) -> None:
+    text = "def job(near=0.25, steps=8):\n    return Job(steps=steps, loss=lambda x, y: (x, 1, {'close': x < near}))\n"
+    (file := tmp_path / "job.py").write_text(text.replace(old, "9"))
+    assert has_other_metrics({str(file): text.encode()}) == is_a_metric_s

@@ -52,9 +52,10 @@ def memory_of(host: Host) -> Memory:
     return Memory(host.etcd, host.token, host.settings.directory, host.settings.forget_run)
 
 
-def enter(host: Host, steps: int = STEPS, rate: int = 1) -> Membership:
+def enter(host: Host, steps: int = STEPS, rate: int = 1, metrics: str = "") -> Membership:
     preflight: Any = SimpleNamespace(profile=SimpleNamespace(steps=steps), job=_registered.job, file=None)
     preflight.rates, preflight.texts = RateHashes(constant=rate), JobTexts()
+    preflight.texts = SimpleNamespace(metrics=metrics) if metrics else preflight.texts
     announcer = Announcer(host, steps, None, None)
     entered = Entrance(host, memory_of(host), RUN, preflight, announcer, Glimpse(), time.time()).enter()
     assert isinstance(entered, Membership)

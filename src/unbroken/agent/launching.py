@@ -31,7 +31,7 @@ from unbroken.agent.resuming import Announcer
 from unbroken.checkpoint import forgotten, ledger
 from unbroken.checkpoint.attempts import keep_changes, remember_keep
 from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
-from unbroken.checkpoint.ledger.changes import Keep, KeepEvery, Launch
+from unbroken.checkpoint.ledger.changes import Keep, KeepEvery, Launch, SetMetrics
 from unbroken.checkpoint.records.run import agree_on_rates, read_status, record_job_file, update_run_record
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.settings import Credentials
@@ -79,7 +79,7 @@ class Entrance:
         self._announcer, self._glimpse, self._began = announcer, glimpse, began
         self._flags = flags = shared_flags(host.settings, preflight.profile.steps)
         self._own = Launch(secrets.token_hex(16), 0, host.settings.etcd, socket.gethostname(), flags.job, flags.steps)
-        self._own = replace(self._own, metrics=preflight.texts.metrics)
+        self._own = replace(self._own, metrics=preflight.texts.metrics if host.settings.workers else None)
         self._rates = preflight.rates if host.settings.workers else RateHashes()
         self._started: events.Started | None = None
         self._address_problem = host.retry(partial(describe_unreachable, host.settings))
@@ -160,11 +160,7 @@ class Entrance:
         host = self._host
         resuming.check_from_save(host)  # Again, since a finding or a bar may have come while this host waited.
         if outcome is Outcome.JOIN:
-            if state.launch and state.launch.metrics != self._own.metrics:
-                raise Refused(
-                    "The loss has other metrics than on the hosts that are training. Undo the change, or stop all "
-                    "hosts and then resume with it."
-                )
+            self._agree_on_metrics(state.launch)
             agree_on_rates(host.store, self._rates, is_first=False)
             update_run_record(host.store, self._preflight)
         if host.settings.from_save is not None:
@@ -186,6 +182,19 @@ class Entrance:
         record_job_file(host.store, self._preflight)
         Ledger(host.store).begin(replace(self._own, time=time.time()), state.launch, partial(keep_changes, *keep))
         return None
+
+    def _agree_on_metrics(self, launch: Launch | None) -> None:
+        if (own := self._own.metrics) is None:
+            return
+        if (unset := launch) and unset.metrics is None:
+            launch = (
+                Ledger(self._host.store).update(lambda now: [SetMetrics(own)] if now.launch == unset else []).launch
+            )
+        if launch and launch.metrics not in (own, None):
+            raise Refused(
+                "The loss has other metrics than on the hosts that are training. Undo the change, or stop all hosts "
+                "and then resume with it."
+            )
 
     def _unspent_keep_flags(self, outcome: Outcome, state: LedgerState) -> tuple[int | None, int | None]:
         """A scheduler restarts a host with its old line, which must not undo what a later host was given."""

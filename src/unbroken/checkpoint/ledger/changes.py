@@ -39,8 +39,14 @@ class Launch(_Change, frozen=True, tag="launch"):
     steps: int = 0
     """`job` and `steps` are as in `SharedFlags`."""
     course: NewCourse | None = None
-    metrics: str = ""
-    """`JobTexts.metrics`."""
+    metrics: str | None = ""
+    """`JobTexts.metrics`. None from a host without workers, which computes none."""
+
+
+class SetMetrics(_Change, frozen=True, tag="set metrics"):
+    """The first host with workers gives the launch its `metrics`."""
+
+    metrics: str
 
 
 class Save(_Change, frozen=True, tag="save"):
@@ -181,6 +187,7 @@ Change = (
     | Keep
     | KeepEvery
     | SpendFlags
+    | SetMetrics
     | WithdrawKeep
     | Recover
     | GoBack

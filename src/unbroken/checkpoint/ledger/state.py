@@ -203,6 +203,8 @@ def apply(state: LedgerState, change: c.Change) -> LedgerState:
         case c.Launch():
             courses = (*state.courses, *filter(None, [change.course]))
             return replace(state, launch=change, courses=courses, failure=None, earlier_keep=None)
+        case c.SetMetrics():
+            return replace(state, launch=state.launch and replace(state.launch, metrics=change.metrics))
         case c.Save():
             return _mark_permanent(_save(state, change))
         case c.Prune():

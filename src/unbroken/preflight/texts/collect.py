@@ -119,9 +119,15 @@ def has_other_metrics(sources: Mapping[str, bytes]) -> bool:
     """Whether a Python file has other metrics now than with these contents. Any of them may be the job file."""
     for path, was in sources.items():
         with suppress(OSError):
-            if (now := Path(path).read_bytes()) != was and _metrics(parse(was), True) != _metrics(parse(now), True):
+            if (now := Path(path).read_bytes()) != was and _metrics_with_defaults(was) != _metrics_with_defaults(now):
                 return True
     return False
+
+
+def _metrics_with_defaults(source: bytes) -> object:
+    defaults = _take_defaults(tree := parse(source))
+    used = [defaults.get(node.arg) for node in metric_nodes(tree, True) if isinstance(node, ast.arg)]
+    return _metrics(tree, True), used
 
 
 def _argument(value: object, shown: str) -> Text:
