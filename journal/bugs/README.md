@@ -9,6 +9,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [Without room in `TMPDIR`, a stop in a long update saves nothing](long-update-without-room-in-tmpdir.md) | **open** |
 | [A `--retract` to a damaged checkpoint was no longer taken back](failed-retract-is-not-taken-back.md) | fixed |
 | [A flaky newcomer put all of a sound machine's lone steps in doubt](flaky-newcomer-costs-sound-checkpoints.md) | fixed |
 | [A host with other rates could take a live run back](other-rates-take-a-live-run-back.md) | fixed |
@@ -140,6 +141,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [An auxiliary loss that only a rare input injects is not refused](gradient-that-a-rare-input-adds.md) | **open** |
 | [A filtered held-out `Mixture` evaluated other examples](filtered-mixture-evaluates-other-examples.md) | fixed |
 | [A start whose data check was killed made a later fork swap two sources](brief-data-check-forgets-the-sources.md) | fixed |
 | [An evaluation sees values that the next step has left](evaluation-sees-the-next-step.md) | fixed |
@@ -495,6 +497,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [Two simulated runs evict a worker just after the deadline](eviction-just-after-the-deadline.md) | **open** |
 | [A worker that is lost with every host that knew of it gets no event](worker-is-lost-with-all-who-knew-of-it.md) | **open** |
 | [No host can join while every member lacks the store](no-join-without-the-store.md) | **open** |
 | [A firewall that begins to reject a host's connections costs an election](new-firewall-rule-costs-an-election.md) | **open** |

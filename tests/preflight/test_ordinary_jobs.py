@@ -162,6 +162,11 @@ def test_a_gradient_that_is_changed_in_one_step_is_refused(
     assert message in ended.errors and ended.all("step")[-1]["step"] == ended.all("saved")[-1]["step"] == 4
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/gradient-that-a-rare-input-adds.md")
+def test_a_gradient_that_only_a_rare_input_adds_is_refused(tmp_path: Path) -> None:
+    assert "adds a gradient" in unbroken("reference", JOBS / "rare_gradient.py", "--dir", tmp_path, status=2).errors
+
+
 def test_hooks_that_scale_or_only_look_are_accepted_and_see_real_gradients(tmp_path: Path) -> None:
     line = JOBS / "brief_gradients.py", "--json", *sets(case="sound")
     alone = unbroken("reference", *line, "--dir", tmp_path / "alone")

@@ -159,6 +159,12 @@ def test_no_stage_leaves_before_that_however_long_the_stop_may_take(seed: int, m
     test_an_update_that_does_not_end_leaves_an_earlier_step_to_save(seed, 1, "dies", monkeypatch)
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/long-update-without-room-in-tmpdir.md")
+def test_such_a_stop_saves_without_room_on_the_disk(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("unbroken.worker.earlier_state.EarlierState.copy_if_due", lambda *_: None)
+    test_an_update_that_does_not_end_leaves_an_earlier_step_to_save(seed, 1, "lives", monkeypatch)
+
+
 def test_one_machine_suffices_once_it_has_heard_that_the_hashes_matched(seed: int) -> None:
     script = _training(seed, (1, 1), 1)
     script.wait(0.1)
