@@ -1,0 +1,75 @@
+# Do the arguments for the remaining bugs hold?
+
+A loss or a wrong answer may stay only after a real attempt has failed, or with a proof that no fix exists. A cost in speed or room is no such proof.
+An independent reader, who wrote none of the code or the arguments, held each entry to that rule. The verdicts come from reading. No fix that is named here has been tried.
+
+## Lost work and wrong answers
+
+These are the cases that the project admitted at e10640cc. Three more are fixed: thousands of small layers in a stop, a lost call of `after_update`, and an `optimizer` that acts only above some size.
+
+| case | verdict |
+|---|---|
+| [A stop in a long update](bugs/stop-in-a-long-update-saves-nothing.md) | Fixed, given room in `TMPDIR`. With PyTorch's own optimizers it still loses up to 31 steps. **Left:** a copy before every update, which was rejected only for its cost. |
+| [A wrong replica in an emergency checkpoint](bugs/gaps-in-emergency-checkpoints.md) | Fixed where there is a majority. A tie rules out the disputed step, but not the earlier ones. **Left:** save the copy that is kept for long updates. |
+| [A frozen cluster and a starting host](bugs/frozen-cluster-loses-the-run.md) | Stands. Any wait has an end, and a freeze can outlast it. |
+| [A first host without its mount](bugs/late-mount-and-an-emptied-etcd.md) | Stands. Both proposed rules refuse sound clusters. |
+| [Everything that knew of a checkpoint is lost](what-remains.md#proofs) | Stands. |
+| [A late finding, after a full store or among many lost hosts](bugs/full-store-drops-the-reserve.md) | Stands for a store that is too small. The second proof shows only that four checkpoints are too few. **Left:** keep five by default. |
+| [A rare miscalculation](bugs/sampling-misses-rare-faults.md) | Stands for any sampling. `--checks all` closes it, and is off only for its cost. The entry says both that nothing is left to try, and that a replica for all of a disputed side's layers is. |
+| A host that goes wrong in every step, and leaves within 32 (the same entry) | **Does not stand.** The proof takes it as given that no other host has had a sample. **Left:** check one of each host's samples on another machine in every step, before the vote. |
+| A stage with no room for a witness (the same entry) | An argument from cost. **Left:** repeat each of its updates elsewhere, a layer at a time, where one in 32 is repeated now. |
+| [A bar is forgotten](bugs/bar-for-wrong-results-is-forgotten.md) | Fixed for a machine. A bar of one host ends with its process, with **no attempt and no proof**. **Left:** pass it on to the next host that starts on that machine. |
+| [A finding is lost in a stop without the store](bugs/finding-lost-in-a-stop-without-the-store.md) | Stands. Nothing that was written survives. |
+| [A layer acts on the clock](bugs/layer-reads-the-clock.md), or [on a count](bugs/count-that-no-trial-reaches.md) | Both stand. |
+| [A file that only some steps read](bugs/file-of-a-later-pass-is-not-pinned.md) | The attempt was real, but it failed on a file that appeared, not on one that changed. **Left:** pin a file's contents when a pass first reads it, and pin no absence. |
+| Data from a server, a written cache or C (the same entry) | **Left,** as the entry says: pin the hash of a second read with a fixed seed. |
+| A fork of a run of 0.2 cannot compare code | Stands. The code was never recorded. |
+| The upgrade drops what etcd remembered | **No attempt and no proof,** only a line in the changelog. **Left:** read the old entry once. |
+| [The check of shifted labels](bugs/labels-of-wrapped-and-denoising-models.md) | Fixed for a wrapped first layer. **Does not stand** for a loss without `cross_entropy`: `log_softmax` with `nll_loss` or `gather` is the same loss. **Left:** take each position's target from the loss's gradient with respect to the logits. |
+| [A copy that is synced both ways](bugs/synced-copy-joins-the-original.md) | Stands. |
+| [A restore after one of a stage's two machines is lost in an update](bugs/tie-dies-with-all-who-knew.md) | Stands. Without it, an update with no witness would count. |
+
+## Other bugs
+
+| entry | verdict |
+|---|---|
+| [pairs-look-like-wider-tokens](bugs/pairs-look-like-wider-tokens.md) | The bytes can be the same, but the check reads only the first 1,024, and knows nothing of the job. **Left:** accept the stated type if the wider one does not fit the size or a later block, or gives ids beyond the model's embedding. |
+| [killer-that-acts-as-a-memory-limit](bugs/killer-that-acts-as-a-memory-limit.md) | The two do look alike. **"Cannot be fixed" does not follow,** since ending the run is a choice. **Left:** save, pause with the message, and retry ever less often. A job that lacks memory would then wait, where a test now demands that it fail. |
+| [first-load-of-the-job-hangs](bugs/first-load-of-the-job-hangs.md) | **Not fixed:** only the silence is. A limit need not refuse a job. **Left:** start the load again with twice the limit, [as for a worker](bugs/worker-hangs-as-it-starts.md). |
+| [generation-beyond-a-double](bugs/generation-beyond-a-double.md) | Stands. The number is exact and documented, and a string would break readers that compare it. |
+| [room-for-four-is-not-always-enough](bugs/room-for-four-is-not-always-enough.md) | Stands for refused deletes, for a late upload to a directory, and for a partition, where two attempts failed. **Left:** the placeholders with `If-Match` on S3. |
+| [evictions-need-etcd-in-a-failover](bugs/evictions-need-etcd-in-a-failover.md) | Stands: the event is late, or names workers that train. The coordinator gets the same inputs when a cut parts it from the others and etcd, and they lack the store. A passing test forbids the event there. [The proof's row](bugs/late-or-false-evictions.md) depends on that rival's lack of the store. |
+
+## What had become weaker since 11de66a
+
+### Promises
+
+| what was weaker at e10640cc | now |
+|---|---|
+| No `evicted` while etcd and most hosts are lost | Cannot be restored without a false event, as above. A warning names the workers. |
+| A large run's worker has 1.8 deadlines to reach a winner that was no watcher | **Still to do.** One deadline was tried, and failed the test with slow first packets. But that is no proof: a worker that is unreachable for a deadline may be evicted. Left: let only watchers stand while one of them lives. |
+| Healthy workers are evicted | Restored, with tests, for [the stopped fork](bugs/starved-agent-costs-its-worker.md) and [the notices](bugs/notices-evict-training-workers.md). **Still to do** for the first load of 1,000 workers: the new test shows that loads are spread out, but the evictions were never reproduced. |
+| `verify` fails after a stop in a failover | Restored. |
+| A restore after one of two machines is lost in an update | Cannot be restored, as above. The case with no loss is fixed. |
+| A frozen cluster loses its unsaved steps | Restored up to twelve deadlines. It cannot be for every freeze. |
+| Large layers are sampled less often | Restored. |
+| A resume does not reload unpinned data, and takes any edit after a failure | Restored. `tests/data/test_start.py` has a test for each. |
+| [No join while every member lacks the store](bugs/no-join-without-the-store.md) | Saving cannot be restored, since the newcomer's store may be a copy. **Still to do** for computing. |
+
+### Checks and documents
+
+| what was weaker at e10640cc | now |
+|---|---|
+| Copies of evictions skip the three checks for a healthy worker | Restored in part. A host's verdict of silence fails if the coordinator heard the worker for the whole deadline before it. The old check needed one report in the last third. **Still to do:** that limit, and other reasons. |
+| `unreported` excuses one cut without a limit | Cannot be restored, as above. It now demands the warning. |
+| A successor's limit of 1.9 deadlines | **Still to do,** as above. One deadline is now an expected failure. |
+| Emergency checkpoints get a sixth folder in `capacity` | Cannot be restored: a clean-up first would cost a stop on a slow store its steps. |
+| `capacity` ignores a folder with only a manifest | Restored once the run has saved as far, which bounds them. |
+| `no_room_for_witnesses` | Restored for the deaf workers, six tests of last holders and the paused stop. It stays on ten tests, one of them new. That is right where a witness removes the scenario, but not every case was shown to be such. |
+| `explains` | Unchanged, and rightly so. It needs a host that really miscalculates. |
+| Two wrong hosts have no failing test | Restored by scripts in `test_bad_machines.py`. **Still to do:** `may_blame_the_job` still lets a random run end if it has two wrong hosts, or too few sound ones. |
+| The bound on a safe checkpoint's age takes five checkpoints | **Still to do:** a default of five restores it. |
+| The audits excuse a restore after a lost witness | Cannot be restored while that restore stays. |
+| A hand-over's memory limit follows `plan` | **Still to do:** a fixed limit beside it. |
+| docs/failures.md: an eviction needs neither a coordinator nor etcd | Corrected. |
+| docs/cluster.md: a stop first waits for a checkpoint that is under way | **Still to do.** It is abandoned, as docs/checkpoints.md says. |
