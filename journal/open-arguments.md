@@ -1,7 +1,7 @@
 # Do the arguments for the remaining bugs hold?
 
 A loss or a wrong answer may stay only after a real attempt has failed, or with a proof that no fix exists. A cost in speed or room is no such proof.
-An independent reader, who wrote none of the code or the arguments, held each entry to that rule. The verdicts come from reading. No fix that is named here has been tried.
+An independent reader, who wrote none of the code or the arguments, held each entry to that rule. The verdicts come from reading, unless a row names a run. No fix that is named here has been tried.
 
 ## Lost work and wrong answers
 
@@ -60,14 +60,14 @@ These are the cases that the project admitted at e10640cc. Three more are fixed:
 
 | what was weaker at e10640cc | now |
 |---|---|
-| Copies of evictions skip the three checks for a healthy worker | Restored in part. A host's verdict of silence fails if the coordinator heard the worker for the whole deadline before it. The old check needed one report in the last third. **Still to do:** that limit, and other reasons. |
+| Copies of evictions skip the three checks for a healthy worker | Restored in part. A host's verdict of silence fails if the coordinator heard the worker for the whole deadline before it. The old check needed one report in the last third. **Still to do:** that limit, which [9 of 1,901 runs would break](changed-tests.md#from-c2050e42). |
 | `unreported` excuses one cut without a limit | Cannot be restored, as above. It now demands the warning. |
 | A successor's limit of 1.9 deadlines | **Still to do,** as above. One deadline is now an expected failure. |
 | Emergency checkpoints get a sixth folder in `capacity` | Cannot be restored: a clean-up first would cost a stop on a slow store its steps. |
 | `capacity` ignores a folder with only a manifest | Restored once the run has saved as far, which bounds them. |
 | `no_room_for_witnesses` | Restored for the deaf workers, six tests of last holders and the paused stop. It stays on ten tests, one of them new. That is right where a witness removes the scenario, but not every case was shown to be such. |
 | `explains` | Unchanged, and rightly so. It needs a host that really miscalculates. |
-| Two wrong hosts have no failing test | Restored by scripts in `test_bad_machines.py`. **Still to do:** `may_blame_the_job` still lets a random run end if it has two wrong hosts, or too few sound ones. |
+| Two wrong hosts have no failing test | Restored by scripts in `test_bad_machines.py`. **Still to do:** `may_blame_the_job` still lets a random run end if it has two wrong hosts, or too few sound ones. Seed 47000000119 needed that, of 200 that were run: two hosts' wrong sums end a sound job. |
 | The bound on a safe checkpoint's age takes five checkpoints | **Still to do:** a default of five restores it. |
 | The audits excuse a restore after a lost witness | Cannot be restored while that restore stays. |
 | A hand-over's memory limit follows `plan` | **Still to do:** a fixed limit beside it. |
