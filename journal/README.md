@@ -148,6 +148,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [last-long-runs.md](last-long-runs.md) | The storm and the simulation on nearly the final code. Both fail, on evictions only. |
 | [changed-tests.md](changed-tests.md) | Whether each fault test that was changed is as strict as before. |
 | [what-remains.md](what-remains.md) | Which wrong answers and losses the redesign leaves, and whether they could be closed. |
+| [open-arguments.md](open-arguments.md) | Which arguments for the remaining bugs hold, which fixes are left to try, and which weaker checks were restored. |
 
 ## Independent audits and reviews
 

@@ -1573,3 +1573,43 @@ By a third such reader.
 | The five expected failures of `test_regressions.py` are scripted tests | Four causes are fixed. That of seed 26924 is still expected to fail. |
 | The expected failure for the loss of all watchers comes after 0.78 deadlines, and no longer 0.6 | The old case passes, and `test_clocks.py` has it. |
 | The test of hosts that die after their doubt allows one deadline, with all checks on | Stricter. It replaces one that allowed three, and an expected failure. |
+
+## From c2050e42
+
+By an independent reader, who wrote none of it, and who also checked the section above. It covers the changes up to 90fbcdf6. Runs were made in a copy of 11a23562.
+
+### The simulation's checks of evictions
+
+`promise.py` and `unreported.py` no longer read a coordinator's or a watcher's tables. Besides faults and events, they use the messages that were delivered, which coordinator a host follows, and whether a worker is leaving.
+`evictions.py` still reads the coordinator's state. No time limit was raised. On the whole they are stricter than at e10640cc, with two new excuses. They remain weaker than at 11de66a for copies, and for the loss of etcd with most hosts.
+
+| change | judgement |
+|---|---|
+| A copy of a host's eviction is judged | Stricter than at e10640cc, **weaker than at 11de66a**. It fails only if the coordinator had heard the worker for a whole deadline, which a new one never has. With the old third of a deadline, 9 of 1,901 runs would fail. In seeds 245 and 8000000202, a host that is cut off evicts a healthy worker, and the coordinator that hears this worker repeats the event. |
+| `passed_on` goes by time, and no longer by the worker's incarnation | **A new excuse.** A copy from up to a deadline before a fault settles it. If the coordinator's host has died, it does so even after a layout has listed the worker again. None of those 1,901 runs used it. |
+| `_takes_part` replaces the coordinator's list of live workers | **A new excuse,** and a narrow one. An evicted worker that is back, but in no layout yet, is owed an event only if it was heard in the last 0.7 deadlines. As before, a worker that was sent away is left to `unreported`. |
+| A fresh report between a cut and a stop begins a new fault | Looser in form, and right. The worker was in touch. |
+| A closing coordinator is not excused, and the witnesses of a fault come from the network | Stricter. |
+| No event is owed for a worker whose coordinator died on its first report | Looser in form, and right. No other host had been told of it, and its own host still counts as a witness. |
+| `unreported` counts heads itself, and demands a warning | Stricter. Its excuse for one cut still has no limit. |
+| `capacity` counts old folders with only a manifest | Stricter. |
+| The storm's `_killer` takes a warning as proof of a worker's age | As strict. The eviction must still follow a kill of that host, and is judged for lateness. |
+
+### Other tests
+
+| change | judgement |
+|---|---|
+| `test_a_cut_is_ended_although_one_end_keeps_stalling` hides the stalls from the hosts | **Weaker** for the two cases with three stages: they pass unchanged (run), and no longer cover what real hosts report. With one stage the old test is wrong now, since the worker is left out before the cut and training goes on. |
+| Five seeds that were expected to fail are deleted | As strict. All five pass (run). Four have a script, and the fifth was the check's mistake. |
+| The loss of all watchers is expected to fail after 0.78 deadlines, and no longer 0.6 | Stricter. The old script passes (run). Its passing form freezes the host, where it killed it. |
+| Hosts that die after their doubt, and the successor in a large run | Stricter. One has a deadline for three, and the other gains a case. |
+| `test_a_late_write_of_a_superseded_coordinator_does_not_count` | Rightly replaced. The old record had another hash with no change of the rates, which `verify` must refuse. The new test makes a real late write, and demands both verdicts. |
+| A gradient that is added for a short while | As strict for the promise. The refusal comes at that step, before it counts, and no longer in the preflight. |
+| `test_a_challenge_succeeds_…`, and the planted bug in `Standing` | Rightly replaced with their code. The new test has six doubting newcomers, and the limit of its neighbours. |
+| `test_it_joins_in_the_end_…` answers the challenge | As strict, with the same waits. The old behaviour was [a bug](bugs/synced-copy-joins-the-original.md). |
+| The tests of rates in `test_data_check.py`, `oldest` for the lowest pid, and `texts=0` in an older run's record | As strict. Each follows an interface, with the same assertions. |
+| The model of `test_what_survives.py` knows `unproven` checkpoints | As strict. It still demands one exact step after a failed start, and that nothing is deleted. The old model would have returned to a checkpoint that follows a step in doubt. A resume gains an assertion. |
+| `make_older` in `test_revision_2.py`, a message in `test_texts.py`, and a field in `test_security.py` | As strict. The first is closer to a real older run. |
+| Expected failures that must now pass, and scripts that also run with witnesses | Stricter. |
+| The simulation's hosts and coordinators, and `launches.py` | They follow the product's one rank. No check or limit changed. |
+| `test_a_run_saves_stops_and_resumes` fails at 5 s a request with a live coordinator | **The test is right, and the system wrong.** `read_status` is what the dashboard and every starting host use, and only `unbroken status` derives the stop. So the dashboard says that the run may have been killed, and a resume treats it as killed: it ignores a return to an earlier `--keep-saves`. Derive the stop in `read_status`, and drop the test's exemption for 2 s. |

@@ -9,7 +9,7 @@ These are the cases that the project admitted at e10640cc. Three more are fixed:
 
 | case | verdict |
 |---|---|
-| [A stop in a long update](bugs/stop-in-a-long-update-saves-nothing.md) | Fixed, given room in `TMPDIR`. With PyTorch's own optimizers it still loses up to 31 steps. **Left:** a copy before every update, which was rejected only for its cost. |
+| [A stop in a long update](bugs/stop-in-a-long-update-saves-nothing.md) | Fixed, given [room in `TMPDIR`](bugs/long-update-without-room-in-tmpdir.md). With PyTorch's own optimizers, or with mostly frozen weights, it still loses up to 31 steps. **Left:** a copy before every update, which was rejected only for its cost. |
 | [A wrong replica in an emergency checkpoint](bugs/gaps-in-emergency-checkpoints.md) | Fixed where there is a majority. A tie rules out the disputed step, but not the earlier ones. **Left:** save the copy that is kept for long updates. |
 | [A frozen cluster and a starting host](bugs/frozen-cluster-loses-the-run.md) | Stands. Any wait has an end, and a freeze can outlast it. |
 | [A first host without its mount](bugs/late-mount-and-an-emptied-etcd.md) | Stands. Both proposed rules refuse sound clusters. |
