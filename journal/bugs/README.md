@@ -382,6 +382,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [Two hosts with wrong sums can end a sound job](two-wrong-hosts-end-a-sound-job.md) | **open** |
 | [The ledger and the notes took floats that are not finite](ledger-takes-an-infinite-float.md) | fixed |
 | [Expired keys for the data's S3 server hung the run](expired-keys-count-as-an-outage.md) | fixed |
 | [The preflight of a layer with thousands of parameters seems to hang](preflight-is-quadratic-in-a-layer-s-parameters.md) | fixed |
@@ -497,6 +498,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A new coordinator repeats a cut-off host's eviction of a worker that it hears](new-coordinator-repeats-a-false-eviction.md) | **open** |
+| [An Emu3 trains, but `export --huggingface` refuses it](emu3-cannot-be-exported.md) | **open** |
+| [Only `status` knows of a stop that its coordinator did not record](only-status-knows-of-an-emergency-stop.md) | **open** |
 | [Two simulated runs evict a worker just after the deadline](eviction-just-after-the-deadline.md) | **open** |
 | [A worker that is lost with every host that knew of it gets no event](worker-is-lost-with-all-who-knew-of-it.md) | **open** |
 | [No host can join while every member lacks the store](no-join-without-the-store.md) | **open** |

@@ -22,7 +22,7 @@ It covers a stage for which no other machine has room too: all its updates could
 A host that is always wrong agrees with its own checker, so it would still escape by leaving within 32 steps, before another host gets a sample. The run that it leaves looks just like one that a sound host has left.
 To be safe, every loss of a host would have to undo those steps, against the promise that none is lost while a replica lives.
 
-**Left to try.** Nothing for the default.
+**Left to try.** Checking one sample on another machine in every step, and the replica below.
 
 **Test.** `tests/preflight/test_recompute.py::test_one_wrong_micro_batch_is_found_whichever_it_is`, expected to fail.
 In each, a side of a dispute computes the disputed result rightly, and so is cleared. In that same step it gets another layer's result wrong, which it holds alone and nobody has disputed.

@@ -246,3 +246,15 @@ def test_a_timeout_of_s3_doubles_after_it_has_struck(store: TroubledS3) -> None:
         with suppress(StoreError):
             answers.append(impatient.get("absent"))
     assert answers
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/only-status-knows-of-an-emergency-stop.md"
+)
+@pytest.mark.parametrize("store", ["directory"], indirect=True)
+def test_every_reader_of_the_status_learns_of_a_stop(store: Troubled, pair: Pair) -> None:
+    pair.start("--stop-timeout", 200).wait_for("step")
+    pair.stop("dies")
+    pair.saved_steps()
+    if not (status := read_status(open_store(store.location))) or status.state != "stopped":
+        pytest.fail("the record lacks the stop")

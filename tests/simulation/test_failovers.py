@@ -754,12 +754,14 @@ def test_a_worker_that_stalls_twice_does_not_get_its_peer_evicted(
 
 
 @_jittered
-@pytest.mark.parametrize(("stall", "stages"), [(0.3, 1), (0.3, 3), (0.6, 3)])
-def test_a_cut_is_ended_although_one_end_keeps_stalling(seed: int, stall: float, stages: int) -> None:
+@pytest.mark.parametrize(
+    ("stall", "stages", "is_hidden"), [(0.3, 1, True), (0.3, 3, True), (0.6, 3, True), (0.3, 3, False), (0.6, 3, False)]
+)
+def test_a_cut_is_ended_although_one_end_keeps_stalling(seed: int, stall: float, stages: int, is_hidden: bool) -> None:
     script = _training(seed, (0, 1, 1, 1), stages=stages)
     script.declare("freeze_worker", "partition")
     workers = [worker for group in script.dp_groups() for worker in group]
-    for host in script.run.hosts:  # As if its calls held the GIL. Otherwise it would be left out before the cut.
+    for host in script.run.hosts if is_hidden else ():  # As if its calls held the GIL, so it is not left out.
         host.has_frozen_worker = lambda: False
 
     def stutter(times: int) -> None:
