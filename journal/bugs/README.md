@@ -383,6 +383,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | bug | status |
 |---|---|
 | [Two hosts with wrong sums can end a sound job](two-wrong-hosts-end-a-sound-job.md) | **open** |
+| [A host aborted after its run had finished](host-aborts-as-it-exits.md) | fixed |
 | [The ledger and the notes took floats that are not finite](ledger-takes-an-infinite-float.md) | fixed |
 | [Expired keys for the data's S3 server hung the run](expired-keys-count-as-an-outage.md) | fixed |
 | [The preflight of a layer with thousands of parameters seems to hang](preflight-is-quadratic-in-a-layer-s-parameters.md) | fixed |

@@ -4,7 +4,6 @@ import random
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
-from types import NoneType
 
 import msgspec
 import pytest
@@ -121,7 +120,7 @@ def test_the_compiler_does_not_take_the_step_for_a_constant() -> None:
 
 
 def test_a_compiled_layer_keeps_a_hook_that_an_earlier_one_lacks() -> None:
-    correct_compiler(NoneType)
+    correct_compiler(lambda _: None)
     torch.compiler.reset()
     plain, hooked, x = nn.Sequential(nn.Tanh()), nn.Sequential(nn.Tanh()), torch.ones(3)
     hooked[0].register_forward_hook(lambda module, inputs, output: -output)
@@ -134,7 +133,7 @@ class Jittered(nn.Module):
 
 
 def test_a_compiled_layer_draws_what_an_eager_one_does() -> None:
-    correct_compiler(NoneType)
+    correct_compiler(lambda _: None)
     call, x = CompiledCall(), torch.ones(3)
     for seed in range(3):
         random.seed(seed)
@@ -151,7 +150,7 @@ class Masked(nn.Module):
 
 
 def test_a_compiled_mask_times_a_random_float_is_a_float32() -> None:
-    correct_compiler(NoneType)
+    correct_compiler(lambda _: None)
     assert CompiledCall()(Masked(), torch.ones(3)).dtype == torch.float32
 
 

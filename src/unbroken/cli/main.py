@@ -1,8 +1,11 @@
 """The entry point. Each command imports PyTorch and other heavy modules only when it runs, so `--help` is instant."""
 
+import atexit
 import os
 import signal
 import sys
+import threading
+from contextlib import suppress
 from typing import NoReturn
 
 from unbroken import __version__
@@ -29,6 +32,25 @@ def command_line() -> Parser:
 
 
 def main() -> NoReturn:
+    statuses: list[int] = []
+    atexit.register(_exit_at_once, statuses)  # Those that the command registers run before it.
+    try:
+        _run_command()
+    except SystemExit as ending:
+        statuses += [ending.code] if isinstance(ending.code, int) else []
+        raise
+
+
+def _exit_at_once(statuses: list[int]) -> None:
+    """Skips the clean-up of libraries in C. OpenSSL's frees what a thread that still talks to etcd is using."""
+    if statuses and threading.active_count() > 1:
+        for stream in (sys.stdout, sys.stderr):
+            with suppress(OSError, ValueError):
+                stream.flush()
+        os._exit(statuses[0])
+
+
+def _run_command() -> NoReturn:
     streams.prepare()
     # Otherwise importing NumPy allocates tens of megabytes per core, which counts against memory limits.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
