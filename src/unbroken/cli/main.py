@@ -33,7 +33,7 @@ def command_line() -> Parser:
 
 def main() -> NoReturn:
     statuses: list[int] = []
-    atexit.register(_exit_at_once, statuses)  # Those that the command registers run before it.
+    atexit.register(_exit_at_once, statuses, os.getpid())  # Those that the command registers run before it.
     try:
         _run_command()
     except SystemExit as ending:
@@ -41,9 +41,12 @@ def main() -> NoReturn:
         raise
 
 
-def _exit_at_once(statuses: list[int]) -> None:
-    """Skips the clean-up of libraries in C. OpenSSL's frees what a thread that still talks to etcd is using."""
-    if statuses and threading.active_count() > 1:
+def _exit_at_once(statuses: list[int], pid: int) -> None:
+    """Skips the clean-up of libraries in C. OpenSSL's frees what a thread that still talks to etcd is using.
+
+    A fork that has run the job's code ends as usual, which flushes the job's files.
+    """
+    if statuses and pid == os.getpid() and threading.active_count() > 1:
         for stream in (sys.stdout, sys.stderr):
             with suppress(OSError, ValueError):
                 stream.flush()
