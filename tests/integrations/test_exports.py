@@ -286,9 +286,9 @@ def test_a_change_that_an_export_cannot_hold_is_noted(change: str, monkeypatch: 
     assert define(model, 1).is_library_s == (change == "nothing")
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/emu3-cannot-be-exported.md")
 def test_an_emu3_is_exported(tmp_path: Path) -> None:
     tiny_config("emu3").save_pretrained(base := tmp_path / "base")
-    train(base, tmp_path / "run", settings={"pretrained": False})
-    export(str(tmp_path / "run"), str(tmp_path / "out"))
-    assert (tmp_path / "out/config.json").exists()
+    loss = train(base, tmp_path / "run", settings={"pretrained": False})
+    export(str(tmp_path / "run"), str(out := tmp_path / "out"), base)
+    assert loss == loss_of(loaded_logits(out))
+    assert loss == loss_of(first_logits(out))

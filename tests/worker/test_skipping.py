@@ -17,5 +17,8 @@ def test_a_step_that_is_not_finite_advances_only_the_data_and_the_schedule(tmp_p
     skipped = [number for number, event in steps.items() if event.get("skipped")]
     assert skipped == [5, 9, 16] == [event["step"] for event in reference.all("step") if event.get("skipped")]
     assert skipped == [number for number in range(2, 21) if steps[number]["hash"] == steps[number - 1]["hash"]]
+    for output in (run, reference, unbroken("history", tmp_path / "run")):
+        for figure in ("loss", "grad_norm"):
+            assert [event["step"] for event in output.all("step") if event[figure] is None] == skipped
     assert steps[10]["metrics"]["lr"] == pytest.approx(0.01 * 0.5**9)
     assert "ok    The run is exact" in unbroken("verify", tmp_path / "run", "--against", tmp_path / "reference").output

@@ -17,6 +17,13 @@ Show = Callable[[msgspec.Struct], None]
 Formatter = Callable[[msgspec.Struct], str]
 
 
+def encode_event(event: msgspec.Struct) -> bytes:
+    """One line of JSON. A skipped step has no loss and no gradient, though the stored event has zeros for them."""
+    if isinstance(event, events.Stepped) and event.skipped:
+        return msgspec.json.encode(msgspec.to_builtins(event) | {"loss": None, "grad_norm": None})
+    return msgspec.json.encode(event)
+
+
 def format_event(event: msgspec.Struct) -> str:
     """One line of text. Empty for steps, which go to the progress line, and for failures, which are raised."""
     match event:
@@ -67,7 +74,7 @@ def display(as_json: bool, formatter: Formatter = format_event) -> Iterator[Show
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
     progress = _ProgressLine(separator="\n" if out.isatty() else "  ")
     if as_json:
-        yield lambda event: _print(out, msgspec.json.encode(event).decode())
+        yield lambda event: _print(out, encode_event(event).decode())
     elif out.isatty():
         yield from _live_display(out, progress, formatter)
     else:

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from unbroken.cli import flags
-from unbroken.cli.display import format_layers, format_loss
+from unbroken.cli.display import encode_event, format_layers, format_loss
 from unbroken.cli.parser import AddCommand, Parser, at_least, local_path, location
 from unbroken.cli.watched import watched
 from unbroken.device.arithmetic import environment
@@ -119,7 +119,7 @@ def _status_rows(report: "StatusReport") -> Iterator[tuple[str, str]]:
 def _history(args: Namespace) -> int:
     from unbroken.observe.history import history
 
-    sys.stdout.buffer.writelines(msgspec.json.encode(event) + b"\n" for event in history(args.dir, args.examples))
+    sys.stdout.buffer.writelines(encode_event(event) + b"\n" for event in history(args.dir, args.examples))
     sys.stdout.flush()
     return 0
 

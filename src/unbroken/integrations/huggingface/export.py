@@ -22,6 +22,7 @@ from unbroken.integrations.huggingface.record import (
     BALANCE_LOSS,
     ModelRecord,
     config_file,
+    loadable,
     other_settings,
     parse_config,
 )
@@ -145,7 +146,8 @@ class _Form(safetensors_export.Form):
 
     def other_files(self) -> Mapping[str, bytes]:
         generation = GenerationConfig.from_model_config(self._skeleton.config).to_json_string().encode()
-        files = {GENERATION_CONFIG: generation} | self._files | {CONFIG: config_file(self._skeleton)}
+        config = config_file(self._skeleton, loadable(copy.deepcopy(self._skeleton.config)))
+        files = {GENERATION_CONFIG: generation} | self._files | {CONFIG: config}
         if self._record.adapter_config:
             files[ADAPTER_CONFIG] = self._record.adapter_config
         if not self._record.names:  # With a configuration beside them, transformers would look for the weights too.

@@ -2,12 +2,14 @@
 
 import copy
 import json
+import sys
 import tempfile
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
 import msgspec
+from transformers import MODEL_FOR_CAUSAL_LM_MAPPING
 
 from unbroken.errors import Damaged
 from unbroken.integrations.huggingface.source import CONFIG, read_config
@@ -44,9 +46,18 @@ class ModelRecord(msgspec.Struct, frozen=True):
             raise Damaged(f"The run's record of its model cannot be read: {error}. Upgrade Unbroken.") from None
 
 
-def config_file(skeleton: Any) -> bytes:
-    """The model's config.json."""
-    config = copy.deepcopy(skeleton.config)
+def loadable(config: Any) -> Any:
+    """A model keeps only the text part of its configuration, which `AutoModelForCausalLM` may know only in a whole."""
+    if type(config) not in MODEL_FOR_CAUSAL_LM_MAPPING:
+        for whole in vars(sys.modules[type(config).__module__]).values():
+            if isinstance(whole, type) and getattr(whole, "sub_configs", {}).get("text_config") is type(config):
+                return whole(text_config=config, dtype=config.dtype)
+    return config
+
+
+def config_file(skeleton: Any, config: Any = None) -> bytes:
+    """The model's config.json, by default from the skeleton's own configuration."""
+    config = copy.deepcopy(skeleton.config if config is None else config)
     config.architectures = [type(skeleton).__name__]
     settings = json.loads(config.to_json_string())
     if caps_scores(config) and asks_for_eager_attention(config):
@@ -63,7 +74,7 @@ def parse_config(contents: bytes) -> Any:
     """The inverse of `config_file`. transformers decodes some values, such as infinity, only when it reads a file."""
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, CONFIG).write_bytes(contents)
-        return read_config(folder, Path(folder), {})
+        return loadable(read_config(folder, Path(folder), {}))
 
 
 def other_settings(in_run: Mapping[str, Any], here: Mapping[str, Any], prefix: str = "") -> list[tuple[str, Any, Any]]:
