@@ -141,6 +141,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [The event of a skipped step had the loss 0](skipped-step-has-the-loss-zero.md) | fixed |
 | [An auxiliary loss that only a rare input injects is not refused](gradient-that-a-rare-input-adds.md) | **open** |
 | [A filtered held-out `Mixture` evaluated other examples](filtered-mixture-evaluates-other-examples.md) | fixed |
 | [A start whose data check was killed made a later fork swap two sources](brief-data-check-forgets-the-sources.md) | fixed |
@@ -499,8 +500,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [An Emu3 trained, but `export --huggingface` refused it](emu3-cannot-be-exported.md) | fixed |
 | [A new coordinator repeats a cut-off host's eviction of a worker that it hears](new-coordinator-repeats-a-false-eviction.md) | **open** |
-| [An Emu3 trains, but `export --huggingface` refuses it](emu3-cannot-be-exported.md) | **open** |
 | [Only `status` knows of a stop that its coordinator did not record](only-status-knows-of-an-emergency-stop.md) | **open** |
 | [Two simulated runs evict a worker just after the deadline](eviction-just-after-the-deadline.md) | **open** |
 | [A worker that is lost with every host that knew of it gets no event](worker-is-lost-with-all-who-knew-of-it.md) | **open** |

@@ -10,4 +10,6 @@ Severity: broken promise. Status: fixed.
 
 **Fix.** Those timers judge no worker, so they now run during a backlog too (`Coordinator.check_stop`).
 
+**Cost.** None measured. The coordinator reads a stop's timers during a backlog too.
+
 **Test.** `tests/coordinator/test_backlog.py`

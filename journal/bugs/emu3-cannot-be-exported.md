@@ -1,13 +1,15 @@
-# An Emu3 trains, but `export --huggingface` refuses it
+# An Emu3 trained, but `export --huggingface` refused it
 
-Severity: broken promise. Status: open.
+Severity: broken promise. Status: fixed.
 
-**How it showed.** It exits 2, with "no causal language model of type emu3_text_model".
+**How it showed.** It exited 2, with "no causal language model of type emu3_text_model".
 
 **Found by.** An independent tester of the fixes.
 
-**Cause.** Probably the record keeps only the text model's configuration.
+**Cause.** A model keeps only the text part of its configuration. For Emu3 and Mllama, `AutoModelForCausalLM` knows that part only within the whole.
 
-**Fix.** None yet.
+**Fix.** The export puts such a part back into a whole configuration.
 
-**Test.** `tests/integrations/test_exports.py::test_an_emu3_is_exported` is expected to fail.
+**Cost.** None. The parts for images have their default settings, and no weights.
+
+**Test.** `tests/integrations/test_exports.py::test_an_emu3_is_exported`. For Mllama only the configuration was tried.

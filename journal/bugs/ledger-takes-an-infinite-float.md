@@ -10,4 +10,6 @@ Severity: crash or hang. Status: fixed.
 
 **Fix.** The ledger, the open checks and the hosts' notes use `strict_json`, so the writer fails and the store stays sound. The simulation already ran the real ledger, history and manifests. It now also encodes and decodes each coordinator's status and open checks.
 
+**Cost.** None measured. The format is unchanged, and each of these records is checked as it is written.
+
 **Test.** `tests/checkpoint/test_finite_records.py`

@@ -10,4 +10,6 @@ Severity: broken promise. Status: fixed.
 
 **Fix.** It remembers for each worker the last layout that had it. That travels with the table of sightings, since the same storm had such a repeat from a watcher too.
 
+**Cost.** The table of sightings carries one more number for each worker, so all hosts need the same version.
+
 **Test.** `tests/coordinator/test_inherited_evictions.py`

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** The view takes all figures from the event of the step shown, and has none for a skipped one. It counts skipped steps, keeps each metric's true range, and takes the speed from the time that was booked as training. A coordinator whose host is stopping records no pause.
 
-**Cost.** None measured. The `step` event of a skipped step keeps its documented zeros, beside `skipped`.
+**Cost.** None measured.
 
 **Test.** `tests/observe/test_true_reports.py`
