@@ -441,3 +441,13 @@ def test_no_retraction_lifts_the_bar_of_a_spot_check(switch: str) -> None:
     save(files := Files(), 0, 10)
     assert in_doubt.record(files, Finding("wrong.", 150, 150, culprit="bad"), 150, 10**6) is None
     assert obeys(files, 0, **{switch: True}) and ledger.read(files).barred_machines == {"bad"}
+
+
+def test_a_failed_going_back_to_the_newest_checkpoint_lifts_no_bar_and_spends_no_flag() -> None:
+    save(files := Files(), 0, 10)
+    assert in_doubt.record(files, Finding("wrong.", 150, 150, culprit="bad"), 150, 10**6) is None
+    Ledger(files).append(bar := Bar((MACHINE, "flaky"), 15, 0))
+    save(files, 1, 20)
+    assert obeys(files, 20, timeline=2) and refused(files) == [10, 20]
+    assert ledger.read(files).barred_machines == {"bad"} and ledger.read(files).bars == (bar,)
+    assert obeys(files, 20, timeline=2) and not (ledger.read(files).barred_machines or ledger.read(files).bars)

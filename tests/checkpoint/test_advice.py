@@ -82,6 +82,27 @@ def test_deleting_the_entries_after_a_lost_one_loses_no_checkpoint(files: Files,
     assert_whole(files)
 
 
+@pytest.mark.parametrize("went_back", [False, True])
+def test_a_copy_whose_history_is_newer_than_the_rest_resumes_only_on_an_order(files: Files, went_back: bool) -> None:
+    (copy := Files()).data.update(files.data)
+    assert not went_back or obeys(files, 40)
+    train(files, 70)
+    copy.data.update({path: files.data[path] for path in files.list("history")})
+    with pytest.raises(Damaged, match="history is newer") as stop:
+        forgotten.refuse_if_any(copy, ledger.read(copy))
+    follow(copy, stop.value)
+    forgotten.refuse_if_any(copy, ledger.read(copy))
+    assert catalog.newest_step(copy) == 60 and current(copy) > current(files)
+    assert_whole(copy)
+
+
+def test_a_checkpoint_that_a_live_run_has_reported_since_the_ledger_was_read_stops_no_start(files: Files) -> None:
+    state = ledger.read(files)
+    train(files, 70)
+    assert logs.is_ahead_of(files, state)
+    forgotten.refuse_if_any(files, state)
+
+
 def test_a_manifest_that_never_got_its_entry_stops_no_start(files: Files) -> None:
     attempts._write_manifest(Ledger(files), ledger.read(files), written(files, 70, seq(0, 70)), seq(0, 70))
     assert not forgotten.find(files, ledger.read(files))

@@ -1,10 +1,12 @@
 """Whose status the store shows, when two coordinators write it or a write arrives late."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.simulation.store import Files
 from unbroken.checkpoint.ledger import Ledger
-from unbroken.checkpoint.records.run import RunState, Status, read_status
+from unbroken.checkpoint.ledger.changes import Launch, Save
+from unbroken.checkpoint.records.run import RunState, Status, read_status, read_written_status, write_status
 from unbroken.checkpoint.records.status_writer import StatusWriter
 from unbroken.comm.messages import first_generation, first_term
 
@@ -64,3 +66,20 @@ def test_a_write_that_was_under_way_does_not_hide_the_end(writer: int, ending: R
     rivals.write(NEW, ending, 100)
     rivals.files.put("status.json", late)
     assert rivals.shown() == (ending, 100)
+
+
+@pytest.mark.parametrize(
+    ("since", "shown"),
+    [
+        ({}, "stopped"),
+        ({"step": 10, "saved": 10, "leaving": 2}, "stopped"),
+        ({"step": 10, "saved": 10}, "paused"),
+        ({"step": 11}, "paused"),
+        ({"generation": NEW}, "paused"),
+    ],
+)
+def test_a_stop_s_checkpoint_shows_the_stop_unless_the_run_has_outlived_it(since: dict[str, int], shown: str) -> None:
+    Ledger(files := Files()).append(Launch("a", 0, ""), Save(10, 0, "", "", stops=OLD + 3))
+    status = Status(1, "paused", "", 8, 100, None, 0, None, {}, {}, "", "", "", generation=OLD)
+    write_status(files, replace(status, **since))
+    assert (read_status(files).state, read_written_status(files).state) == (shown, "paused")

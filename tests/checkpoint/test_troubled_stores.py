@@ -125,7 +125,7 @@ def test_a_run_saves_stops_and_resumes(
     pair.stop(coordinator)
     _outlast(store, trouble)
     saved = pair.saved_steps()[-1]
-    assert coordinator == "dies" or name == "2 s" or read_status(open_store(store.location)).state == "stopped"
+    assert read_status(open_store(store.location)).state == "stopped"
     assert status_of(store.location).state == "stopped"
     assert [event.step for event in history(store.location, False) if isinstance(event, Saved)][-1] == saved
 
@@ -248,9 +248,6 @@ def test_a_timeout_of_s3_doubles_after_it_has_struck(store: TroubledS3) -> None:
     assert answers
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/only-status-knows-of-an-emergency-stop.md"
-)
 @pytest.mark.parametrize("store", ["directory"], indirect=True)
 def test_every_reader_of_the_status_learns_of_a_stop(store: Troubled, pair: Pair) -> None:
     pair.start("--stop-timeout", 200).wait_for("step")

@@ -78,10 +78,10 @@ def go_back(store: Store, start: Started, flags: FromSave) -> Started | None:
 
 def _recovering(store: Store, state: LedgerState, start: Started, flags: FromSave) -> list[c.Change]:
     """Goes back. If the ledger has lost entries, it takes their checkpoints back in, and skips their timelines."""
-    if not (saves := forgotten.find(store, state)):
+    if not ((saves := forgotten.find(store, state)) or forgotten.has_lost_entries(store, state)):
         return _going_back(store, state, start, flags)
     changes: list[c.Change] = [c.Recover(saves)]
-    used = max(state.timeline, *(save.timeline for save in saves), *map(timeline_of, coordinators(store)))
+    used = max([state.timeline, *(save.timeline for save in saves), *map(timeline_of, coordinators(store))])
     while (after := reduce(apply, changes, state)).timeline <= used:
         changes += _going_back(store, after, start, flags)
     files = set(store.list("saves"))

@@ -30,7 +30,7 @@ from unbroken.agent.host import Host
 from unbroken.agent.last_entry import Memory
 from unbroken.agent.proof import Prover, Verdict
 from unbroken.checkpoint.ledger.changes import Launch
-from unbroken.checkpoint.records.run import Status, has_run, read_status
+from unbroken.checkpoint.records.run import Status, has_run, read_written_status
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.probe import seconds_between_statuses
 from unbroken.checkpoint.store.timeouts import START_DEADLINES
@@ -76,7 +76,7 @@ class Glimpse(NamedTuple):
     @classmethod
     def take(cls, store: Store) -> "Glimpse":
         with suppress(UnbrokenError):
-            if has_run(store) and (status := read_status(store)):
+            if has_run(store) and (status := read_written_status(store)):
                 return cls(Writes.read(store, status, status.launch), time.monotonic())
         return cls()
 
@@ -205,7 +205,7 @@ class LaunchSearch:
     def _read_signs(self) -> _Signs:
         store, launch = self._host.store, self.launch
         launch_id = launch.id if launch else ""
-        claim, status = self._election.look().claim, read_status(store)
+        claim, status = self._election.look().claim, read_written_status(store)
         if status and status.launch != launch_id:
             status = None
         if claim and self._is_local(claim.address) and knock(claim.address) is Knock.REFUSED:

@@ -11,7 +11,7 @@ from contextlib import ExitStack
 
 from unbroken.agent.launch_search import Writes
 from unbroken.checkpoint.catalog import saved_steps
-from unbroken.checkpoint.records.run import has_run, read_run, read_status
+from unbroken.checkpoint.records.run import has_run, read_run, read_written_status
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.checkpoint.store.probe import seconds_between_statuses
 from unbroken.checkpoint.store.timeouts import START_DEADLINES, PatientStore, for_host
@@ -74,7 +74,7 @@ def _lock(directory: str, stack: ExitStack) -> None:
 
 def _refuse_if_live(store: Store, directory: str, patience: float, warn: Callable[[str], None]) -> None:
     """Detects a live run that the lock cannot: one made of `join`s, or one on another machine."""
-    status = read_status(store)
+    status = read_written_status(store)
     if status is None or not status.live:  # Its age proves nothing, since another machine's clock wrote it.
         return
     addresses = [status.coordinator, *status.addresses]
@@ -88,7 +88,7 @@ def _refuse_if_live(store: Store, directory: str, patience: float, warn: Callabl
             time.sleep(_STATUS_SECONDS)
     for _ in range(max(math.ceil(seconds_between_statuses(store) / _STATUS_SECONDS), 1)):
         time.sleep(_STATUS_SECONDS)
-        if (later := read_status(store)) and later.live and Writes.read(store, later, later.launch) != before:
+        if (later := read_written_status(store)) and later.live and Writes.read(store, later, later.launch) != before:
             raise _in_use(directory)
 
 

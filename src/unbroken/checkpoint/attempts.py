@@ -82,6 +82,7 @@ def commit(
     seq: SequenceNumber,
     retention: Retention | None = Retention(),  # noqa: B008
     just_read: LedgerState | None = None,
+    is_for_a_stop: bool = False,
 ) -> Committed:
     """Writes the manifest, and appends the checkpoint to the ledger. It can be repeated after any error.
 
@@ -94,7 +95,7 @@ def commit(
     state = ledger.update(lambda _: (), just_read)  # The ledger must exist before a manifest that names it.
     if is_open(state):
         manifest, save = _write_manifest(ledger, state, manifest, seq)
-        save = replace(save, twins=_twins(ledger.store, state, manifest))
+        save = replace(save, twins=_twins(ledger.store, state, manifest), stops=seq.generation if is_for_a_stop else 0)
 
         def decide(state: LedgerState) -> list[c.Change]:
             if state.doubt or not is_open(state):

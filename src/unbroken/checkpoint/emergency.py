@@ -165,7 +165,7 @@ class EmergencyCheckpoints:
             log.append(entries[number])
         pins.flush()
         log.flush()
-        attempts.commit(self.ledger, manifest, seq, retention=None, just_read=state)
+        attempts.commit(self.ledger, manifest, seq, retention=None, just_read=state, is_for_a_stop=True)
         state = self.ledger.last_read or state
         if len(attempts.prunable_steps(state)) > (state.keep.saves if state.keep else KEPT) + 1:  # After two in a row.
             attempts.clean_up(self.ledger, seq, self._retention(state))

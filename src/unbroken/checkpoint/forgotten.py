@@ -13,7 +13,7 @@ from unbroken.checkpoint import attempts, catalog, ledger
 from unbroken.checkpoint.ledger import Ledger, LedgerState
 from unbroken.checkpoint.ledger.changes import Save
 from unbroken.checkpoint.manifest import LARGEST_MANIFEST, decode_manifest, is_own_file, manifest_path, step_of
-from unbroken.checkpoint.records.logs import read_recorded_results, was_reported_as_saved
+from unbroken.checkpoint.records.logs import is_ahead_of, read_recorded_results, was_reported_as_saved
 from unbroken.checkpoint.store import NoRoom, Store
 from unbroken.errors import Damaged
 from unbroken.numerics.digests import digest
@@ -35,6 +35,17 @@ def refuse_if_any(store: Store, state: LedgerState) -> None:
             f"failed, resume with --timeline {state.timeline + 1} --from-save {max(steps[-1], state.newest_step)}. "
             "The run then keeps those checkpoints for good."
         )
+    if has_lost_entries(store, state) and ledger.read(store).head == state.head:
+        raise Damaged(
+            "The run's history is newer than its ledger and its checkpoints, as in a copy that was made while the run "
+            "was writing. Copy ledger/ and saves/ again. If they are lost, and no spot check has failed, go on from "
+            f"the last checkpoint that is here with --timeline {state.timeline + 1} --from-save {state.newest_step}."
+        )
+
+
+def has_lost_entries(store: Store, state: LedgerState) -> bool:
+    """The history shows that even if their checkpoints are gone too. Also true if a live run has got past `state`."""
+    return state.head.number > 0 and is_ahead_of(store, state)
 
 
 def commit_the_rest(store: Store, state: LedgerState) -> bool:

@@ -53,10 +53,6 @@ class Manifest(msgspec.Struct, frozen=True, rename={"layer_states": "parts"}):
         found = (attempt_of(shard.path) for shard in self.shards)
         return sorted({attempt[1] for attempt in found if attempt}, reverse=True)
 
-    @property
-    def is_from_an_emergency(self) -> bool:
-        return any(EMERGENCY_TAG in shard.path for shard in self.shards)
-
     def encode(self) -> bytes:
         unsigned = msgspec.structs.replace(self, checksum="")
         signed = msgspec.structs.replace(self, checksum=digest(msgspec.json.encode(unsigned)))

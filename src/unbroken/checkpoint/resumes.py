@@ -1,5 +1,7 @@
 """What the ledger learns from how a resume has gone. A start's flags cost no checkpoint unless the start succeeds."""
 
+from msgspec.structs import replace
+
 from unbroken.checkpoint.ledger import LedgerState
 from unbroken.checkpoint.ledger import changes as c
 
@@ -22,8 +24,15 @@ def after_failure(state: LedgerState, was_refused: bool, retracts_to: int | None
     stays_retracted = any(last.is_pending and last.start.from_step != retracts_to for last in state.timelines[-1:])
     below = min((save.step for save in state.set_aside if _follows_a_doubted_step(state, save)), default=0)
     has_sound_ones = any(save.step != below for save in state.set_aside[:1])
-    reinstates = has_sound_ones and (was_refused or not state.has_saved) and not stays_retracted
+    needs_checkpoints = has_sound_ones and (was_refused or not state.has_saved)
+    reinstates = (needs_checkpoints or (_has_lifted_bars(state) and not state.has_saved)) and not stays_retracted
     return [*([c.Reinstate(below)] if reinstates else []), *([c.WithdrawKeep()] if state.earlier_keep else [])]
+
+
+def _has_lifted_bars(state: LedgerState) -> bool:
+    before, scopes = replace(state, timelines=state.timelines[:-1]), {bar.scope for bar in state.bars}
+    lifted = (bar.scope not in scopes for last in state.timelines[-1:] for bar in last.bars)
+    return before.barred_machines > state.barred_machines or any(lifted)
 
 
 def _follows_a_doubted_step(state: LedgerState, save: c.Save) -> bool:

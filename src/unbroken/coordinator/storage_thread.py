@@ -16,7 +16,7 @@ from unbroken.checkpoint.records.logs import history_log, read_recorded_results,
 from unbroken.checkpoint.records.open_checks import choose_reserve, read_open_checks, read_reserve, write_open_checks
 from unbroken.checkpoint.records.pins import PinLog
 from unbroken.checkpoint.records.results import unbound
-from unbroken.checkpoint.records.run import Status, read_status
+from unbroken.checkpoint.records.run import Status, read_written_status
 from unbroken.checkpoint.records.status_writer import StatusWriter
 from unbroken.checkpoint.records.texts import has_changed_metrics
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
@@ -243,7 +243,8 @@ class StorageThread:
             committed = attempts.Committed(commit.manifest, attempts.ABORTED)
             if self._shards_are_visible(commit):
                 retention = self._retention(self._store, self._latest_clean_up)
-                committed = attempts.commit(self._ledger, commit.manifest, commit.seq, retention)
+                stops = self._coordinator.stop.is_saving
+                committed = attempts.commit(self._ledger, commit.manifest, commit.seq, retention, is_for_a_stop=stops)
             if committed.newest == attempts.ABORTED and self._ends_in_doubt([commit]):
                 continue
             self._full_since.clear()
@@ -330,7 +331,7 @@ class StorageThread:
         """Reads the previous coordinator's status, before this one replaces it."""
         if self._has_read_status:
             return
-        if (status := read_status(self._store)) and status.live and status.layout:
+        if (status := read_written_status(self._store)) and status.live and status.layout:
             self._post(partial(self._coordinator.open_checks.was_live, status.layout, status.time))
         self._post(partial(self._coordinator.read_ledger, self._ledger.read()))
         self._has_read_status = True

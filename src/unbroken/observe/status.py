@@ -12,15 +12,15 @@ import msgspec
 import psutil
 
 from unbroken.agent import beacon
-from unbroken.checkpoint.catalog import newest_checkpoint, saved_steps
+from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import last_evidence_segments, read_backwards
-from unbroken.checkpoint.records.run import RunState, Status, read_status
+from unbroken.checkpoint.records.run import RunState, Status, read_status, read_written_status
 from unbroken.checkpoint.store import Store
 from unbroken.comm.etcd import Etcd, EtcdAway
 from unbroken.comm.secret import given_token
 from unbroken.coordinator.election import has_claim, is_claimed
-from unbroken.errors import Damaged, UnbrokenError
+from unbroken.errors import UnbrokenError
 from unbroken.events import Evaluated, Failed, Finished, Forked, LaidOut, Started, Stepped
 from unbroken.observe.history import lineage, open_run
 
@@ -91,11 +91,8 @@ def status(directory: str) -> StatusReport:
 
 
 def _was_stopping(store: Store, latest: Status) -> bool:
-    """A stop that has no coordinator, or no time left, writes no status. Only a stop makes an emergency checkpoint."""
-    with suppress(Damaged):
-        if not latest.leaving and (newest := newest_checkpoint(store)) and newest.is_from_an_emergency:
-            return newest.attempts[0].generation >= latest.generation
-    return bool(latest.leaving)
+    """A stop that found nothing left to save has only the status to show for it."""
+    return bool(latest.leaving or ((derived := read_status(store)) and derived.state == "stopped"))
 
 
 def _watch(store: Store) -> tuple[Status, bool]:
@@ -194,7 +191,7 @@ def _results_backwards(store: Store) -> Iterator[Stepped | Evaluated]:
 
 def _latest_status(store: Store) -> Status:
     """The status file. A reference run writes none, so its status is derived from its history."""
-    if (written := read_status(store)) is not None:
+    if (written := read_written_status(store)) is not None:
         return written
     status = Status(0.0, "training", "", 0, 0, None, 0, None, {}, {}, "", "", "")
     for event in read_backwards(store):

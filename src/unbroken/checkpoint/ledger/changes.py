@@ -64,6 +64,8 @@ class Save(_Change, frozen=True, tag="save"):
     """Whether `--keep-every` keeps this checkpoint for good. The ledger's state sets that, and no entry does."""
     twins: tuple[int, ...] = ()
     """The earlier timelines whose permanent checkpoint of this step had the same state, and is replaced by this one."""
+    stops: int = 0
+    """If the checkpoint was written for a stop: the generation that was stopped."""
 
     @property
     def timelines(self) -> tuple[int, ...]:
@@ -124,7 +126,7 @@ class GoBack(_Change, frozen=True, tag="go back"):
 
 
 class Reinstate(_Change, frozen=True, tag="reinstate"):
-    """The run could not resume after going back, so the checkpoints that were set aside count again."""
+    """The run could not resume after going back, so the checkpoints that were set aside count again, and the bars."""
 
     below: int = 0
     """If it is set, the checkpoints from this step on stay set aside."""

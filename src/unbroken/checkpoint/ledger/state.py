@@ -379,9 +379,10 @@ def _withdraw_retractions(state: LedgerState, step: int) -> LedgerState:
 
 
 def _reinstate(state: LedgerState, below: int) -> LedgerState:
-    _require(state.set_aside, "only checkpoints that were set aside are reinstated")
+    _require(state.set_aside or state.timelines, "only a going back is undone")
     still_retracted = (timeline.start.from_step for timeline in state.timelines[:-1] if timeline.is_pending)
-    step = min([*still_retracted, *([below - 1] if below else [])], default=state.set_aside[-1].step)
+    limits = [*still_retracted, *([below - 1] if below else [])]
+    step = min(limits, default=state.set_aside[-1].step) if state.set_aside else state.newest_step
     returned = _highest_steps(save for save in state.set_aside if save.step <= step)
     is_undone = not state.has_saved
     last = (

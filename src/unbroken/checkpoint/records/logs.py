@@ -21,7 +21,7 @@ from unbroken.checkpoint.records.results import RecordedResults, binding_results
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import first_generation, first_term, term_of, timeline_of
 from unbroken.errors import Damaged
-from unbroken.events import Evaluated, Event, Finished, Restored, Saved, Stepped
+from unbroken.events import Evaluated, Event, Finished, Restored, Saved, Started, Stepped
 from unbroken.numerics.digests import Digests, digest
 
 _SEGMENT_BYTES = 128 << 10
@@ -179,6 +179,20 @@ def was_reported_as_saved(store: Store, timeline: int, step: int) -> bool:
     logs = (paths for paths in reversed(history.logs()) if _timeline_of_log(paths[0]) == timeline)
     tails = (_read_since(history, paths, step, lambda _: None) for paths in logs)
     return any(isinstance(event, Saved | Restored) and event.step == step for tail in tails for event in tail)
+
+
+def is_ahead_of(store: Store, state: LedgerState) -> bool:
+    """Whether the history ends on a later timeline than `state`, or with a later checkpoint."""
+    history = _History(store, state)
+    for path in reversed(history.paths):
+        if _timeline_of_log(path) > state.timeline:
+            return True
+        for event in reversed(history.standing(path, history.read(path, lambda _: None))):
+            if isinstance(event, Saved | Restored):
+                return event.step > state.newest_step
+            if isinstance(event, Started) and event.from_step <= state.newest_step:
+                return False
+    return False
 
 
 def read_backwards(store: Store, skip: Skip | None = None) -> Iterator[Event]:

@@ -234,6 +234,15 @@ def read_bits(store: Store) -> BitsIdentity | None:
 
 
 def read_status(store: Store) -> Status | None:
+    """Also shows a stop that has saved, but had no coordinator or no time left to write its status.
+
+    Other hosts may outlive such a stop. So whoever must know whether the run is alive takes `read_written_status`.
+    """
+    status = _status_of(store, state := ledger.read(store))
+    return _ended(status, stop) if (stop := _unwritten_stop(state, status)) else status
+
+
+def read_written_status(store: Store) -> Status | None:
     """The status file, unless the ledger knows better: a write of that file may arrive after the run has ended.
 
     None also if the run has gone back since the status was written.
@@ -259,6 +268,19 @@ def _status_of(store: Store, state: ledger.LedgerState) -> Status | None:
     if status and status.state != "failed" and state.failure and not _has_gone_on(status, state.failure):
         status = _ended(status, state.failure)
     return status if status and timeline_of(status.generation) >= state.timeline else None
+
+
+def _unwritten_stop(state: ledger.LedgerState, status: Status | None) -> End | None:
+    """The stop that made the newest checkpoint, unless a coordinator has since said how the run is doing."""
+    if not (state.launch and state.checkpoints and (save := state.checkpoints[-1]).stops):
+        return None
+    if status is None:
+        stop = End("stopped", state.launch.time, save.stops, save.step, state.launch.steps, save.step)
+        return stop if save.timeline == state.timeline else None
+    has_gone_on = status.generation > save.stops or status.step > save.step
+    if not status.live or has_gone_on or (status.saved == save.step and not status.leaving):
+        return None
+    return End("stopped", status.time, status.generation, save.step, status.steps, save.step)
 
 
 def _is_later(ending: End, status: Status | None) -> bool:

@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from unbroken.checkpoint.ledger import FencedStore, Ledger
 from unbroken.checkpoint.ledger.changes import End
-from unbroken.checkpoint.records.run import Status, read_status, write_status
+from unbroken.checkpoint.records.run import Status, read_written_status, write_status
 from unbroken.comm.messages import timeline_of
 
 _SILENCE_SECONDS = 5.0  # A live coordinator rewrites its status every second.
@@ -45,7 +45,7 @@ class StatusWriter:
         return self._latest
 
     def _read(self) -> Status | None:
-        if (found := read_status(self._store)) != self._found:
+        if (found := read_written_status(self._store)) != self._found:
             self._found, self._found_since = found, self._clock()
         self._latest = max(self._latest, found.generation if found else 0)
         return found
