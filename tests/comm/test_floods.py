@@ -10,14 +10,13 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
-import psutil
 import pytest
 from msgspec.structs import replace
 
 from tests.support import attacks
 from tests.support.browser import fetch
 from tests.support.harness import ROOT
-from tests.support.loopback import KEYS, RawPeer, network_of
+from tests.support.loopback import KEYS, TOKEN, RawPeer, network_of
 from tests.support.servers import eventually
 from unbroken.agent.linux import allow_many_descriptors
 from unbroken.comm import messages as m
@@ -111,34 +110,36 @@ def test_idle_connections_keep_nobody_from_the_dashboard(tmp_path: Path, monkeyp
             assert eventually(get_a_file, "an answer")
 
 
-WITH_FEW_FILES = """
-import os, resource
-from tests.support.loopback import KEYS, network_of
+UNDER_A_LIMIT = """
+import os, resource, sys
+from tests.support.loopback import network_of
 from msgspec.structs import replace
 from unbroken.comm.listener import open_listener
-from unbroken.comm.sockets import Network
+from unbroken.comm.sockets import Keys, Network
 
-resource.setrlimit(resource.RLIMIT_NOFILE, (200, 200))
-with network_of(KEYS) as usual:
-    listener, address = open_listener(Network(KEYS, replace(usual.settings, deadline=10_000)))
+resource.setrlimit(resource.RLIMIT_NOFILE, (int(sys.argv[1]),) * 2)
+with network_of(Keys(sys.argv[2], "run")) as usual:
+    listener, address = open_listener(Network(usual.keys, replace(usual.settings, deadline=10_000)))
+    files = [os.dup(0) for _ in range(int(sys.argv[1]) // 8)]
     print(address, flush=True)
     input()
-    listener.note_hang_ups(0)
     try:
-        os.dup(0)
-    except OSError:
-        os._exit(1)
-    os._exit(0)
+        while not list(listener.receive(1)):
+            listener.monitor.poll(10)
+            listener.note_hang_ups(0)
+            os.close(os.dup(0))
+    finally:
+        os._exit(sys.exception() is not None)
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/burst-exhausts-a-low-limit-of-files.md")
-def test_a_burst_leaves_a_descriptor_however_low_the_limit_is() -> None:
+@pytest.mark.parametrize("limit", [200, 1024, 4096])
+def test_a_member_behind_a_burst_gets_in_and_no_file_is_refused_meanwhile(network: Network, limit: int) -> None:
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    with (
-        subprocess.Popen([sys.executable, "-c", WITH_FEW_FILES], cwd=ROOT, text=True, **pipes) as host,
-        flood(host.stdout.readline().strip(), EXCESS) as strangers,
-    ):
-        eventually(lambda: psutil.Process(host.pid).num_fds() == 200 or hung_up_on(strangers), "the burst to arrive")
-        host.communicate("\n")
+    with ExitStack() as stack:
+        command = [sys.executable, "-c", UNDER_A_LIMIT, str(limit), TOKEN]
+        stack.callback((host := stack.enter_context(subprocess.Popen(command, cwd=ROOT, text=True, **pipes))).kill)
+        stack.enter_context(flood(address := host.stdout.readline().strip(), limit + EXCESS))
+        stack.enter_context(closing(network.line(address, m.ToHost))).send(m.Ping())
+        host.communicate("\n", timeout=120)
     assert host.returncode == 0

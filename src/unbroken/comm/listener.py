@@ -1,7 +1,9 @@
 """A server socket with many clients, which finds out whose connection has closed without probing them all."""
 
 import os
+import resource
 import socket
+import time
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
@@ -9,8 +11,9 @@ from contextlib import suppress
 import zmq
 from zmq.utils.monitor import parse_monitor_message
 
-from unbroken.comm.sockets import Network, Socket, drain, has_message
+from unbroken.comm.sockets import Network, Socket, has_message, waiting_messages
 from unbroken.comm.strangers import Strangers
+from unbroken.comm.turnstile import Turnstile, install_turnstile
 
 RoutingId = bytes
 """ZeroMQ's routing id for one connection. A client that reconnects gets a new one."""
@@ -18,14 +21,22 @@ RoutingId = bytes
 _CHECKS = (0.001, 0.01, 0.05, 0.25)
 """Seconds after a connection has closed at which ZeroMQ is asked whether it has dropped the route."""
 _NOW, _MORE = int(zmq.NOBLOCK), int(zmq.NOBLOCK | zmq.SNDMORE)
+_ENOUGH_DESCRIPTORS = 4096
+"""ZeroMQ's thread accepts up to 2,000 connections ahead of `note_hang_ups`. A lower limit has no room for them."""
+_IS_LISTENING = socket.SOL_SOCKET, socket.SO_ACCEPTCONN
+_ADMITTED_AT_ONCE, _ADMISSION_MS = 256, 5
+_TRIES_TO_INSTALL, _SECONDS_BETWEEN_TRIES = 100, 0.005
 
 
 class Listener:
     def __init__(self, router: Socket) -> None:
         self.router = router
-        self.monitor = router.get_monitor_socket(zmq.EVENT_ACCEPTED | zmq.EVENT_DISCONNECTED)
         self._strangers = Strangers(self._hang_up)
         self._port = int(router.get_string(zmq.LAST_ENDPOINT).rpartition(":")[2])
+        is_cramped = resource.getrlimit(resource.RLIMIT_NOFILE)[0] < _ENOUGH_DESCRIPTORS
+        failures = zmq.EVENT_ACCEPT_FAILED if is_cramped else 0  # A failure uses up an admission too.
+        self.monitor = router.get_monitor_socket(zmq.EVENT_ACCEPTED | zmq.EVENT_DISCONNECTED | failures)
+        self._turnstile = self._install_turnstile() if is_cramped else None
         router.router_mandatory = True
         self._descriptors: dict[RoutingId, int] = {}
         self._routes: dict[int, set[RoutingId]] = defaultdict(set)
@@ -74,12 +85,11 @@ class Listener:
 
     def note_hang_ups(self, now: float) -> None:
         """Call it when the monitor is readable."""
-        for event in map(parse_monitor_message, drain(self.monitor)):
-            if event["event"] == zmq.EVENT_ACCEPTED:
-                self._strangers.add(int(event["value"]))
-            else:
-                self._strangers.discard(descriptor := int(event["value"]))
-                self._checks[descriptor] = [now + delay for delay in _CHECKS]
+        self._read_monitor(now)
+        for left in reversed(range(_ADMITTED_AT_ONCE)):  # It must end with an admission, or no event would follow.
+            if not (self._turnstile and self._turnstile.admit_one() and left and self.monitor.poll(_ADMISSION_MS)):
+                return
+            self._read_monitor(now)
 
     def closed(self, now: float, harmless: bytes) -> list[RoutingId]:
         """The routes found closed since the last call. It finds out by sending them the message `harmless`."""
@@ -92,6 +102,28 @@ class Listener:
                     del self._checks[descriptor]
         closed, self._closed = self._closed, []
         return closed
+
+    def _read_monitor(self, now: float) -> None:
+        """Each event is acted on before the next is read, since reading lets ZeroMQ's thread accept more."""
+        for event in map(parse_monitor_message, waiting_messages(self.monitor)):
+            if event["event"] == zmq.EVENT_ACCEPTED:
+                self._strangers.add(int(event["value"]))
+            elif event["event"] == zmq.EVENT_DISCONNECTED:
+                self._strangers.discard(descriptor := int(event["value"]))
+                self._checks[descriptor] = [now + delay for delay in _CHECKS]
+
+    def _install_turnstile(self) -> Turnstile | None:
+        for _ in range(_TRIES_TO_INSTALL):
+            if turnstile := install_turnstile(self._is_listening):
+                return turnstile
+            time.sleep(_SECONDS_BETWEEN_TRIES)  # ZeroMQ's thread has yet to watch the new socket.
+        return None
+
+    def _is_listening(self, descriptor: int) -> bool:
+        with suppress(OSError), socket.socket() as copy:
+            os.dup2(descriptor, copy.fileno(), inheritable=False)
+            return copy.getsockname()[1:] == (self._port,) and copy.getsockopt(*_IS_LISTENING) == 1
+        return False
 
     def _hang_up(self, descriptor: int) -> None:
         """ZeroMQ has no call for it. Its events come late, so the descriptor may be a member's or a file's by now."""

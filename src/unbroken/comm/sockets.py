@@ -5,6 +5,7 @@ import hmac
 import math
 import zlib
 from collections import deque
+from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from typing import Any, Generic, NamedTuple, Self, TypeVar
 
@@ -292,8 +293,12 @@ def has_message(socket: Socket) -> bool:
 
 def drain(socket: Socket) -> list[list[bytes]]:
     """The messages that are waiting."""
-    messages: list[list[bytes]] = []
+    return list(waiting_messages(socket))
+
+
+def waiting_messages(socket: Socket) -> Iterator[list[bytes]]:
     with suppress(zmq.Again):
-        while len(messages) < _MAX_DRAINED and has_message(socket):
-            messages.append(socket.recv_multipart(zmq.NOBLOCK))
-    return messages
+        for _ in range(_MAX_DRAINED):
+            if not has_message(socket):
+                return
+            yield socket.recv_multipart(zmq.NOBLOCK)

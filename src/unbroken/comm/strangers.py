@@ -6,7 +6,7 @@ from typing import Generic, TypeVar
 
 T = TypeVar("T")
 
-_SHARE_OF_DESCRIPTORS = 0.5
+_SHARE_OF_DESCRIPTORS = 0.25
 
 
 class Strangers(Generic[T]):

@@ -23,8 +23,8 @@ from unbroken.checkpoint.store.timeouts import request_seconds
 from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.etcd import Etcd
-from unbroken.comm.listener import Listener
-from unbroken.comm.sockets import Keys, Network, Socket, encode, has_message
+from unbroken.comm.listener import Listener, open_listener
+from unbroken.comm.sockets import Keys, Network, encode, has_message
 from unbroken.comm.system import REAL_SYSTEM, Inbox
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.coordinator import Coordinator
@@ -75,7 +75,7 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
     settings, credentials = candidacy.settings, candidacy.credentials
     keys = Keys(credentials.token, credentials.run, credentials.launch)
     try:
-        router, address = Network(keys, settings).listen(zmq.ROUTER)
+        listener, address = open_listener(Network(keys, settings))
     except Refused:
         agent.send(encode(Resigned(generation=0, lacks_port=True)))
         raise
@@ -96,7 +96,7 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
         if timings.timeout_scale(candidacy.hosts) > 1:  # A large run slows etcd and the store, and that time counts.
             candidacy = replace(candidacy, vacancy=candidacy.vacancy + time.monotonic() - candidacy.made)
         gc.set_threshold(_OBJECTS_PER_COLLECTION)
-        _Server(candidacy, claim, router, store, lease, agent).run()
+        _Server(candidacy, claim, listener, store, lease, agent).run()
         lease.give_up()
 
 
@@ -155,11 +155,11 @@ class _Server:
     """The event loop of an elected coordinator."""
 
     def __init__(
-        self, candidacy: Candidacy, claim: Claim, router: Socket, store: Store, lease: Lease, agent: socket.socket
+        self, candidacy: Candidacy, claim: Claim, listener: Listener, store: Store, lease: Lease, agent: socket.socket
     ) -> None:
         self._candidacy, self._lease, self._agent = candidacy, lease, agent
         self._coordinator = Coordinator(_config(candidacy, claim.generation, store))
-        self._inbox, self._listener, self._poller = Inbox(), Listener(router), zmq.Poller()
+        self._inbox, self._listener, self._poller = Inbox(), listener, zmq.Poller()
         self._store = BorrowedStore(store, self._send_request, request_seconds(candidacy.settings.deadline))
         self._storage = StorageThread(
             self._store,
