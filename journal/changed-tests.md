@@ -1613,3 +1613,8 @@ By an independent reader, who wrote none of it, and who also checked the section
 | Expected failures that must now pass, and scripts that also run with witnesses | Stricter. |
 | The simulation's hosts and coordinators, and `launches.py` | They follow the product's one rank. No check or limit changed. |
 | `test_a_run_saves_stops_and_resumes` fails at 5 s a request with a live coordinator | **The test is right, and the system wrong.** `read_status` is what the dashboard and every starting host use, and only `unbroken status` derives the stop. So the dashboard says that the run may have been killed, and a resume treats it as killed: it ignores a return to an earlier `--keep-saves`. Derive the stop in `read_status`, and drop the test's exemption for 2 s. |
+
+## A burst under a low limit of files
+
+`test_a_burst_leaves_a_descriptor_however_low_the_limit_is` was expected to fail. It waited until the process had no descriptor left, or had hung up on a stranger, before it let the listener's loop run.
+Neither happens now, since the burst waits in the kernel. Its successor keeps the limit of 200, adds 1,024 and 4,096, opens a file after every turn, and demands that a member behind the burst gets in.

@@ -366,7 +366,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
-| [A burst of connections ends a host whose hard limit of open files is low](burst-exhausts-a-low-limit-of-files.md) | **open** |
+| [A burst of connections ends a host whose hard limit of open files is low](burst-exhausts-a-low-limit-of-files.md) | fixed |
 | [Another user of the machine could hang a run through its etcd, and read its dashboard](other-users-reach-etcd-and-the-dashboard.md) | fixed |
 | [On etcd's machine, `join` listened on whichever interface came first](join-listens-on-an-unrelated-interface.md) | fixed |
 | [Strangers' connections could exhaust a host, or block its dashboard](floods-exhaust-a-host.md) | fixed |
