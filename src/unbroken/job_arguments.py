@@ -58,6 +58,8 @@ def _value(name: str, text: str, parameter: inspect.Parameter | None) -> Any:
     value = _literal(text)
     if annotated in ({str}, {str, types.NoneType}):
         return value if value is None or isinstance(value, str) else text  # A name like 1e3 or 1_000 stays as typed.
+    if declared == {str} and type(value) in (int, float) and str(value) != text.strip():
+        return text  # With only a default of text, 3 may be meant as a number. But 1.10 must not become 1.1.
     if value == text:
         value = _word(text, declared)
     if annotated and annotated <= _TYPE_NAMES.keys() and not isinstance(value, int | float | None):

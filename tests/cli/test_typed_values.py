@@ -59,6 +59,7 @@ def value(function: Any, setting: str) -> Any:
         (bare, "count=0.5", 0.5),
         (bare, "name=none", "none"),
         (bare, "name=3", 3),
+        *[(bare, f"name={text}", text) for text in ("1.10", "1e3", "2024_01")],
         (bare, "anything=none", "none"),
         (bare, "other=[1]", [1]),
         (unresolved, "flag=false", False),

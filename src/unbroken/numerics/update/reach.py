@@ -251,7 +251,8 @@ class Reach:
         own = vars(module)
         found = {f"{own.get('__name__')}.{name}": own[name] for name in sorted(self.names & own.keys())}
         if not libraries.is_trusted(module):
-            return found
+            # A builder may use `os` or `sys`. They hold nothing of the job's, but lead to every object of the process.
+            return {} if self._with_constructors and libraries.is_standard(libraries.package_of(module)) else found
         code = FunctionType | BuiltinFunctionType | ModuleType | type
         return {name: value for name, value in found.items() if isinstance(value, code) and libraries.is_trusted(value)}
 
