@@ -141,6 +141,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [`--set version=1.10` passed 1.1](set-turns-text-into-a-number.md) | fixed |
 | [The event of a skipped step had the loss 0](skipped-step-has-the-loss-zero.md) | fixed |
 | [An auxiliary loss that only a rare input injects is not refused](gradient-that-a-rare-input-adds.md) | **open** |
 | [A filtered held-out `Mixture` evaluated other examples](filtered-mixture-evaluates-other-examples.md) | fixed |
@@ -383,6 +384,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A job whose `optimizer` led to `sys.modules` never started](optimizer-that-uses-sys-hangs-the-start.md) | fixed |
 | [Two hosts with wrong sums can end a sound job](two-wrong-hosts-end-a-sound-job.md) | **open** |
 | [A host aborted after its run had finished](host-aborts-as-it-exits.md) | fixed |
 | [The ledger and the notes took floats that are not finite](ledger-takes-an-infinite-float.md) | fixed |
