@@ -18,6 +18,7 @@ from typing import Any
 import numpy
 import torch
 from torch import Tensor, nn
+from torch.autograd.function import BackwardCFunction
 from torch.nn.modules import batchnorm
 from torch.utils import _device, _python_dispatch, _pytree, hooks
 
@@ -97,6 +98,15 @@ def remove_hooks(weight: Tensor, numbers: set[int]) -> None:
 def hooks_registered() -> int:
     """A count that rises whenever a hook is registered, on a tensor, a node or anything else."""
     return hooks.RemovableHandle.next_id
+
+
+def note_autograd_functions(applied: set[bool]) -> None:
+    """From now on, each use of an `autograd.Function` adds True. That runs no Python code, which would be compiled."""
+    BackwardCFunction.__init__ = staticmethod(partial(applied.add, True))  # type: ignore[method-assign]
+
+
+function_of: Callable[[Any], Any] = attrgetter("_forward_cls")
+"""The `autograd.Function` that has made a node."""
 
 
 def sparse_pieces(tensor: Tensor) -> list[Tensor]:

@@ -19,8 +19,9 @@ from tests.support.harness import JOBS, ROOT, sets, unbroken
 from unbroken import Job, current_step
 from unbroken.errors import Refused
 from unbroken.numerics.model import empty_model
-from unbroken.numerics.reference import build_whole
+from unbroken.numerics.reference import build_whole, train
 from unbroken.numerics.update import building
+from unbroken.preflight.checks.each_step import check_pass
 from unbroken.preflight.checks.hooks import check_hooks
 from unbroken.preflight.spot_checks.side_effects import SharedState
 
@@ -162,9 +163,33 @@ def test_a_gradient_that_is_changed_in_one_step_is_refused(
     assert message in ended.errors and ended.all("step")[-1]["step"] == ended.all("saved")[-1]["step"] == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/gradient-that-a-rare-input-adds.md")
 def test_a_gradient_that_only_a_rare_input_adds_is_refused(tmp_path: Path) -> None:
     assert "adds a gradient" in unbroken("reference", JOBS / "rare_gradient.py", "--dir", tmp_path, status=2).errors
+
+
+@pytest.mark.parametrize("layer", ["RareFunction", "RareWeight", "RareBranch"])
+def test_a_rare_gradient_is_refused_in_any_micro_batch(layer: str, tmp_path: Path) -> None:
+    words = JOBS / "rare_gradient.py", "--dir", tmp_path, "--json", *sets(layer=layer, micro_batch=1)
+    ended = unbroken("reference", *words, status=2)
+    assert "adds a gradient" in ended.errors and ended.all("step")[-1]["step"] == 199
+
+
+def test_a_pass_whose_backward_code_has_no_sum_is_tried_only_once() -> None:
+    class Rounded(torch.autograd.Function):
+        forward = staticmethod(lambda _, x: x.round())
+        backward = staticmethod(lambda _, gradient: gradient.clamp(-1, 1))
+
+    def quantise(_: nn.Module, __: object, output: Tensor) -> Tensor:
+        calls.append(current_step())
+        output.register_hook(lambda gradient: gradient / 2)
+        return Rounded.apply(output)
+
+    calls: list[int] = []
+    build_whole(model := empty_model(job_with()))
+    model.layers[1].register_forward_hook(quantise)
+    model.check_pass = check_pass
+    assert len(list(train(model, 0))) == 4
+    assert collections.Counter(calls) == {1: 4, 2: 2, 3: 2, 4: 2}
 
 
 def test_hooks_that_scale_or_only_look_are_accepted_and_see_real_gradients(tmp_path: Path) -> None:

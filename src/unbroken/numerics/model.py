@@ -88,7 +88,9 @@ class Model:
         self.step_readers: Collection[int] = ()
         """`JobProfile.step_readers`."""
         self.check_pass: Callable[[Model, FinishedPass], None] | None = None
-        """If there are any such layers, it gets one pass of every layer in each step."""
+        """Gets each pass with a hook or an autograd function. With such layers, also one of every layer in each step."""
+        self.cleared_passes: set[object] = set()
+        """For `check_pass`: the kinds of pass that cannot add a gradient, whatever their inputs."""
         self.is_planning = False
         """Set by the preflight until it has the plan. `optimizer` may then fail on a layer by itself."""
         self.checkpoints_activations = job.activation_checkpointing

@@ -20,8 +20,10 @@ class FinishedPass(NamedTuple):
     outputs: Tensors
     gradients: Tensors
     """Of the outputs. Empty for the last layer."""
-    has_hooks: bool
-    """Whether one of the step's forward passes has registered a hook."""
+    hooks: int
+    """How many hooks of any kind the forward pass has registered."""
+    is_sample: bool
+    """Whether it stands for all of the layer's passes in this step, in a job that calls `current_step()`."""
 
 
 def is_dense(shape: Sequence[int], strides: Sequence[int]) -> bool:

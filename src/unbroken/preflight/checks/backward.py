@@ -65,8 +65,11 @@ def check_no_injected_gradient(model: Model, index: int, inputs: Tensors) -> Non
         refuse_injected(model, index, inputs, step, (1, 0))
 
 
-def refuse_injected(model: Model, index: int, inputs: Tensors, step: int, source: tuple[int, int]) -> None:
-    """Tries `step`. `source` has the step and the micro-batch that the inputs are from."""
+def refuse_injected(model: Model, index: int, inputs: Tensors, step: int, source: tuple[int, int]) -> bool:
+    """Tries `step`. `source` has the step and the micro-batch that the inputs are from.
+
+    Returns whether a gradient was added that has reached nothing. With other inputs it may.
+    """
     culprit, size = _injected(model, index, inputs, step, source)
     if culprit and size:  # An auxiliary loss with the weight 0 reaches nothing.
         raise Refused(
@@ -75,6 +78,7 @@ def refuse_injected(model: Model, index: int, inputs: Tensors, step: int, source
             "gradients are then divided by the count, which would weaken that one. Return the auxiliary loss in the "
             "tuple of outputs, and add it, times the count, to the sum in `loss`."
         )
+    return bool(culprit)
 
 
 def trial_forward(
@@ -146,7 +150,8 @@ def wrapping_hooks(wrapper: Callable[..., object]) -> Iterator[list[object]]:
 
     def register_wrapped(tensor: Tensor, hook: Any) -> Any:
         if not tensor.is_leaf:  # A hook on a weight would outlive this pass.
-            hooks.append(hook := partial(wrapper, hook))
+            hooks.append(hook)
+            hook = partial(wrapper, hook)
         return register(tensor, hook)  # type: ignore[no-untyped-call]
 
     Tensor.register_hook = register_wrapped  # type: ignore[method-assign]
