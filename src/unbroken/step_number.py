@@ -33,6 +33,11 @@ def current_step() -> int:
     return step
 
 
+def is_in_a_step() -> bool:
+    """Whether this thread is in a pass or a load."""
+    return _step.get() is not None
+
+
 @contextmanager
 def at_step(step: int) -> Iterator[None]:
     """Makes `current_step()` return `step` in this thread."""

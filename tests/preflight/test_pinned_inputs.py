@@ -111,10 +111,11 @@ def test_files_of_one_name_in_the_folders_of_different_steps_are_not_compared(tm
         )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/file-of-a-later-pass-is-not-pinned.md")
-def test_a_file_that_only_one_step_reads_is_refused(resume: Resume, tmp_path: Path) -> None:
+def test_a_file_that_is_edited_before_any_step_reads_it_counts_as_edited(resume: Resume, tmp_path: Path) -> None:
     (tmp_path / "first" / "once.txt").write_text("1")
-    assert "once.txt" in resume(2, steps=6)
+    words, variables = ("reference", tmp_path / "job.py", "--json", *sets(steps=6)), {"FOLDER": str(tmp_path / "first")}
+    resumed, fresh = (unbroken(*words, "--dir", tmp_path / name, env=variables).bits() for name in ("run", "fresh"))
+    assert resumed == fresh and len(fresh) == 6
 
 
 @pytest.mark.parametrize("hold", [lambda number: torch.linspace(0, number, 9), lambda number: number**0.5])

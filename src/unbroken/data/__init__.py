@@ -15,7 +15,9 @@ hashing    hashes those files, or only the used blocks of a mapped one, unless t
 names      gives a file the same name on every host, wherever its copy lies
 memory     hashes the data that `job()` has read into memory or generated
 job_reads  hashes the files that `job()` has read
-unpinned   tells whether loads read anything else, and `modules` whether their code has changed
+pass_files finds the files that the layers and the loss read
+unpinned   tells whether loads read anything else, and `modules` whether their code has changed.
+           `example_pins` then hashes each example
 audit      Python's events about files, for all of these
 
 checkpoint/records/pins.py stores the pins. journal/pinned-data.md has the reasons for this design.

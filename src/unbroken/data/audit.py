@@ -11,6 +11,7 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 from functools import cache
 from typing import Any
+from weakref import WeakMethod
 
 Listener = Callable[[str, tuple[Any, ...]], None]
 
@@ -45,6 +46,18 @@ def listening(listener: Listener) -> Iterator[None]:
     finally:
         os.stat, os.readlink = usual
         _listeners.remove(listener)
+
+
+def listen_while_alive(method: Listener) -> None:
+    """For as long as the method's object exists. It is not told of `os.stat` and `os.readlink`."""
+
+    def listener(event: str, arguments: tuple[Any, ...]) -> None:
+        if alive := reference():
+            alive(event, arguments)
+
+    _install_hook()
+    reference = WeakMethod(method, lambda _: _listeners.remove(listener))
+    _listeners.append(listener)
 
 
 @contextmanager

@@ -120,6 +120,9 @@ class FileFinder:
             self._used.whole |= self._opened
             self._opened, self._links, self._mapped_by_python, self._callers = {}, {}, Counter(), []
 
+    def is_loading(self) -> bool:
+        return self._loader is not None
+
     def ignore_other_files(self) -> None:
         """Call it after layers have been built. The files that they have mapped or opened are no data."""
         self._lines |= read_maps()

@@ -1,5 +1,7 @@
 """The pins of `unbroken reference`, which has no coordinator. They last as long as its process."""
 
+import time
+
 from msgspec.structs import replace
 
 from unbroken.data.memory import DataInMemory
@@ -14,7 +16,7 @@ class LoneWatch(DataWatch):
         super().__init__(run_directory=run_directory)
 
     def begin(self, job: Job) -> None:
-        self.plan = replace(self.plan, writable=frozenset(DataInMemory(job).writable))
+        self.plan = replace(self.plan, writable=frozenset(DataInMemory(job).writable), began=time.time())
         super().begin(job)
         self.confirm(self.as_time_allows(self.pins_of(self.all_known())))
 

@@ -60,6 +60,16 @@ class Mixture(torch.utils.data.Dataset[Any]):
         is_mixture = isinstance(self.datasets[number], Mixture)
         return number, earlier if is_mixture else self._order_of(number).example(earlier)
 
+    def origin_of(self, position: int, inherited: Sequence[DataOrder]) -> tuple[int, int]:
+        """The number among all `sources`, and the index within that one. `inherited` is as for `_by_turns`."""
+        number, earlier = self.turns.at(position)
+        dataset, before = self.datasets[number], self._sources_before[number]
+        if isinstance(dataset, Mixture):
+            source, index = dataset.origin_of(earlier, inherited[before:])
+            return before + source, index
+        order = inherited[before] if inherited else self._order_of(number)
+        return before, order.example(order.offset + earlier)
+
     def sources(self) -> Iterator[tuple[Any, DataOrder]]:
         """The data sets with their orders. A mixture among them stands for its own sources."""
         for number, dataset in enumerate(self.datasets):

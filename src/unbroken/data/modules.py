@@ -1,9 +1,12 @@
 """Tells the job's own modules from installed ones, and hashes the libraries that a process has imported."""
 
+import inspect
 import os
 import re
 import sys
 import sysconfig
+import traceback
+from collections.abc import Iterator
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -15,6 +18,8 @@ from unbroken.numerics.digests import combine, digest
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + "/"
 _KNOWN_BY_VERSION = sys.stdlib_module_names | {"__main__", "__mp_main__", "unbroken", "numpy", "torch", "sympy"}
 """A run has one version of PyTorch, and only PyTorch uses SymPy."""
+_READ_FOR_THEMSELVES = ("importlib", "torch._dynamo", "torch._inductor", "torch.utils.cpp_extension", "numba")
+"""Importers and compilers read their own caches."""
 
 
 @cache
@@ -39,6 +44,21 @@ def _installed_in(folder: str) -> set[str]:
     """The names that `pip install --target` has put there. The job's own modules may lie beside them."""
     records = (record.read_text(errors="replace") for record in Path(folder).glob("*.dist-info/RECORD"))
     return {name for record in records for name in re.findall(r"^\w+", record, re.MULTILINE)}
+
+
+def calling_modules() -> Iterator[str]:
+    """Those on the stack, the innermost first. Unbroken's are left out, and so are Python's, but for `importlib`."""
+    for frame, _ in traceback.walk_stack(inspect.currentframe()):
+        package = (module := str(frame.f_globals.get("__name__"))).partition(".")[0]
+        if package == "importlib" or not (package == "unbroken" or package in sys.stdlib_module_names):
+            yield module
+
+
+def is_call_for_the_job() -> bool:
+    deciding = (
+        module for module in calling_modules() if is_own_module(module) or module.startswith(_READ_FOR_THEMSELVES)
+    )
+    return is_own_module(next(deciding, None))
 
 
 def module_files() -> dict[str, str]:

@@ -18,6 +18,8 @@ MOST_REMEMBERED = 250_000
 """How many of the run's pins a worker keeps, in about 60 MB. It hashes any other block again whenever it uses it."""
 _SEPARATOR = "//"
 """Comes between a file's name and the number of a block. No normalised path contains it."""
+OF_PASSES = "/."
+"""Ends the key of a file that a layer or the loss reads. Nor does any normalised path end with this."""
 
 
 class PinsItself:
@@ -50,6 +52,10 @@ class DataPlan(msgspec.Struct, frozen=True):
     has_files: bool = False
     loads_into_zeros: bool = False
     """Whether batches have uninitialised padding."""
+    pins_examples: bool = False
+    """Whether the loads read something that no file's pin covers. See example_pins.py."""
+    began: float = 0.0
+    """The Unix time at which the host began to check its data."""
 
 
 class DataUsed(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -70,8 +76,18 @@ def split_key(key: str) -> tuple[str, int | None]:
     return (name, int(block)) if separator and name else (key, None)
 
 
+def example_key(index: int, source: int | None) -> str:
+    return f"example {index}" + ("" if source is None else f" of source {source}")
+
+
+def is_of_an_example(key: str) -> bool:
+    return key.startswith("example ")
+
+
 def describe_key(key: str) -> str:
     name, block = split_key(key)
+    if name.endswith(OF_PASSES):
+        return f"{name.removesuffix(OF_PASSES)} (which a layer or the loss reads)"
     return name if block is None else f"{name} (from byte {block * BLOCK_BYTES})"
 
 
@@ -115,5 +131,5 @@ def describe_change(key: str) -> str:
     """A clause for an error message."""
     return (
         f"the data set differs: the copy of {describe_key(key)} does not have the contents that the run has pinned. "
-        "Put the run's data back, or fork the run with --init-from. If the file is no data, name it in `unpinned_files`"
-    )
+        "Put the run's data back, or fork the run with --init-from"
+    ) + ("" if is_of_an_example(key) else ". If the file is no data, name it in `unpinned_files`")

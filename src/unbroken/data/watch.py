@@ -2,7 +2,7 @@
 
 import os
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, nullcontext, suppress
 from itertools import islice
 
@@ -10,16 +10,19 @@ from unbroken.data import hashing, mappings
 from unbroken.data.data_paths import DataPaths
 from unbroken.data.finder import FileFinder, Used
 from unbroken.data.names import FileNames, printable, translation
+from unbroken.data.pass_files import PassFiles, is_a_signal
 from unbroken.data.pins import (
     ABSENT,
     BLOCK_BYTES,
     MOST_REMEMBERED,
+    OF_PASSES,
     WRITTEN,
     DataPlan,
     DataUsed,
     add_pins,
     block_key,
     changed_keys,
+    is_of_an_example,
     is_written,
     split_key,
 )
@@ -33,6 +36,8 @@ _MOST_ANCHORS = 100_000
 _LISTING = "/*"
 """Ends the key of the names in a folder."""
 _UNKNOWN = Pin(1, 0)
+_BLOCKS_OF_PASSES = 128
+"""A file of the passes counts by its size and so many of its first blocks, since no step can wait for a terabyte."""
 _START_SECONDS = 1.0
 """How long a start may hash files that no step has used yet."""
 
@@ -55,18 +60,22 @@ class DataWatch:
         self.each_block: Callable[[], AbstractContextManager[object]] = nullcontext
         """Goes around each read. A worker makes it a call of its own, so that a large file is not taken for a hang."""
         self._finder: FileFinder | None = None
+        self._pass_files: PassFiles | None = None
         self._as_on_host = FileNames()
         self._of_run: Pins = dict(self.plan.pins)
         self._own: Pins = {}
         """What this process has hashed, with the stamps of its own copy."""
         self._unconfirmed: Pins = {}
         """The data set may cache what it has read, so a pin is reported until a step with it has been decided."""
+        self._examples: Pins = {}
+        """Since the last `report`."""
         self._loading_since: float | None = None
         self._changed_meanwhile = False
 
     def begin(self, job: Job) -> None:
         """Call it once the job is loaded, and before any example is."""
-        self._finder = FileFinder(DataPaths(job, self._run_directory), self.plan)
+        self._finder = FileFinder(data_paths := DataPaths(job, self._run_directory), self.plan)
+        self._pass_files = PassFiles(data_paths, self.plan.written, self._finder.is_loading)
         # A symbolic link may lead to another file than when the host started, and a temporary file has a new name.
         known = self.plan.loaded_with_job
         if known and not known.keys() <= set(map(printable, paths := self.all_known().paths())):
@@ -77,28 +86,38 @@ class DataWatch:
         self._loading_since = self._loading_since or time.time()
         return self._finder.loading() if self._finder else nullcontext()
 
+    def add_examples(self, hashes: Iterable[tuple[str, int]]) -> None:
+        """Takes the result of `example_hashes`."""
+        self._examples.update((key, Pin(hashed, 0)) for key, hashed in hashes)
+
     def ignore_other_files(self) -> None:
         """Call it after layers have been built. The files that they have mapped or opened are no data."""
         if self._finder:
             self._finder.ignore_other_files()
 
-    def report(self, disputed: Iterable[str] = (), load_again: Callable[[], None] = lambda: None) -> DataUsed:
+    def report(self, disputed: Collection[str] = (), load_again: Callable[[], None] = lambda: None) -> DataUsed:
         """For a vote. It also has the `disputed` keys, whether they were used or not.
 
         A file that has changed during the loads may have been put back since. `load_again` then repeats the loads.
         """
         self._changed_meanwhile = False
+        for key in filter(is_of_an_example, disputed):  # It may have been one bad read, which is not repeated here.
+            self._unconfirmed.pop(key, None)
+        self._unconfirmed.update(self._examples)
+        self._examples.clear()
         self._unconfirmed.update(self.pins_of(self.take_used()))
         if self._changed_meanwhile:
             load_again()
             self._unconfirmed.update(self.pins_of(self.take_used()))
         self._unconfirmed.update(self.pins_of_keys(key for key in disputed if key not in self._unconfirmed))
         self._loading_since = None
+        self._unconfirmed.update(self._pins_of_passes())
         return DataUsed(dict(self._unconfirmed), min(changed_keys(self._of_run, self._unconfirmed), default=""))
 
     def pins_for_samples(self) -> Pins:
-        """Those of the last `report`. If a file has changed meanwhile, the passes may have had other contents."""
-        return {key: _UNKNOWN if self._changed_meanwhile else pin for key, pin in self._unconfirmed.items()}
+        """The data files of the last `report`. If one has changed meanwhile, the passes may have had other contents."""
+        keys = (key for key in self._unconfirmed if not (key.endswith(OF_PASSES) or is_of_an_example(key)))
+        return {key: _UNKNOWN if self._changed_meanwhile else self._unconfirmed[key] for key in keys}
 
     def has_had(self, pins: Pins, since: float) -> bool:
         """Whether this host's copies have had these contents ever since that Unix time."""
@@ -172,10 +191,30 @@ class DataWatch:
     def pins_of_keys(self, keys: Iterable[str]) -> Found:
         """Those of this host's copies, where it has them."""
         for name, block in map(split_key, keys):
-            if status := hashing.regular_status(path := self.plan.paths(name)):
+            if is_of_an_example(name):
+                continue
+            if name.endswith(OF_PASSES):
+                yield from self._pin_for_passes(self.plan.paths(name.removesuffix(OF_PASSES)), name)
+            elif status := hashing.regular_status(path := self.plan.paths(name)):
                 yield from self._pins_of_file(path, status, name, block)
             elif path.endswith(_LISTING) and (contents := hashing.hash_listing(os.path.dirname(path))):
                 yield name, Pin(contents, 0)
+
+    def _pins_of_passes(self) -> Found:
+        for path, is_the_job_s in self._pass_files.take().items() if self._pass_files else ():
+            if is_written(key := self._name_of(path) + OF_PASSES, self._of_run, self._unconfirmed):
+                continue
+            if not (is_the_job_s or is_written(self._name_of(path), self._of_run, self._unconfirmed)):
+                yield from self._pin_for_passes(path, key)
+            elif os.path.isfile(path):  # Otherwise it was a temporary file.
+                yield key, WRITTEN
+
+    def _pin_for_passes(self, path: str, key: str) -> Found:
+        with suppress(FileNotFoundError, PermissionError):  # The job may do without the file.
+            if (status := hashing.regular_status(path)) and is_a_signal(path, status, self.plan.began):
+                yield key, WRITTEN
+            elif status:
+                yield from self._pins_of_file(path, status, key, None)
 
     def _name_of(self, path: str) -> str:
         return self.plan.names(self._as_on_host(path))
@@ -202,8 +241,10 @@ class DataWatch:
             self._note_change(status)
             yield key, known[0]
             return
-        hashes = {}
-        for number in range(status.st_size // BLOCK_BYTES + 1) if block is None else [block]:
+        hashes, blocks = {}, range(status.st_size // BLOCK_BYTES + 1)
+        if name.endswith(OF_PASSES):
+            hashes, blocks = {-1: status.st_size}, blocks[:_BLOCKS_OF_PASSES]
+        for number in blocks if block is None else [block]:
             with self.each_block():
                 hashes[number] = hashing.hash_block(path, number)
         self._note_change(hashing.regular_status(path) or status)

@@ -36,6 +36,7 @@ from unbroken.comm.sockets import Connection, Keys, Network
 from unbroken.comm.spot_checks import SpotCheckResult
 from unbroken.comm.system import REAL_SYSTEM, Inbox, do_nothing, hurry_sockets
 from unbroken.comm.transport import PING_BURSTS, Transport
+from unbroken.data.example_pins import example_hashes
 from unbroken.data.watch import DataWatch
 from unbroken.device.interface import default_device
 from unbroken.errors import vital
@@ -115,6 +116,8 @@ def work(
     model.allowed_uses, model.step_readers, model.check_pass = profile.allowed_uses, profile.step_readers, check_pass
     model.rates, model.rates_file = preflight.rates, rates_file
     model.loading, model.loads_into_zeros = data.loading, data.plan.loads_into_zeros
+    if data.plan.pins_examples:
+        model.before_load = lambda *micro_batch: data.add_examples(example_hashes(model, *micro_batch))
     data.each_block = partial(model.calls, DATA_FILES, "in a step", "pins")
     model.sparse_dims, model.order = profile.sparse_dims, profile.order
     model.held_out_size = profile.held_out.size if profile.held_out else 0

@@ -5,6 +5,7 @@ It does only what is quick, so that a wrong copy is turned away at once. The ste
 
 import math
 import os
+import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -32,7 +33,16 @@ from unbroken.data.job_reads import hash_reads, stamps_of_reads
 from unbroken.data.memory import DataInMemory
 from unbroken.data.modules import imported_code
 from unbroken.data.names import translation
-from unbroken.data.pins import ABSENT, MOST_REMEMBERED, WRITTEN, DataPlan, changed_keys, describe_change, is_written
+from unbroken.data.pins import (
+    ABSENT,
+    MOST_REMEMBERED,
+    OF_PASSES,
+    WRITTEN,
+    DataPlan,
+    changed_keys,
+    describe_change,
+    is_written,
+)
 from unbroken.data.sources import check_weights, record_of
 from unbroken.data.turns import BadWeights
 from unbroken.data.unpinned import UnpinnedReads, connections
@@ -58,6 +68,10 @@ _TRIAL_SECONDS = 0.5
 _PINNED_SHARE = 0.1
 """The share of those two times that data gets whose pins do not depend on these loads."""
 _DROP_IT = "If that is a rank, a folder, a time or an id of the process, drop it in `collate`"
+
+
+class _CannotBeMended(Refused):
+    """No batch would show whether a step has used what has changed."""
 
 
 def check_inputs(role: DataCheckRole, timeout: float, answer: int, early: LoadedJob | None = None) -> None:
@@ -104,6 +118,7 @@ class DataCheck:
         writable = frozenset(memory.writable)
         self._plan = DataPlan(memory=memory.digests, job_reads=reads, writable=writable, written=samples.written)
         self._plan = replace(self._plan, unseen=self._find_unseen_reads(job, memory.paths, timeout, directory))
+        self._plan = replace(self._plan, began=time.time())
         self._watch = DataWatch(self._plan, directory)
         self._watch.begin(job)
         self._plan = replace(self._plan, loaded_with_job=anchors_of(self._watch.all_known().paths()))
@@ -119,7 +134,8 @@ class DataCheck:
         self._anchors = anchors_of(known.paths()) | anchors_of(self._used.paths())
         pinned = {*known.paths(), *self._used.paths()} - self._used.written
         whole = pinned & {*known.whole, *self._used.whole}
-        self._reads_unpinned = bool(job.unpinned_files) or self._unpinned.any_beside(whole, pinned)
+        self._plan = replace(self._plan, pins_examples=self._unpinned.any_beside(whole, pinned))
+        self._reads_unpinned = bool(job.unpinned_files) or self._plan.pins_examples
         opens_files = self._used.absent or self._used.listed or self._used.written or whole - known.whole.keys()
         self._is_pinned_without_loads = not (self._reads_unpinned or opens_files)
         """Whether the examples come only from memory, and from files that are known once the job is loaded."""
@@ -197,11 +213,11 @@ class DataCheck:
             key for key in reversed(pinned) if pinned[key] != ABSENT and not is_written(key, pinned, caches)
         )
         found = self._watch.as_time_allows(self._watch.pins_of_keys(newest_first), self._reader.now)
-        for key in changed_keys(pinned, found):
-            raise Refused(describe_change(key))
+        for key in sorted(changed_keys(pinned, found), key=lambda key: not key.endswith(OF_PASSES)):
+            raise (_CannotBeMended if key.endswith(OF_PASSES) else Refused)(describe_change(key))
         self._compare_samples(expected)
         skipped = 0
-        if not self._pins_vouch(expected, has_all_files=pinned.keys() <= found.keys()):
+        if not self._pins_vouch(expected, all(key.endswith(OF_PASSES) for key in pinned.keys() - found.keys())):
             skipped = self._compare_recorded_steps(expected, has_pins)
             self._compare_listed_batches(expected)
         if has_pins:
@@ -216,8 +232,10 @@ class DataCheck:
         return self._is_pinned_without_loads and is_same and not has_doubts
 
     def _plan_with(self, known: Pins) -> DataPlan:
-        is_padded = self._reader.loads_into_zeros
-        return replace(self._watch.plan, pins=known, has_files=bool(self._anchors), loads_into_zeros=is_padded)
+        plan, is_padded = self._watch.plan, self._reader.loads_into_zeros
+        reads_a_cache = any(is_written(plan.names(path), known) for path in self._used.paths())
+        plan = replace(plan, pins_examples=plan.pins_examples or reads_a_cache)
+        return replace(plan, pins=known, has_files=bool(self._anchors), loads_into_zeros=is_padded)
 
     def _compare_samples(self, expected: Baseline) -> None:
         if (key := _first_difference(expected.examples, self._samples.examples)) is not None:
@@ -298,7 +316,7 @@ class DataCheck:
 
         Returns the time of that failure. Only one change is taken, so that a stale copy cannot put the old data back.
         """
-        failure = self._recorded.last_failure()
+        failure = None if isinstance(difference, _CannotBeMended) else self._recorded.last_failure()
         if not failure or failure.time == expected.mends or not self._may_have_mended(expected, failure):
             raise difference
         if self._recorded.check_batches(self._reader, expected.since, math.inf) > expected.since:

@@ -18,7 +18,7 @@ from unbroken.data.accesses import FileAccesses
 from unbroken.data.audit import listening, path_in
 from unbroken.data.data_paths import DataPaths
 from unbroken.data.hashing import hash_block, regular_status
-from unbroken.data.modules import is_own_module
+from unbroken.data.modules import is_call_for_the_job
 from unbroken.data.names import printable
 from unbroken.data.pins import BLOCK_BYTES
 from unbroken.device.host import tensor_digest
@@ -29,7 +29,7 @@ from unbroken.numerics.planned_optimizer import optimizer_function
 from unbroken.preflight.definitions import Holdings, settings_hashes
 from unbroken.preflight.texts.bare_loss import without_metrics
 from unbroken.preflight.texts.changes import BARE_LOSS, Constants
-from unbroken.preflight.texts.variables import calling_modules, noting_variables
+from unbroken.preflight.texts.variables import noting_variables
 from unbroken.step_number import later_steps
 from unbroken.torch_private import is_persistent
 
@@ -37,8 +37,6 @@ _MOST_BYTES = 256 << 20
 """A larger tensor or file counts by this much of its beginning."""
 _MOST_NAMES = 1000
 _READ_IN_C = (".safetensors", ".h5", ".hdf5", ".parquet", ".arrow", ".onnx", ".db", ".sqlite")
-_READ_FOR_THEMSELVES = ("importlib", "torch._dynamo", "torch._inductor", "torch.utils.cpp_extension", "numba")
-"""Importers and compilers read their own caches."""
 
 
 class PassInputs(NamedTuple):
@@ -133,7 +131,7 @@ class _Passes:
     def on_audit_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         if (found := path_in(event, arguments)) and found[1]:
             self._written.add(found[0])
-        elif found and not (self._is_loading or found[0].endswith(".py")) and _reads_for_the_job():
+        elif found and not (self._is_loading or found[0].endswith(".py")) and is_call_for_the_job():
             self._read.add(found[0])
 
     def hashed_files(self, model: Model) -> Iterator[tuple[str, Path]]:
@@ -146,13 +144,6 @@ class _Passes:
         opened = self._accesses.take() if self._accesses else []
         statuses = ((path, self._statuses[path], regular_status(path)) for path in opened)
         return [path for path, was, now in statuses if was and now and was.st_mtime_ns == now.st_mtime_ns]
-
-
-def _reads_for_the_job() -> bool:
-    deciding = (
-        module for module in calling_modules() if is_own_module(module) or module.startswith(_READ_FOR_THEMSELVES)
-    )
-    return is_own_module(next(deciding, None))
 
 
 def _files_at(word: str) -> list[str]:

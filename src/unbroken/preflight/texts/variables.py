@@ -1,17 +1,14 @@
 """Finds the variables of the environment that a job reads, and hashes those that a run pins."""
 
-import inspect
 import os
 import re
-import sys
-import traceback
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
 
 import torch
 
-from unbroken.data.modules import is_own_module
+from unbroken.data.modules import calling_modules, is_own_module
 from unbroken.numerics.digests import digest
 
 PATH_OR_URL = re.compile(r"(\.{0,2}|~)/|\w+://")
@@ -44,14 +41,6 @@ def noting_variables() -> Iterator[dict[str, bool]]:
         yield read
     finally:
         kind.__getitem__ = usual
-
-
-def calling_modules() -> Iterator[str]:
-    """Those on the stack, the innermost first. Unbroken's are left out, and so are Python's, but for `importlib`."""
-    for frame, _ in traceback.walk_stack(inspect.currentframe()):
-        package = (module := str(frame.f_globals.get("__name__"))).partition(".")[0]
-        if package == "importlib" or not (package == "unbroken" or package in sys.stdlib_module_names):
-            yield module
 
 
 def values_of_variables() -> set[str]:

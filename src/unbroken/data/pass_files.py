@@ -1,0 +1,44 @@
+"""Finds the files that the layers and the loss open during the steps. No file's absence is pinned for them."""
+
+import os
+import re
+from collections.abc import Callable, Collection
+from pathlib import Path
+from typing import Any
+
+from unbroken.data import audit
+from unbroken.data.data_paths import DataPaths, is_of_a_run
+from unbroken.data.modules import is_call_for_the_job
+from unbroken.step_number import is_in_a_step
+
+_OF_THE_HOST = r"/etc/|/usr/(local/)?(lib|lib64|share)/|.*-packages/|.*/\.(cache|local)/"
+"""A library that plots or logs for a layer reads its fonts, its settings and its caches there."""
+_SIGNAL_BYTES = 16 << 10
+
+
+class PassFiles:
+    def __init__(self, paths: DataPaths, written: Collection[str], is_loading: Callable[[], bool]) -> None:
+        """`written` is as in `DataPlan`."""
+        self._paths, self._written, self._is_loading = paths, written, is_loading
+        self._opened: dict[str, bool] = {}
+        audit.listen_while_alive(self._on_audit_event)
+
+    def take(self) -> dict[str, bool]:
+        """The paths since the last call, and for each whether the job writes the file."""
+        opened, self._opened = self._opened, {}
+        return {path: is_written for path, is_written in opened.items() if not is_of_a_run(path)}
+
+    def _on_audit_event(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if not is_in_a_step() or self._is_loading() or not (found := audit.path_in(event, arguments)):
+            return
+        path, is_written = found
+        if self._paths.may_be_data(path) and not re.match(_OF_THE_HOST, path) and is_call_for_the_job():
+            is_written = is_written or bool(arguments[2] & os.O_RDWR) or path in self._written
+            self._opened[path] = is_written or self._opened.get(path, False)
+
+
+def is_a_signal(path: str, status: os.stat_result, host_began: float) -> bool:
+    """Whether it is a short text that was written while this host ran, as to turn a layer's printing on."""
+    if status.st_size > _SIGNAL_BYTES or status.st_ctime < host_began:
+        return False
+    return "".join(Path(path).read_bytes().decode("utf-8-sig", "surrogateescape").split()).isprintable()

@@ -1,0 +1,69 @@
+"""No step counts on an edit of a file that only a few passes read, or of an example on a server."""
+
+from collections.abc import Callable
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+
+from tests.support.harness import JOBS, Command, sets, unbroken
+from unbroken.comm.system import REAL_SYSTEM
+
+JOB = JOBS / "late_reads.py"
+
+
+def line(top: Path) -> tuple[object, ...]:
+    return "run", JOB, "--dir", top / "run", "--json", "--workers", 2, "--call-timeout", 600, "--deadline", 60
+
+
+def run_with_an_edit(top: Path, edit: Callable[[], object], status: int, *words: object, **variables: str) -> Command:
+    """The edit comes in step 8."""
+    (top / "hold").touch()
+    with Command(*line(top), *words, env={"TOP": str(top)} | variables) as run:
+        run.wait_for("step", lambda event: event["step"] == 7)
+        edit()
+        (top / "hold").unlink()
+        run.wait(status)
+    return run
+
+
+def test_an_edited_file_of_a_few_passes_stops_the_run_and_its_resume(tmp_path: Path) -> None:
+    (table := tmp_path / "table").write_bytes(b"\1")
+    variables = {"TOP": str(tmp_path)}
+    right = unbroken("reference", JOB, "--dir", tmp_path / "reference", "--json", env=variables).bits()
+    run = run_with_an_edit(tmp_path, partial(table.write_bytes, b"\2"), 2)
+    assert "table (which a layer or the loss reads) does not have" in run.errors and max(run.bits()) == 10
+    table.write_text("7")
+    resumed = unbroken(*line(tmp_path), env=variables, status=2)
+    assert "table (which" in resumed.errors and not resumed.all("layout")
+    table.write_bytes(b"\1")
+    assert unbroken(*line(tmp_path), env=variables).bits()[12] == right[12]
+
+
+def test_a_file_that_only_steers_a_layer_s_printing_may_be_edited(tmp_path: Path) -> None:
+    (tmp_path / "table").write_text("1")
+    (verbose := tmp_path / "verbose").write_text("a little")
+    assert max(run_with_an_edit(tmp_path, partial(verbose.write_text, "a lot"), 0).bits()) == 12
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/file-of-a-later-pass-is-not-pinned.md")
+def test_a_short_text_that_is_edited_during_the_run_stops_it(tmp_path: Path) -> None:
+    (table := tmp_path / "table").write_text("1")
+    assert "table (which" in run_with_an_edit(tmp_path, partial(table.write_text, "2"), 2).errors
+
+
+@pytest.mark.parametrize(("mixed", "name"), [(False, "example 7 "), (True, "example 1 of source 2 ")])
+def test_an_edited_example_on_a_server_stops_the_run(mixed: bool, name: str, tmp_path: Path) -> None:
+    for file in ("table", *range(8)):
+        (tmp_path / str(file)).write_text("1")
+    (edited := tmp_path / "edited").write_text("2")
+    with ThreadingHTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=tmp_path)) as server:
+        REAL_SYSTEM.start("server", server.serve_forever)
+        try:
+            variables = {"TOP": str(tmp_path), "SERVER": f"http://127.0.0.1:{server.server_port}"}
+            right = unbroken("reference", JOB, "--dir", tmp_path / "alone", "--json", *sets(mixed=mixed), env=variables)
+            run = run_with_an_edit(tmp_path, partial(edited.rename, tmp_path / "7"), 2, *sets(mixed=mixed), **variables)
+        finally:
+            server.shutdown()
+    assert f"{name}does not have" in run.errors and run.bits().items() <= right.bits().items()

@@ -1,0 +1,55 @@
+"""A job of 3 epochs of 4 steps. Its layer reads $TOP/table in steps 5 and 11, which no trial reaches.
+
+With $SERVER, its examples come from there. Step 8 waits while $TOP/hold exists.
+"""
+
+import os
+import time
+from pathlib import Path
+from urllib.request import ProxyHandler, build_opener
+
+import psutil
+import torch
+from torch import Tensor, nn
+
+from unbroken import Job, current_step
+from unbroken.data import Mixture
+
+
+class Shifted(nn.Linear):
+    def forward(self, x: Tensor) -> Tensor:
+        top = Path(os.environ["TOP"])
+        while current_step() == 8 and psutil.Process().name() == "ub-worker" and (top / "hold").exists():
+            time.sleep(0.01)
+        if current_step() in (5, 11):
+            x = x + (top / "table").read_bytes()[0] / 100
+        if (top / "verbose").exists():
+            print((top / "verbose").read_text())
+        return super().forward(x)
+
+
+class Served:
+    def __init__(self, size: int, first: int = 0) -> None:
+        self.size, self.first = size, first
+
+    def __len__(self) -> int:
+        return self.size
+
+    def __getitem__(self, index: int) -> tuple[Tensor, Tensor]:
+        value = 1.0
+        if server := os.environ.get("SERVER"):
+            with build_opener(ProxyHandler({})).open(f"{server}/{self.first + index}") as answer:
+                value = float(answer.read())
+        return value * torch.rand(2) / current_step(), torch.ones(2)
+
+
+def job(mixed: bool = False) -> Job:
+    return Job(
+        layers=[lambda: Shifted(2, 2)],
+        dataset=Mixture([Served(4), Mixture([Served(2, 4), Served(2, 6)], (1, 1))], (1, 1)) if mixed else Served(8),
+        loss=lambda output, target: ((output - target).square().sum(), len(target)),
+        optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=0.01),
+        global_batch=2,
+        micro_batch=1,
+        steps=12,
+    )
