@@ -8,7 +8,11 @@ from pathlib import Path
 import pytest
 
 from tests.support.harness import JOBS, Command, sets, unbroken
+from tests.support.servers import S3Server
+from unbroken.checkpoint.store import open_store
 from unbroken.comm.system import REAL_SYSTEM
+from unbroken.data import TokenShards
+from unbroken.data.unpinned import UnpinnedReads, connections
 
 JOB = JOBS / "late_reads.py"
 
@@ -67,3 +71,14 @@ def test_an_edited_example_on_a_server_stops_the_run(mixed: bool, name: str, tmp
         finally:
             server.shutdown()
     assert f"{name}does not have" in run.errors and run.bits().items() <= right.bits().items()
+
+
+def test_token_shards_on_s3_need_no_second_load(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    with S3Server(tmp_path / "s3") as s3:
+        s3.use(monkeypatch)
+        open_store(location := s3.location("tokens")).put("0.bin", bytes(4096))
+        reads = UnpinnedReads(connections())
+        shards = TokenShards(f"{location}/*.bin", 8, "uint16")
+        with reads.loading():
+            shards[0]
+        assert not reads.any_beside((), ())

@@ -12,6 +12,8 @@ import msgspec
 
 _started: list[subprocess.Popen[bytes]] = []
 """Those that have ended are reaped at the next start."""
+sockets: set[str] = set()
+"""Those that lead to the helpers, as `/proc` names them."""
 
 
 class Channel:
@@ -29,6 +31,7 @@ class Channel:
 
 def start_helper(module: str) -> Channel:
     ours, theirs = Pipe()
+    sockets.add(os.readlink(f"/proc/self/fd/{ours.fileno()}"))
     with theirs:
         command = [sys.executable, "-P", "-m", module, str(theirs.fileno())]
         process = subprocess.Popen(command, stdin=subprocess.DEVNULL, pass_fds=[theirs.fileno()])

@@ -10,6 +10,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+from unbroken.data import helper_process
 from unbroken.data.audit import PART_READ, TO_OTHER_PROCESSES, listening, path_in
 
 _CODE_OR_KERNEL = re.compile(r"/(proc|sys|dev(?!/shm/))/|.*\.pyc?$|.*(/__pycache__|\.dist-info)/")
@@ -46,12 +47,12 @@ class UnpinnedReads:
 
 
 def connections() -> set[str]:
-    """The sockets that this process has open."""
+    """The sockets that this process has open, but for those of `TokenShards`, which pins what it reads on S3."""
     links = set[str]()
     for descriptor in os.listdir("/proc/self/fd"):
         with suppress(OSError):
             links.add(os.readlink(f"/proc/self/fd/{descriptor}"))
-    return {link for link in links if link.startswith("socket:")}
+    return {link for link in links if link.startswith("socket:")} - helper_process.sockets
 
 
 def _bytes_read() -> tuple[int, int]:

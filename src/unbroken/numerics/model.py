@@ -90,7 +90,7 @@ class Model:
         self.step_readers: Collection[int] = ()
         """`JobProfile.step_readers`."""
         self.check_pass: Callable[[Model, FinishedPass], None] | None = None
-        """Gets each pass with a hook or an autograd function. With such layers, also one of every layer in each step."""
+        """Gets each pass with a hook or an autograd function. With such layers, also one of each layer in a step."""
         self.cleared_passes: set[object] = set()
         """For `check_pass`: the kinds of pass that cannot add a gradient, whatever their inputs."""
         self.is_planning = False
