@@ -1618,3 +1618,8 @@ By an independent reader, who wrote none of it, and who also checked the section
 
 `test_a_burst_leaves_a_descriptor_however_low_the_limit_is` was expected to fail. It waited until the process had no descriptor left, or had hung up on a stranger, before it let the listener's loop run.
 Neither happens now, since the burst waits in the kernel. Its successor keeps the limit of 200, adds 1,024 and 4,096, opens a file after every turn, and demands that a member behind the burst gets in.
+
+## A file that no step had read
+
+`test_a_file_that_only_one_step_reads_is_refused` was expected to fail, and is replaced. It edited the file after step 2, before step 5 first read it, so the run had the bits of the reference on the new file.
+`test_a_file_that_is_edited_before_any_step_reads_it_counts_as_edited` shows that. `tests/data/test_late_reads.py` edits such a file between two reads, and demands the refusal. No independent reader has checked this yet.

@@ -21,8 +21,8 @@ These are the cases that the project admitted at e10640cc. Three more are fixed:
 | [A bar is forgotten](bugs/bar-for-wrong-results-is-forgotten.md) | Fixed for a machine. A bar of one host ends with its process, with **no attempt and no proof**. **Left:** pass it on to the next host that starts on that machine. |
 | [A finding is lost in a stop without the store](bugs/finding-lost-in-a-stop-without-the-store.md) | Stands. Nothing that was written survives. |
 | [A layer acts on the clock](bugs/layer-reads-the-clock.md), or [on a count](bugs/count-that-no-trial-reaches.md) | Both stand. |
-| [A file that only some steps read](bugs/file-of-a-later-pass-is-not-pinned.md) | The attempt was real, but it failed on a file that appeared, not on one that changed. **Left:** pin a file's contents when a pass first reads it, and pin no absence. |
-| Data from a server, a written cache or C (the same entry) | **Left,** as the entry says: pin the hash of a second read with a fixed seed. |
+| [A file that only some steps read](bugs/file-of-a-later-pass-is-not-pinned.md) | Now pinned when a pass first reads it. A short text that is edited during the run still passes, since a sound job may be steered by one. |
+| Data from a server, a written cache or C (the same entry) | Now pinned by a second read with a fixed seed, for up to a million examples. |
 | A fork of a run of 0.2 cannot compare code | Stands. The code was never recorded. |
 | The upgrade drops what etcd remembered | **No attempt and no proof,** only a line in the changelog. **Left:** read the old entry once. |
 | [The check of shifted labels](bugs/labels-of-wrapped-and-denoising-models.md) | Fixed for a wrapped first layer. **Does not stand** for a loss without `cross_entropy`: `log_softmax` with `nll_loss` or `gather` is the same loss. **Left:** take each position's target from the loss's gradient with respect to the logits. |

@@ -2,19 +2,25 @@
 
 Severity: wrong answer. Status: open.
 
-**How it showed.** A resume was accepted after an edit of a file that a layer reads only from step 2 on.
+**How it showed.** A resume was accepted after an edit of a file that a layer reads only from step 2 on. An edit of an example on a server entered the next epoch.
 
 **Found by.** Reading what the fix for unpinned variables and files leaves out.
 
-**Cause.** The files of a pass are found in the trials at the start. Data from a server has no file.
+**Cause.** The files of a pass were found only in the trials at the start. Data from a server has no file.
 
-**Fix.** In part. A layer that calls `current_step()` is also tried at the last step, half of that, and so on, and at each power of two. Those files are pinned. A file that only other steps read is not.
+**Fix.** For all but the cases below.
 
-Pinning every file that a pass opens, as a data set's are, was tried. It stopped a sound job at step 6, when a file appeared that only turns on a layer's printing. The run cannot tell the two kinds apart, since the old contents are gone when it sees the change.
+- A layer that calls `current_step()` is also tried at the last step, half of that, and so on, and at each power of two.
+- A file that any pass opens is pinned with that step's vote, and compared at each later use and start (`data/pass_files.py`). An edit before the first use does no harm: the run equals the reference on the new file.
+- If the loads read from a server, another process or a cache, each example is loaded once more with a fixed seed, and that hash is pinned (`data/example_pins.py`). Two ordinary loads cannot be compared, since their draws and `current_step()` differ.
 
-For a server, a written cache or a path that only C knows, a change before an example's first read does no harm: the run equals the reference on the new data. Comparing the hashes of two ordinary reads cannot work,
-since an example's random draws and `current_step()` differ in each epoch. Not tried: read each example once more with a fixed seed, and pin that hash. It would double the reads of such a job.
+**What remains.**
 
-**Cost.** Each start makes up to 2 log2(steps) more forward passes for each kind of layer that calls `current_step()`.
+- A text of up to 16 KiB that is written while a host runs is taken for a signal, and is no longer compared. Pinning those too was tried, and stopped a sound job at step 6, when a file turned on a layer's printing.
+  The run cannot tell the two kinds apart, since the old contents are gone when it sees the change.
+- Of more than a million examples on a server, a fixed sample of a million is pinned, since the coordinator holds 250 bytes for each pin.
+- A pass's file counts by its size and first 256 MiB. After the trials, it counts only if Python opens it.
 
-**Test.** `tests/preflight/test_pinned_inputs.py::test_a_file_that_is_read_only_after_step_1_is_refused`. `test_a_file_that_only_one_step_reads_is_refused` is expected to fail.
+**Cost.** Each start makes up to 2 log2(steps) more forward passes for each kind of layer that calls `current_step()`. Loads from a server or a cache are doubled.
+
+**Test.** `tests/data/test_late_reads.py`, whose `test_a_short_text_that_is_edited_during_the_run_stops_it` is expected to fail.

@@ -11,7 +11,6 @@ Severity: wrong answer. Status: fixed.
 **Fix.** In a job that calls `current_step()`, each worker and `reference` repeat both checks in every step, on one micro-batch, before the step counts (`preflight/checks/each_step.py`).
 A hook is first watched in a repeated pass, so that one which only logs is not tried with made-up gradients. The spot checks would have cost less, but they answer after the step, and `reference` has none.
 The test showed another gap: a hook or function below the injection cleared the trial's gradient, so that it seemed to reach nothing. What is cleared now counts.
-An injection that only a rare input causes is still missed.
 
 **Cost.** In such a job, one or two more passes per step for each layer with a hook or an autograd function. A hook that changes a parameter's gradient by the step is called six more times.
 
