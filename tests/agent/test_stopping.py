@@ -635,15 +635,18 @@ def test_a_stop_checkpoints_although_an_update_outlasts_the_stop_timeout(tmp_pat
     assert saved_steps(open_store(str(trial.directory)))
 
 
-@pytest.mark.parametrize("hangs_in", ["optimizer", "report"])
-def test_a_stop_saves_the_step_before_an_update_that_hangs_in_one_stage(hangs_in: str, tmp_path: Path) -> None:
-    job = {"job": JOBS / "long_update.py", "hangs_in": hangs_in}
+@pytest.mark.parametrize(("hangs_in", "frozen"), [("optimizer", 0), ("report", 0), ("optimizer", 5_000_000)])
+def test_a_stop_saves_the_step_before_an_update_that_hangs_in_one_stage(
+    hangs_in: str, frozen: int, tmp_path: Path
+) -> None:
+    job = {"job": JOBS / "long_update.py", "hangs_in": hangs_in, "frozen": frozen}
     flags = ("--workers", 2, "--stages", 2, "--schedule", "1f1b", "--call-timeout", "1h", "--stop-timeout", 15)
     with start(tmp_path / "run", *flags, **job) as host:
         host.wait_for("step", lambda event: event["step"] == 4)
         host.process.terminate()
         host.wait(TERMINATED)
     assert saved_steps(open_store(str(tmp_path / "run"))) == [last(host, "saved")] == [4]
+    assert not [event for event in host.all("warning") if "checkpoint" in event["message"]]
     run(tmp_path / "reference", command="reference", steps=4, **job)
     assert verify(str(tmp_path / "run"), str(tmp_path / "reference")).ok
     assert status(str(tmp_path / "run")).state == "stopped"

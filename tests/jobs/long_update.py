@@ -10,7 +10,12 @@ from torch.utils.data import TensorDataset
 from unbroken import Job
 
 
-def job(steps: int = 100, hangs_in: str = "") -> Job:
+def job(steps: int = 100, hangs_in: str = "", frozen: int = 0) -> Job:
+    def last_layer() -> nn.Module:
+        layer = nn.Linear(4096, 2, bias=False)
+        layer.frozen = nn.Parameter(torch.randn(frozen), requires_grad=False) if frozen else None
+        return layer
+
     def hang(place: str, step: int, weight: nn.Parameter) -> None:
         if (place, step, len(weight)) == (hangs_in, 5, 2):
             time.sleep(3600)
@@ -23,7 +28,7 @@ def job(steps: int = 100, hangs_in: str = "") -> Job:
 
     inputs = torch.randn(64, 8)
     return Job(
-        layers=[partial(nn.Linear, 8, 4096), nn.Tanh, partial(nn.Linear, 4096, 2, bias=False)],
+        layers=[partial(nn.Linear, 8, 4096), nn.Tanh, last_layer],
         dataset=TensorDataset(inputs, (inputs.sum(1) > 0).long()),
         loss=lambda output, target: (nn.functional.cross_entropy(output, target, reduction="sum"), len(target)),
         optimizer=lambda named: (Counting if hangs_in == "optimizer" else torch.optim.Adam)([p for _, p in named]),

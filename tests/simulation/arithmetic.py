@@ -9,7 +9,7 @@ Python hashes tuples of numbers the same way in every process.
 from collections.abc import Collection, Container, Sequence
 from dataclasses import dataclass
 from functools import cache, lru_cache
-from types import SimpleNamespace
+from types import MappingProxyType, SimpleNamespace
 
 import numpy
 import torch
@@ -62,6 +62,7 @@ class LayerState:
     moment: int = 0
     uses = 1  # No simulated weight is ever frozen, so a tie needs no care when a layer is built.
     has_own_optimizer = False
+    parameters, trainables = MappingProxyType({}), ()
 
     def state(self) -> State:
         return {f"{self.name}.weights": _tensor(self.weights), f"{self.name}.moment": _tensor(self.moment)}

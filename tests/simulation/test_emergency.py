@@ -12,7 +12,7 @@ from unbroken import events
 from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger import changes as c
-from unbroken.checkpoint.manifest import shard_prefix
+from unbroken.checkpoint.manifest import folder, shard_prefix
 from unbroken.checkpoint.records.logs import read_terms
 from unbroken.checkpoint.store import NoRoom
 from unbroken.comm import messages as m
@@ -20,6 +20,7 @@ from unbroken.comm.settings import KEPT, Cadence
 from unbroken.coordinator.effects import Send
 from unbroken.observe.history_checks import check_no_rollback
 from unbroken.plan.layout import LayoutConfig
+from unbroken.worker.earlier_state import EarlierState
 
 pytestmark = pytest.mark.parametrize("seed", JITTERS)
 
@@ -112,7 +113,7 @@ def test_an_update_of_two_machines_counts_only_with_the_hashes_of_both(
     _lose_it_once_step_5_is_decided(script)
     if sound_replica == "dies":
         sound.kill()
-    assert _stop(script) == [] and script.run.storage.files.list("saves")
+    assert _stop(script) == [4] and script.run.storage.files.list(folder(5))
 
 
 @pytest.mark.parametrize("wrong", [1, 2, 3])
@@ -141,9 +142,8 @@ def test_a_replica_writes_the_shards_in_which_another_has_a_flipped_bit(seed: in
 @pytest.mark.parametrize("coordinator", ["lives", "dies"])
 @pytest.mark.parametrize("stuck_stages", [1, 2])
 def test_an_update_that_does_not_end_leaves_an_earlier_step_to_save(
-    seed: int, stuck_stages: int, coordinator: str, monkeypatch: pytest.MonkeyPatch
+    seed: int, stuck_stages: int, coordinator: str
 ) -> None:
-    monkeypatch.setattr("unbroken.worker.earlier_state._STEPS_BETWEEN_COPIES", 2)
     script = _training(seed, (4,), 2)
     stuck = [worker for group in script.dp_groups()[:stuck_stages] for worker in group]
     for worker in stuck:
@@ -151,18 +151,26 @@ def test_an_update_that_does_not_end_leaves_an_earlier_step_to_save(
     script.until(lambda: all(worker._access.is_updating for worker in stuck))
     if coordinator == "dies":
         _lose_the_coordinator(script)
-    assert _stop(script) == [3]
+    assert _stop(script) == [4]
 
 
 def test_no_stage_leaves_before_that_however_long_the_stop_may_take(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("unbroken.worker.emergency._LONG_UPDATE", 0.5)  # As with ten times the --stop-timeout.
-    test_an_update_that_does_not_end_leaves_an_earlier_step_to_save(seed, 1, "dies", monkeypatch)
+    test_an_update_that_does_not_end_leaves_an_earlier_step_to_save(seed, 1, "dies")
+
+
+def test_without_room_on_the_disk_spare_memory_holds_that_step(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("unbroken.worker.earlier_state._SMALL_BYTES", 0)
+    monkeypatch.setattr("unbroken.checkpoint.spill.MIN_BYTES", 0)
+    monkeypatch.setattr("unbroken.checkpoint.spill.free_bytes", lambda: 0)
+    test_an_update_that_does_not_end_leaves_an_earlier_step_to_save(seed, 1, "lives")
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/long-update-without-room-in-tmpdir.md")
-def test_such_a_stop_saves_without_room_on_the_disk(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("unbroken.worker.earlier_state.EarlierState.copy_if_due", lambda *_: None)
-    test_an_update_that_does_not_end_leaves_an_earlier_step_to_save(seed, 1, "lives", monkeypatch)
+def test_such_a_stop_saves_without_any_room(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    renew = EarlierState.renew
+    monkeypatch.setattr(EarlierState, "renew", lambda self, replica, _: renew(self, replica, spare_memory=0))
+    test_without_room_on_the_disk_spare_memory_holds_that_step(seed, monkeypatch)
 
 
 def test_one_machine_suffices_once_it_has_heard_that_the_hashes_matched(seed: int) -> None:
@@ -186,18 +194,18 @@ def test_the_ledger_has_the_last_word(seed: int, change: c.Change) -> None:
     _lose_it_once_step_5_is_decided(script := _training(seed, (1, 1), 2))
     script.run.storage.files.changed = lambda _: None
     Ledger(script.run.storage.files).append(change)
-    assert _stop(script) == []
+    assert _stop(script) == ([4] if isinstance(change, c.Mismatch) else [])
 
 
 def test_a_contribution_that_a_clean_up_has_removed_is_written_again(seed: int) -> None:
     script = _training(seed, (1, 1), 2)
     files, heal = script.run.storage.files, script.cut(["h2"], ["store"])
     _lose_it_once_step_5_is_decided(script)
-    assert _stop(script) == []
+    assert _stop(script) == [4] and files.list(folder(5))
     attempts.clean_up(Ledger(files), m.SequenceNumber(m.first_generation(9, 0), 0))
-    assert not files.list("saves")
+    assert not files.list(folder(5))
     heal()
-    assert _stop(script) == [5]
+    assert _stop(script) == [4, 5]
 
 
 @pytest.mark.parametrize("held", ["whole", "half", "in doubt"])
@@ -315,11 +323,12 @@ def _stop_as_processes_do(script: Script, seconds: float) -> list[int]:
     return catalog.saved_steps(script.run.storage.files)
 
 
+@pytest.mark.parametrize("delay", [1.0, 2.0])
 @pytest.mark.parametrize("stages", [1, 2])
-def test_no_worker_exits_in_the_middle_of_a_commit_to_a_slow_store(seed: int, stages: int) -> None:
+def test_no_worker_exits_in_the_middle_of_a_commit_to_a_slow_store(seed: int, stages: int, delay: float) -> None:
     _lose_it_once_step_5_is_decided(script := _training(seed, (1, 1), stages))
     Ledger(script.run.storage.files).append()  # As a real launch does.
-    script.run.storage.delays = dict.fromkeys(script.run.workers, 2.0)
+    script.run.storage.delays = dict.fromkeys(script.run.workers, delay)
     assert _stop_as_processes_do(script, 59) == [5]
 
 

@@ -1,14 +1,35 @@
-"""How often a worker copies its state for a stop in a long update."""
+"""The copy that a worker makes before each update gives the very shards that its live state gave then."""
+
+from types import SimpleNamespace
 
 import pytest
+import torch
+from torch import nn
 
-from unbroken.numerics.data_order import DataOrder
-from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
-from unbroken.worker.earlier_state import steps_between_copies
+from unbroken.checkpoint import spill
+from unbroken.comm.messages import StateHashes
+from unbroken.numerics.layer_state import LayerState, Trainable
+from unbroken.worker.earlier_state import EarlierState
+from unbroken.worker.emergency_files import HeldShard, cut_copy, cut_state
 
 
-@pytest.mark.parametrize(("trained_mib", "steps"), [(1000, 1), (1, 32), (0, 32)])
-def test_frozen_weights_are_not_copied_in_every_step(trained_mib: int, steps: int) -> None:
-    cost = Cost(state=(1000 + 2 * trained_mib) << 20, gradient=trained_mib << 20, sum=0)
-    layers, order = (LayerProfile("Block", cost, 0, 0, 0, 0),), DataOrder(1, 1, 1, 0, False)
-    assert steps_between_copies(JobProfile(layers, (), order, 9, None, {}, 0, updates_run_job_code=True)) == steps
+def _files(shards: list[HeldShard]) -> list[tuple[object, ...]]:
+    return [(*shard[:3], bytes(spill.read(shard.copy()[0]))) for shard in shards]
+
+
+@pytest.mark.parametrize(("rows", "disk"), [(3, "has room"), (3_000_000, "has room"), (3_000_000, "is full")])
+def test_frozen_weights_are_not_copied_in_every_step(rows: int, disk: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(spill, "free_bytes", lambda: 0 if disk == "is full" else 1 << 40)
+    weight, frozen = nn.Parameter(torch.randn(3, rows).t()), nn.Parameter(torch.randn(1 << 20), requires_grad=False)
+    buffers = {"odd": torch.ones(3, dtype=torch.bfloat16), "empty": torch.ones(0, 2), "scalar": torch.tensor(True)}
+    live = {"0": LayerState("0", {"w": weight, "frozen": frozen}, lambda: buffers, [Trainable("w", weight)], None)}
+    replica = SimpleNamespace(
+        state_hashes=StateHashes(7, {"0": live["0"].digests()}), model=SimpleNamespace(layer_states=live)
+    )
+    spiller, earlier = spill.Spiller(600), EarlierState(1200)
+    before = _files(cut_state("0", live["0"].state(), spiller, {}))
+
+    earlier.renew(replica, spare_memory=1 << 30)
+    weight.data += 1
+    assert earlier.copy and len(spill.read(earlier.copy.data)) < weight.nbytes + 1000
+    assert _files(cut_copy(earlier.copy, live, spiller)["0"]) == before

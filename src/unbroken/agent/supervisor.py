@@ -151,18 +151,20 @@ class Supervisor:
         """
         start = self._clock.now
 
+        def is_saved() -> bool:
+            return self._step <= max(self._saved, self.watch.saved_step)
+
         def done() -> bool:
             self.workers.ask_to_leave()
             if self._clock.now - start > self._deadline:
-                is_saved = self._step <= max(self._saved, self.watch.saved_step)
-                self.workers.kill_stuck(spared=() if is_saved else self._holders)
+                self.workers.kill_stuck(spared=() if is_saved() else self._holders)
             is_pointless = self.client.silence > 2 * self._deadline and not self.workers.may_hold_state
             return bool(self._ended or self.watch.error) or not self.workers.children or is_pointless
 
         timeout = self.candidacy.settings.stop_timeout
         allowed = timeout - min(_WIND_UP * timeout, _MAX_WIND_UP_SECONDS)
         self._run_until(lambda: done() or self.signals.has_waited(allowed))
-        if not done():
+        if not (done() or (self._step and is_saved())):
             self.feed.warn("Stopping without a hand-over or a checkpoint, which took longer than --stop-timeout.")
         self._run_until(lambda: False, 0.1)  # Collect the last events.
         return not self.workers.children and not self.client.is_lost

@@ -205,6 +205,11 @@ def shards_with(digests: Mapping[str, Digests], contributions: Iterable[Contribu
     return dict(sorted(found, key=lambda item: len(item[1].tensors)))
 
 
+def have_other_hashes(contributions: Sequence[Contribution]) -> bool:
+    testimonies = [one.testimony for one in contributions]
+    return bool(_dissenters(_majority_state(testimonies), testimonies))
+
+
 def _majority_state(testimonies: Sequence[m.Testimony]) -> dict[str, Digests]:
     """It lacks the layer states about which the holders are tied."""
     votes: dict[str, dict[str, Digests]] = {}

@@ -71,13 +71,19 @@ def serialise(states: LayerStates) -> Iterator[tuple[Data, Contents]]:
         yield join(parts), contents
 
 
-def encode(shard: LayerStates) -> tuple[list[Any], Contents]:
+def stored_bytes(tensor: torch.Tensor) -> Any:
+    """A buffer with the tensor as a shard holds it. That is its own memory, if it is contiguous."""
+    return memory_of(dense(tensor).contiguous())
+
+
+def encode(shard: LayerStates, copied: Mapping[str, Data] | None = None) -> tuple[list[Any], Contents]:
     """A shard's file as a list of buffers: the header, and then the tensors' own memory if they are contiguous.
 
-    The safetensors library gives only a copy, and holds the GIL while it makes that.
+    The safetensors library gives only a copy, and holds the GIL while it makes that. A tensor whose bytes are in
+    `copied` gives only its type and shape.
     """
     contents = {name: owner for owner, state in shard.items() for name in state}
-    tensors = {name: dense(shard[owner][name]).contiguous() for name, owner in contents.items()}
+    tensors = {name: shard[owner][name] for name, owner in contents.items()}
     names = sorted(tensors, key=lambda name: (-tensors[name].element_size(), name))  # So that each is aligned.
     entries, end = {}, 0
     for name in names:
@@ -85,7 +91,8 @@ def encode(shard: LayerStates) -> tuple[list[Any], Contents]:
         end += tensors[name].nbytes
     header = msgspec.json.encode(entries)
     header += b" " * (-len(header) % 8)
-    return [len(header).to_bytes(8, "little") + header, *(memory_of(tensors[name]) for name in names)], contents
+    buffers = (copied[name] if copied and name in copied else stored_bytes(tensors[name]) for name in names)
+    return [len(header).to_bytes(8, "little") + header, *buffers], contents
 
 
 def join(parts: Sequence[Any]) -> Data:
@@ -109,11 +116,11 @@ def describe_shard(path: str, data: Data, contents: Contents) -> Shard:
     header, view = json.loads(bytes(read_in(memoryview(data)[8:body]))), memoryview(data)[body:]
     tensors: dict[str, dict[str, str]] = {}
     for name, owner in contents.items():
-        tensors.setdefault(owner, {})[name] = _digest(view[slice(*header[name]["data_offsets"])])
-    return Shard(path, len(data), _digest(data), tensors)
+        tensors.setdefault(owner, {})[name] = digest_in_pieces(view[slice(*header[name]["data_offsets"])])
+    return Shard(path, len(data), digest_in_pieces(data), tensors)
 
 
-def _digest(data: Data) -> str:
+def digest_in_pieces(data: Data) -> str:
     hashed = running_digest()
     for piece in in_pieces(data):
         hashed.update(piece)

@@ -88,7 +88,6 @@ class JobProfile(msgspec.Struct, frozen=True):
     hashing_is_agreed: bool = False
     """Whether the run has chosen what it hashes of a batch, so that a hash may be compared with a later one."""
     skips_nonfinite: bool = False
-    updates_run_job_code: bool = False
     step_readers: tuple[int, ...] = ()
     """The layers whose passes call `current_step()`. The first and the last include the load and the loss."""
 

@@ -6,8 +6,8 @@ and is not leaving joins in as soon as another has begun. It needs no layout, no
 The replicas of a stage each write their share first, and later whatever is still missing. Shards are copied a few
 at a time from the live state, so the training thread may be in a long pass or builder meanwhile.
 
-A worker that is in an update writes its copy of an earlier state instead (earlier_state.py). Those who have done all
-that they can for their live state then join in with theirs.
+A worker that is in an update writes its copy of the step before instead (earlier_state.py), and so does one whose
+update stays in dispute. Those who have done all that they can for their live state then join in with theirs.
 """
 
 import math
@@ -33,7 +33,7 @@ from unbroken.errors import UnbrokenError
 from unbroken.numerics.digests import state_hash
 from unbroken.numerics.names import describe_state
 from unbroken.worker.earlier_state import Copy
-from unbroken.worker.emergency_files import File, HeldShard, as_files, batches, copy_of, cut_copy, cut_live, hash_of
+from unbroken.worker.emergency_files import File, HeldShard, as_files, batches, copy_of, cut_copy, cut_state, hash_of
 from unbroken.worker.protocol import HeldState, WorkerProtocol
 from unbroken.worker.state_access import StateAccess
 from unbroken.worker.trainer import Trainer
@@ -48,6 +48,8 @@ _PEERS, _RESERVES = 0.02, 0.2
 """How long a writer waits before it takes over its peers' shares, and how long each further set of writers waits."""
 _LONG_UPDATE = 0.05
 """A shorter update is awaited, since it leaves a later state."""
+_DISPUTE = 0.1
+"""For so long, further replicas may decide a dispute about the live state."""
 _LINGER = 2
 """Deadlines for which a leaving worker that has done its part waits for the others, or for a new coordinator."""
 
@@ -63,6 +65,8 @@ class _Effort:
     """What it writes in place of the live `state`."""
     shards: frozenset[m.ShardId] = frozenset()
     contributors: frozenset[str] = frozenset()
+    disputed_at: float = math.inf
+    """Since when the replicas differ about the state, or it lacks a second witness."""
     done_at: float = math.inf
     """Since when the store has had all that it holds."""
     idle_seconds: float = 0.0
@@ -193,18 +197,22 @@ class EmergencyWriter:
         if not has_work:
             self._repeat_lost_reports(own.state)
         if self._is_in_a_long_update or not has_work:
-            has_work |= self._fall_back(checkpoints, held, ledger)
+            has_work |= self._fall_back(checkpoints, held, ledger, began - effort.disputed_at)
         effort.done_at = math.inf if has_work else min(effort.done_at, self._system.monotonic())
         effort.idle_seconds = began - effort.done_at
         self._progress = None if has_work else m.EmergencyProgress(step)
         return None
 
-    def _fall_back(self, checkpoints: EmergencyCheckpoints, held: HeldState, ledger: LedgerState) -> bool:
-        """Saves the earlier state, if an update keeps any worker from its live one. Returns whether more is to do."""
+    def _fall_back(
+        self, checkpoints: EmergencyCheckpoints, held: HeldState, ledger: LedgerState, disputed_seconds: float
+    ) -> bool:
+        """Saves the earlier state, if the live one cannot be saved. Returns whether more is to do."""
         if not (copy := self._trainer.earlier_state.copy) or copy.state.step <= ledger.newest_step:
             return False
-        if not ((found := checkpoints.contributions(ledger, copy.state.step)) or self._is_in_a_long_update):
-            return False
+        is_due = self._is_in_a_long_update or disputed_seconds > min(_DISPUTE * self._timeout, self._deadline)
+        found = checkpoints.contributions(ledger, copy.state.step)
+        if not is_due and all(one.testimony.decision for one in found):  # Those are only behind, and will catch up.
+            return disputed_seconds > -math.inf
         effort = self._earlier_effort = self._effort_for(held, self._earlier_effort, copy)
         testimony = m.Testimony(held.testimony.worker, copy.state, None, {}, is_vetted=False)  # The step was reported.
         return self._take_part(checkpoints, replace(held, testimony=testimony), effort, ledger, found)
@@ -227,8 +235,12 @@ class EmergencyWriter:
                 return checkpoints.ledger.last_read != ledger  # A clean-up may have aborted some shards.
             except emergency.Rejected as rejection:
                 self.obstacle = str(rejection)
+                effort.disputed_at = min(effort.disputed_at, self._system.monotonic())
+        elif not has_work and emergency.have_other_hashes(contributions):
+            self.obstacle = f"The replicas' hashes of step {step} differ."
+            effort.disputed_at = min(effort.disputed_at, self._system.monotonic())
         elif not has_work:
-            self.obstacle = f"The other workers have not stored the rest of step {step}, or their hashes differ."
+            self.obstacle = f"The other workers have not stored the rest of step {step}."
         return has_work
 
     def _effort_for(self, held: HeldState, last: _Effort | None, copy: Copy | None = None) -> _Effort:
@@ -306,13 +318,13 @@ class EmergencyWriter:
     def _cut(self, effort: _Effort) -> dict[str, list[HeldShard]]:
         """By layer state. Empty if an update is changing the live state, or has changed it."""
         if effort.copy:
-            return cut_copy(effort.copy)
+            return cut_copy(effort.copy, dict(self._trainer.replica.model.layer_states), self._spiller)
         with self._access.reading() as is_readable:
             if not is_readable:
                 self.obstacle = f"The optimizer's update of step {effort.state.step + 1} has not ended."
             layer_states = dict(self._trainer.replica.model.layer_states)
             names = sorted(effort.state.digests) if is_readable and self._still_holds(effort.state) else ()
-            return {name: list(cut_live(name, layer_states[name].state(), self._spiller)) for name in names}
+            return {name: cut_state(name, layer_states[name].state(), self._spiller, {}) for name in names}
 
     def _upload(self, effort: _Effort, prefix: str, file: File) -> bool:
         """False if the checkpoint is no longer wanted, or if the tensors have changed since they were cut."""

@@ -4,18 +4,23 @@ Workers agree on nothing before they write, and a checkpoint must hold each tens
 shards, or none in common, or one has a whole block of small layers and the other a single one of those.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
+from itertools import starmap
 from typing import NamedTuple
 
+import torch
+
 from unbroken.checkpoint import spill
-from unbroken.checkpoint.shards import SHARD_BYTES, Contents, LayerStates, decode, describe_shard, encode, join
+from unbroken.checkpoint.shards import SHARD_BYTES, Contents, LayerStates, cut, decode, digest_in_pieces, encode, join
+from unbroken.checkpoint.store.base import Data, in_pieces
 from unbroken.comm.messages import ShardId
 from unbroken.device.host import tensor_digest
 from unbroken.numerics.digests import state_hash
+from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.state import State
 from unbroken.numerics.tensors import dense
-from unbroken.worker.earlier_state import Copy, shards_of
+from unbroken.worker.earlier_state import Copy, frozen_weights
 
 _BLOCK = 32
 """So many consecutive layers share a file, if they are small."""
@@ -32,27 +37,35 @@ class HeldShard(NamedTuple):
 File = list[HeldShard]
 
 
-def cut_live(name: str, tensors: State, spiller: spill.Spiller) -> Iterator[HeldShard]:
+def cut_state(name: str, tensors: State, spiller: spill.Spiller, copied: Mapping[str, Data]) -> list[HeldShard]:
+    """The result does not depend on the layout. `copied` is as for `encode`."""
+
     def copy(shard: LayerStates) -> tuple[spill.Payload, Contents]:
-        parts, contents = encode(shard)
-        return spiller.spill(parts) if max(map(len, parts)) > SHARD_BYTES else join(parts), contents
+        parts, contents = encode(shard, copied)
+        if max(map(len, parts)) > SHARD_BYTES:
+            return spiller.spill(parts), contents
+        data = bytearray()
+        for piece in (piece for part in parts for piece in in_pieces(part)):
+            data += piece
+        return memoryview(data), contents
 
-    for shard_id, shard in shards_of(name, tensors):
-        hashes = {key: tensor_digest(dense(tensor)) for key, tensor in shard[name].items()}
-        yield HeldShard(shard_id, sum(tensor.nbytes for tensor in shard[name].values()), hashes, partial(copy, shard))
+    def held(index: int, shard: LayerStates) -> HeldShard:
+        hashes = {
+            key: digest_in_pieces(copied[key]) if key in copied else tensor_digest(dense(tensor))
+            for key, tensor in shard[name].items()
+        }
+        return HeldShard((name, index), sum(one.nbytes for one in shard[name].values()), hashes, partial(copy, shard))
+
+    return list(starmap(held, enumerate(cut({name: tensors}, writers=1)[0])))
 
 
-def cut_copy(copy: Copy) -> dict[str, list[HeldShard]]:
-    """By layer state. Raises `Unreadable`."""
-    data, by_name = memoryview(spill.read(copy.data)), dict[str, list[HeldShard]]()
-
-    def read(contents: Contents, place: slice) -> tuple[spill.Payload, Contents]:
-        return data[place], contents
-
-    for (name, index), (contents, place) in sorted(copy.shards.items()):
-        found = describe_shard("", data[place], contents)
-        shard = HeldShard((name, index), found.size, found.tensors[name], partial(read, contents, place))
-        by_name.setdefault(name, []).append(shard)
+def cut_copy(copy: Copy, live: Mapping[str, LayerState], spiller: spill.Spiller) -> dict[str, list[HeldShard]]:
+    """By layer state. Raises `Unreadable`. A layer state that is no longer `live` lacks its frozen weights."""
+    data, by_name = memoryview(spill.read(copy.data)), {}
+    for name, places in copy.places.items():
+        outline = {key: torch.empty(place.shape, dtype=place.dtype, device="meta") for key, place in places.items()}
+        frozen = frozen_weights(live[name]) if name in live else {}
+        by_name[name] = cut_state(name, outline | frozen, spiller, {key: data[at.span] for key, at in places.items()})
     return by_name
 
 

@@ -170,7 +170,7 @@ class Trainer:
             return
         with self.trace("save") if self.writer.reads_the_state else nullcontext():
             self.writer.stop_copying()
-        self.earlier_state.copy_if_due(self.replica, self.stage.spare_memory if self.stage else 0)
+        self.earlier_state.renew(self.replica, self.stage.spare_memory if self.stage else 0)
         with suppress(StopIteration):
             step.send(decision)
         number, intervals = decision.result.step, self.trace.take()

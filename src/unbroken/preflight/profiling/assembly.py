@@ -52,8 +52,6 @@ def assemble(
     profile = JobProfile(layers, ties, data_order(job), job.steps, job.clip_norm, aliases, footprint, held)
     profile = msgspec.structs.replace(profile, sparse_dims=sparse_dims(probes), step_readers=readers)
     profile = msgspec.structs.replace(profile, skips_nonfinite=job.on_nonfinite == "skip")
-    runs_job_code = job.after_update is not None or any(probe.runs_job_code for probe in probes)
-    profile = msgspec.structs.replace(profile, updates_run_job_code=runs_job_code)
     settings = _settings(job, probes) | dict.fromkeys(_reordered_mixtures(model), "read whole")
     identity = JobIdentity(FORMAT, file.arithmetic, profile.order, settings, rates, held, first_revision=REVISION)
     bits = BitsIdentity(*model.device.describe(), kernels, examples, {name: p.digest for name, p in by_name.items()})
