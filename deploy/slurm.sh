@@ -59,6 +59,7 @@ if [[ -z $ETCD ]]; then
     name=$(hostname) port=$((20000 + SLURM_JOB_ID % 10000))
     ((${#nodes[@]} > 1)) || name=localhost
     ETCD=token://$name:$port
+    export UNBROKEN_CLUSTER=${UNBROKEN_CLUSTER:-slurm}  # So a later job, with a new etcd, still refuses an old copy.
     set -m  # Gives it a process group.
     keep_etcd "$name" $port &
     etcd=$!

@@ -260,3 +260,45 @@ def test_the_flag_is_spent_once_the_run_that_it_names_has_gone_on(
     with pytest.raises(StoreError, match="holds no run") as refusal:
         told.check(bare := open_store(str(tmp_path / "bare"), make=True))
     assert Memory(empty_etcd, TOKEN, "/run", name_in(refusal)).check(bare)
+
+
+@pytest.mark.parametrize("next_cluster", ["slurm", "another"])
+def test_a_named_cluster_remembers_a_moved_run_with_another_etcd_and_other_hosts(
+    run_dir: Path, store: Store, empty_etcd: Etcd, next_cluster: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    launch(store, "first", 10)
+    old_copy, last = copy_of(run_dir), launch(store, "second", 20)
+    monkeypatch.setenv("UNBROKEN_CLUSTER", "slurm")
+    with monkeypatch.context() as earlier_job:
+        earlier_job.setattr(empty_etcd, "endpoints", "token://earlier-node:20001")
+        earlier_job.setattr(socket, "gethostname", lambda: "earlier-node")
+        Memory(empty_etcd, TOKEN, "/new").note(last, mounts.mount_of("/new"), has_left=True)
+    monkeypatch.setenv("UNBROKEN_CLUSTER", next_cluster)
+    assert Memory(empty_etcd, TOKEN, "/new").check(store) is None
+    refusal = pytest.raises(StoreError, match=r"step 20.*another UNBROKEN_CLUSTER")
+    with refusal if next_cluster == "slurm" else nullcontext():
+        Memory(empty_etcd, TOKEN, "/old").check(old_copy)
+
+
+_ENTRY_OF_0_2 = (
+    "/unbroken/directories/5b3bd851e4c257ca41ecff7d7ecd7728",
+    b'38dfc46557710d97c7a7521829ec07e642186cf1382f909fbf3d7514ade84ac9["run",0,20,false,"",false,null]',
+)
+"""As that version wrote it for `RUN` at "/run", after the checkpoint of step 20."""
+
+
+def test_what_etcd_remembered_before_an_upgrade_counts_until_the_first_launch(
+    run_dir: Path, store: Store, empty_etcd: Etcd, memory: Memory, tmp_path: Path
+) -> None:
+    assert empty_etcd.swap(_ENTRY_OF_0_2[0], 0, _ENTRY_OF_0_2[1])
+    save(store, 0, 10)
+    backup = copy_of(run_dir)
+    save(store, 0, 20)
+    assert memory.check(store) is None
+    with pytest.raises(StoreError, match="holds no run"):
+        memory.check(open_store(str(tmp_path / "bare"), make=True))
+    with pytest.raises(StoreError, match="a copy from before the checkpoint of step 20") as refusal:
+        memory.check(backup)
+    (told := Memory(empty_etcd, TOKEN, "/run", name_in(refusal))).reserve(backup, RUN)
+    told.record_launch(launch(backup, "first"))
+    assert memory.check(backup) is None

@@ -9,6 +9,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from tests.checkpoint.test_capacity import written
 from tests.checkpoint.test_in_doubt import Storage
 from tests.checkpoint.test_timelines import clean, go_back, save, seq
 from tests.checkpoint.test_timelines import start as timeline_start
@@ -17,9 +18,10 @@ from tests.simulation.test_findings import CoordinatorHarness
 from tests.support.checkpoint_runs import assert_exact
 from tests.support.checkpoint_runs import run as run_job
 from tests.support.harness import PATIENCE
-from unbroken.checkpoint import ledger
+from unbroken.checkpoint import attempts, ledger
 from unbroken.checkpoint.attempts import remember_keep
 from unbroken.checkpoint.catalog import read_checkpoint, saved_steps
+from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.records.open_checks import choose_reserve
 from unbroken.checkpoint.retention import reserve_for, safe_for, to_keep
 from unbroken.checkpoint.store import open_store
@@ -190,3 +192,15 @@ def test_a_permanent_checkpoint_that_is_set_aside_stays_until_the_run_has_saved_
     state = ledger.read(files)
     assert state.saved_steps == [1, 2, 3, 4] and [one.step for one in state.set_aside] == [6, 8, 10, 11, 12, 13]
     assert all(read_checkpoint(files, one) for one in (*state.checkpoints, *state.set_aside))
+
+
+def test_a_fifth_is_kept_beside_the_reserve_while_hosts_are_lost_until_the_store_lacks_room() -> None:
+    files = Files()
+    for step in (steps := [100, 1000, 1100, 1300, 1400]):
+        attempts.commit(Ledger(files), written(files, step, seq(0, step)), seq(0, step), retention=None)
+    choose_reserve(files, steps, given_up=[200])
+    (storage := Storage(files, None)).thread.clean_up(CleanUp(seq(0, 1401), 1401, (OpenChecks("a", 1150, 0),)))
+    assert storage.thread.flush().wait(PATIENCE) and saved_steps(files) == steps and len(steps) == KEPT + 1
+    storage.thread.make_room()
+    storage.thread.close(PATIENCE)
+    assert saved_steps(files) == [100, 1000, 1300, 1400]

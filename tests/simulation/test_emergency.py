@@ -154,6 +154,16 @@ def test_an_update_that_does_not_end_leaves_an_earlier_step_to_save(
     assert _stop(script) == [4]
 
 
+@pytest.mark.usefixtures("no_room_for_witnesses")
+def test_a_worker_in_such_an_update_joins_in_although_it_is_not_stopped(seed: int) -> None:
+    script = _training(seed, (1, 1), 2)
+    (stuck,), (leaves,) = script.dp_groups()
+    stuck.trainer.after_update = lambda: script.run.world.sleep(3600)
+    script.until(lambda: stuck._access.is_updating and leaves.trainer.replica.state_hashes.step == 5)
+    _lose_the_coordinator(script)
+    assert _stop(script, leaves) == [4]
+
+
 def test_no_stage_leaves_before_that_however_long_the_stop_may_take(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("unbroken.worker.emergency._LONG_UPDATE", 0.5)  # As with ten times the --stop-timeout.
     test_an_update_that_does_not_end_leaves_an_earlier_step_to_save(seed, 1, "dies")

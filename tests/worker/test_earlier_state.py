@@ -33,3 +33,10 @@ def test_frozen_weights_are_not_copied_in_every_step(rows: int, disk: str, monke
     weight.data += 1
     assert earlier.copy and len(spill.read(earlier.copy.data)) < weight.nbytes + 1000
     assert _files(cut_copy(earlier.copy, live, spiller)["0"]) == before
+
+
+def test_a_copy_gives_way_if_other_workers_fill_the_disk_meanwhile(monkeypatch: pytest.MonkeyPatch) -> None:
+    answers = iter([1 << 40])
+    monkeypatch.setattr(spill, "free_bytes", lambda: next(answers, 0))
+    monkeypatch.setattr(spill, "disk_is_memory", lambda: False)
+    assert EarlierState(1200)._store([torch.ones(1 << 20)], 4 << 20, spare_memory=0) is None

@@ -6,6 +6,9 @@ that lacks the remembered entry, unless --forget-run names it. A host that joins
 etcd has the entry under the run's id, and again under each --dir at which the run was seen. Each host has a note of it
 on its own disk, in case etcd is emptied. A first host with neither cannot know, so its launch is *provisional* until a
 second host has joined it. Until then, a host whose directory has a better claim displaces it.
+
+Under Slurm, each job has other hosts and a new etcd. So $UNBROKEN_CLUSTER can name a cluster, whose hosts then share
+their notes of a run through their home.
 """
 
 import os
@@ -17,6 +20,7 @@ from msgspec.structs import replace
 
 from unbroken import strict_json
 from unbroken.agent.mounts import mount_of
+from unbroken.agent.older_entry import read_older_entry
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger import Head, LedgerState
 from unbroken.checkpoint.notes import HostNotes
@@ -30,6 +34,7 @@ from unbroken.numerics.digests import digest
 
 _ROOT = "/unbroken/directories/"
 _KIND = b"last entry"
+_CLUSTER_VARIABLE = "UNBROKEN_CLUSTER"
 _NOTES, _NOTES_BY_RUN = HostNotes("last-entries"), HostNotes("last-entries-by-run")
 
 
@@ -54,6 +59,11 @@ class LastEntry(msgspec.Struct, frozen=True):
     def progress(self) -> tuple[int, int]:
         """Ranks two copies of a run. One that has gone back is ahead of one that has not, at any step."""
         return self.timeline, self.step
+
+    def is_in(self, store: Store) -> bool:
+        if not self.head.number and any(self.progress):  # From before the run had a ledger.
+            return LastEntry.of(self.run, ledger.read(store)).progress >= self.progress
+        return ledger.has_entry(store, self.head)
 
     def name_for(self, run: str | None) -> str:
         """What --forget-run must say for a directory that holds `run`. No name comes twice, so the flag can stay."""
@@ -102,10 +112,11 @@ class Memory:
     def __init__(self, etcd: Etcd, token: str, directory: str, forget: str | None = None) -> None:
         location = directory.rstrip("/") if directory.startswith("s3://") else os.path.abspath(directory)
         self._etcd, self._token, self._directory, self._forget = etcd, token, directory, forget
-        keys = Keys(token, digest(os.fsencode(location)))
+        self._path_keys = keys = Keys(token, digest(os.fsencode(location)))
         self._at_path = _Slot(etcd, _ROOT + keys.sign(b"path").hex()[:32], keys)
         self._by_run: dict[str, _Slot] = {}
         self._cluster = digest(etcd.endpoints.encode())
+        self._cluster_name = os.environ.get(_CLUSTER_VARIABLE, "")
         self._note_name = digest(os.fsencode(f"{socket.gethostname()} {location}"))  # Hosts may share a home.
 
     def of_run(self, run: str) -> LastEntry | None:
@@ -127,7 +138,7 @@ class Memory:
         proof.
         """
         remembered, run = self._remembered(store)
-        if remembered is None or (run == remembered.run and ledger.has_entry(store, remembered.head)):
+        if remembered is None or (run == remembered.run and remembered.is_in(store)):
             return None
         is_live, state = has_claim(self._etcd, remembered.run), ledger.read(store)
         if may_join and is_live and state.launch and state.launch.id == remembered.launch:
@@ -139,7 +150,8 @@ class Memory:
         if run == remembered.run:
             saved, last = f"the checkpoint of step {remembered.step}", f"entry {remembered.head.number} of its ledger"
             holds = f"a copy from before {saved if state.newest_step < remembered.step else last}"
-            if_copied = "If the run was moved, use its new path. To train a copy too, give it another etcd. "
+            others = f"another etcd and another {_CLUSTER_VARIABLE}" if self._cluster_name else "another etcd"
+            if_copied = f"If the run was moved, use its new path. To train a copy too, give it {others}. "
         remedy = "stop the hosts that are training it, and add" if is_live else "add"
         raise StoreError(
             f"This cluster keeps run {remembered.run} in {self._directory}, but on this host that holds {holds}: check "
@@ -196,7 +208,8 @@ class Memory:
         return replace(own, outlived_flag=True) if self._forget == own.run else own
 
     def _name_by_run(self, run: str) -> str:
-        return digest(os.fsencode(f"{socket.gethostname()} {self._cluster} {run}"))
+        owner = self._cluster_name or f"{socket.gethostname()} {self._cluster}"
+        return digest(os.fsencode(f"{owner} {run}"))
 
     def _noted_at_any_path(self, run: str) -> LastEntry | None:
         with suppress(msgspec.DecodeError):
@@ -207,7 +220,7 @@ class Memory:
         """The entry that the store must have, and the id of the run that it holds."""
         at_path = self._at_path.read()[0]
         run = stored_run(store)  # After etcd, since a new run is recorded in the store first.
-        noted = self._noted(run)
+        noted = self._noted(run) or (None if at_path else self._from_before_the_ledger())
         if (expected := at_path or noted) and expected.run != run:
             return self.of_run(expected.run) or expected, run
         entry, noted = self._of_any_token(run) if run else None, noted if noted and noted.run == run else None
@@ -216,6 +229,12 @@ class Memory:
         if noted and (entry is None or (noted.launch == entry.launch and noted.head > entry.head)):
             return noted, run
         return entry, run
+
+    def _from_before_the_ledger(self) -> LastEntry | None:
+        if not (older := read_older_entry(self._etcd, self._path_keys)):
+            return None
+        name = digest(f"{older.timeline} {older.step}".encode())
+        return LastEntry(older.run, head=Head(0, name), step=older.step, timeline=older.timeline)
 
     def _of_any_token(self, run: str) -> LastEntry | None:
         entry = self.of_run(run) or self._slot_of(run).read_unverified()

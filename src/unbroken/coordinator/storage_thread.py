@@ -103,6 +103,8 @@ class StorageThread:
         self._uploaded: tuple[SequenceNumber | None, int] = None, 0
         """The attempt at the workers' last refusal, and how many of its shards were written then."""
         self._keeps_fewer_until = -math.inf
+        self._has_lacked_room = False
+        """Until then, a run with a reserve keeps one more checkpoint while lost hosts may still report a finding."""
         self._is_too_small = False
         """Whether the store was full again after the hour. The reserve then goes, or the safe checkpoint would age."""
         self._room = RoomForAStop()
@@ -154,6 +156,9 @@ class StorageThread:
                 self._full_since.pop(writer, None)
         full_since = self._full_since.setdefault(writer, now)
         knows_open_checks = self._latest_clean_up.horizon > 0
+        if knows_open_checks and not self._has_lacked_room:
+            self._has_lacked_room = True
+            self._clean_up_due.set()
         if self._coordinator.stop.is_saving and knows_open_checks and (state := self._ledger.last_read):
             self._room.refused(len(attempts.prunable_steps(state)), time.monotonic())
             self._clean_up_due.set()
@@ -298,7 +303,8 @@ class StorageThread:
         saved = (state := self._ledger.last_read or self._ledger.read()).saved_steps
         keep = FEWEST_KEPT if time.monotonic() < self._keeps_fewer_until and not state.keep else KEPT
         reserve = 0 if keep < KEPT and self._is_too_small else read_reserve(store, saved, request.given_up)
-        return attempts.Retention(keep, open_checks, reserve)
+        needs_one_more = reserve and request.open_checks and not self._has_lacked_room
+        return attempts.Retention(keep + bool(needs_one_more), open_checks, reserve)
 
     def _finish(self, request: _Request, answer: Callable[[], None]) -> None:
         with self._changed:

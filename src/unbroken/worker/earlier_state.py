@@ -17,6 +17,7 @@ from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.state import State, storable
 from unbroken.worker.replica import Replica
 
+_PIECE_BYTES = 2 << 20
 _SMALL_BYTES = 1 << 20
 """A smaller copy stays in memory, since a file would take longer than the update."""
 
@@ -73,11 +74,17 @@ class EarlierState:
         """The shards of a checkpoint may need as much room again, in either place."""
         fits_in_memory = size < spill.MIN_BYTES or 2 * size <= spare_memory
 
+        def check_room(left: int) -> None:
+            if not spill.has_room_for(left, leaving=size) or (not fits_in_memory and self._disk_is_memory):
+                raise OSError("The disk is too full.")
+
         def parts_if_they_fit() -> Iterator[Any]:
             """Even the question for room may hang. A tensor that is not contiguous needs a temporary."""
-            if not spill.has_room_for(size, leaving=size) or (self._disk_is_memory and not fits_in_memory):
-                raise OSError("The disk is too full.")
-            yield from map(stored_bytes, tensors)
+            check_room(left := size)
+            for data in map(stored_bytes, tensors):
+                for start in range(0, len(data), _PIECE_BYTES):
+                    yield (piece := data[start : start + _PIECE_BYTES])
+                    check_room(left := left - len(piece))  # The host's other workers copy at the same time.
 
         if (size >= _SMALL_BYTES or not fits_in_memory) and (file := self._spiller.try_to_spill(parts_if_they_fit())):
             return file

@@ -187,7 +187,8 @@ class EmergencyWriter:
             if (decision := later.testimony.decision) and decision.voted_seq == held.prepared:
                 return self._found_decision(decision, later.history)
         contributions = checkpoints.contributions(ledger, step)
-        if not (contributions or self._must_write):
+        has_begun = contributions or self._must_write
+        if not (has_begun or (self._is_in_a_long_update and checkpoints.contributions(ledger, step + 1))):
             return None
 
         effort = self._effort = self._effort_for(held, self._effort)
@@ -321,7 +322,7 @@ class EmergencyWriter:
             return cut_copy(effort.copy, dict(self._trainer.replica.model.layer_states), self._spiller)
         with self._access.reading() as is_readable:
             if not is_readable:
-                self.obstacle = f"The optimizer's update of step {effort.state.step + 1} has not ended."
+                self.obstacle = "The optimizer's update, or the job's `after_update`, has not ended."
             layer_states = dict(self._trainer.replica.model.layer_states)
             names = sorted(effort.state.digests) if is_readable and self._still_holds(effort.state) else ()
             return {name: cut_state(name, layer_states[name].state(), self._spiller, {}) for name in names}
