@@ -1,5 +1,6 @@
 """Regression tests for problems found on 64 hosts and with 1,000 workers, each reduced to a small case."""
 
+import dataclasses
 import math
 import queue
 import random
@@ -200,13 +201,25 @@ def _report(worker: str, serial: int, **fields: object) -> m.Report:
 def test_a_successor_evicts_on_time_while_a_large_run_still_gathers(
     vacancy: float, was_watcher: bool, ticks: int
 ) -> None:
+    _expect_evictions_while_gathering(vacancy, was_watcher, ticks)
+
+
+def test_so_does_one_on_the_host_of_the_last_coordinator() -> None:
+    _expect_evictions_while_gathering(0.1, was_watcher=False, ticks=100, has_open_paths=True)
+
+
+def test_a_host_without_workers_that_is_no_watcher_stands_after_the_watchers() -> None:
+    watcher, spare = backoff(1000, 0.5, True, 5, is_watcher=True), backoff(1000, 0.5, False, 5, has_cold_paths=True)
+    assert watcher.candidacy_delay < spare.candidacy_delay <= backoff(1000, 0, True, 5).candidacy_delay
+
+
+def _expect_evictions_while_gathering(
+    vacancy: float, was_watcher: bool, ticks: int, has_open_paths: bool = False
+) -> None:
     """The watchers see all but 1, and lose 2 at the election. 3 never finds the coordinator. The rest arrive slowly."""
     generation, workers = m.first_generation(2, 0), tuple(map(str, range(1000)))
-    coordinator = Coordinator(
-        CoordinatorConfig(
-            _PROFILE, LayoutConfig(), Cadence(50), 5, 1 << 30, generation, Process("", 1), vacancy=vacancy, agent="a"
-        )
-    )
+    config = CoordinatorConfig(_PROFILE, LayoutConfig(), Cadence(50), 5, 1 << 30, generation, Process("", 1), agent="a")
+    coordinator = Coordinator(dataclasses.replace(config, vacancy=vacancy, has_open_paths=has_open_paths))
     inventory = m.Inventory(
         None, None, m.RecentHistory(), Layout((Chunk(0, 1, 0, 1),), (workers,), ((1,) * 1000,), "1f1b")
     )

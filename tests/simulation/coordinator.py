@@ -1,6 +1,7 @@
 """A stand-in for coordinator/server.py. It runs the real `Coordinator` and `Lease`."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from functools import cache, lru_cache
 from typing import TYPE_CHECKING, Any
 
@@ -68,10 +69,10 @@ class Leader(Process):
         speeds = last.machine.balancer.host_speeds() if last else {}
         self.world.paths["start from remembered speeds"] += bool(speeds)
         config = CoordinatorConfig(run.profile, *terms, 0.5, candidacy.vacancy, speeds, inherited=candidacy.inherited)
-        self.machine = Coordinator(config)
+        self.machine = Coordinator(replace(config, has_open_paths=candidacy.has_open_paths))
         self.machine.balancer.planner = _planner(scenario.shape, scenario.layout_config)
         self.lease = Lease(ElectionClient(run.etcd, self), candidacy.claim(generation, self.name), DEADLINE)
-        self.eviction_check = EvictionCheck(self)
+        self.eviction_check = EvictionCheck(self, candidacy.vacancy)
         self.storage_thread = StorageThread(self)
         self._hosts: dict[str, tuple[Host, int, float]] = {}
         self._last = self._renew_at = self._woke = self.world.now
@@ -202,7 +203,7 @@ class Leader(Process):
         lease = self.lease
         self.machine.mandate.hear_lease(lease.confirmations, lease.confirmed, lease.replaceable, lease.doubts)
         self.machine.tick(now + self.skew, now)
-        self.eviction_check.look_at_suspects()
+        self.eviction_check.bookkeeping.look_at_suspects()
         call(*arguments)
         for effect in self.machine.effects():
             if self.alive:

@@ -186,7 +186,7 @@ class Host(Process):
 
     def _tick_watcher(self) -> None:
         now, workers = self.world.now, self.workers
-        silences = {worker.name: 0.0 if worker.running else now - worker.stopped_at for worker in workers}
+        silences = {worker.name: worker.silence for worker in workers}
         hung = [w.name for w in workers if w.hung_since is not None and w.awake - w.hung_since > OVERRUN]
         if set(hung) - self.watcher._hung_since.keys():  # An agent reports the incident at once.
             self.world.after(0, self, self._hurry_heartbeat)

@@ -146,3 +146,33 @@ def test_a_coordinator_that_may_be_cut_off_names_the_workers_that_it_goes_on_wit
         assert all(f"{host.name}-0-0" in warning.message for host in script.run.hosts[1:])
         script.wait(DEADLINE)
     script.until_event(events.Stepped)
+
+
+@pytest.mark.parametrize("stall", [0, 0.4])
+def test_a_new_coordinator_repeats_no_eviction_of_a_worker_that_it_was_hearing(stall: float, seed: int) -> None:
+    """The cause of seeds 245 and 8000000202. The host that brings the verdict has never heard this coordinator."""
+    script = training(seed, (2, 1))
+    script.declare("cut_host", "kill_coordinator", "hiccup")
+    heal = script.cut(["h0"], ["h1", "etcd"])
+    script.leader.kill()
+    script.until(lambda: "h1-0-0" in script.evicted())
+    (worker := script.run.workers["h1-0-0"]).freeze()
+    script.wait(stall * DEADLINE)
+    worker.thaw()
+    script.wait(0.2 * DEADLINE)
+    heal()
+    script.wait(2 * DEADLINE)
+    assert {m.host_of(name) for name in evictions_in_the_history(script)} == {"h0"}
+
+
+def test_it_does_record_the_eviction_of_a_worker_that_has_woken_since(seed: int) -> None:
+    script = training(seed, (0, 1, 1, 1))
+    script.declare("etcd_away", "kill_coordinator", "freeze_worker")
+    heal = cut_off_etcd(script)
+    script.leader.kill()
+    (worker := script.run.workers["h3-0-0"]).freeze()
+    script.until(script.evicted)
+    worker.thaw()
+    heal()
+    script.wait(2 * DEADLINE)
+    assert evictions_in_the_history(script) == [worker.name]

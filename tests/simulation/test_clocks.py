@@ -14,7 +14,7 @@ from unbroken.plan.layout import LayoutConfig
 pytestmark = pytest.mark.parametrize("seed", JITTERS)
 
 
-@pytest.mark.usefixtures("no_room_for_witnesses")
+@pytest.mark.usefixtures("with_and_without_witnesses")
 @pytest.mark.parametrize(("first", "awake", "second"), [(0.5, 0.05, 0.6), (0.3, 0.05, 0.75), (0.7, 0.15, 0.5)])
 def test_stalls_add_up_if_the_worker_takes_no_command_between_them(
     first: float, awake: float, second: float, seed: int
@@ -133,3 +133,30 @@ def test_with_relays_a_deadline_outlives_the_coordinator_and_all_watchers(seed: 
     for host in (script.leader.home, *(host for host in script.run.hosts if host.watcher.is_appointed)):
         host.kill()
     script.until(lambda: f"{leaf.name}-0-0" in script.evicted(), within=0.5 * DEADLINE)
+
+
+@pytest.mark.parametrize("failover", [0.85, 0.9])
+def test_a_withheld_eviction_keeps_its_deadline_in_a_failover(failover: float, seed: int) -> None:
+    """The cause of seed 6000000824. No watcher is left that could report it."""
+    script = training(seed, (1,) * 6)
+    script.declare("kill_host", "etcd_away", "kill_coordinator", "store_away")
+    heal = script.cut(["etcd", "store"], [host.name for host in script.run.hosts])
+    for host in (watchers := [host for host in script.run.hosts if host.watcher.is_appointed]):
+        host.kill(quietly=True)
+    script.wait(failover * DEADLINE)
+    heal()
+    script.leader.kill()
+    script.wait((1 - failover) * DEADLINE)
+    assert script.evicted() == {f"{host.name}-0-0" for host in watchers}
+
+
+def test_a_worker_gets_no_new_deadline_if_it_stalls_again_before_its_network_thread_has_run(seed: int) -> None:
+    """The cause of seed 2215."""
+    script = training(seed, (0, 1, 1, 1))
+    script.declare("freeze_worker", "kill_coordinator")
+    (worker := script.run.workers["h3-0-0"]).freeze()
+    script.wait(0.5 * DEADLINE)
+    script.leader.kill()
+    worker.thaw()
+    worker.freeze()
+    script.until(script.evicted, within=0.5 * DEADLINE)

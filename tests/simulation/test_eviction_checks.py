@@ -1,6 +1,7 @@
 """What the checks of evictions excuse must not hide a bug. Each test plants one just beside an excuse."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.simulation.arithmetic import Shape
 from tests.simulation.checks.evictions import EvictionCheck
@@ -9,7 +10,8 @@ from tests.simulation.test_known_issues import cut_off_etcd, training
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
 from unbroken.agent.watcher import Watcher
-from unbroken.coordinator.liveness import Reason
+from unbroken.coordinator.effects import Emit
+from unbroken.coordinator.liveness import EvictionLog, Reason
 from unbroken.coordinator.membership import Membership
 from unbroken.plan.layout import LayoutConfig
 
@@ -50,9 +52,22 @@ def test_a_copy_of_an_earlier_eviction_does_not_settle_a_later_fault(monkeypatch
     evict_nobody(monkeypatch)
     worker.freeze()
     script.wait(0.5 * DEADLINE)
-    script.run.checks.promise.passed_on(*script.events(events.Evicted))
+    script.run.checks.effect(script.leader, Emit(replace(*script.events(events.Evicted), is_copy=True)))
     with pytest.raises(Violation, match="h1-0-0 has been gone"):
         script.wait(0.55 * DEADLINE)
+
+
+@pytest.mark.parametrize("fault", ["cut_coordinator", "lose_commands", "hang"])
+def test_an_eviction_counts_only_if_it_has_an_event(fault: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    """The coordinator's own lists are right here, and the worker still runs."""
+    (script := training(0, (0, 1, 1, 1))).declare(fault)
+    monkeypatch.setattr(EvictionLog, "announce", lambda *_: None)
+    monkeypatch.setattr(Watcher, "_evict", lambda *_: None)
+    worker = script.run.workers["h3-0-0"]
+    worker.misses_commands, worker.hang = fault == "lose_commands", 10 * DEADLINE * (fault == "hang")
+    script.cut([worker.name] * (fault == "cut_coordinator"), [script.leader.name])
+    with pytest.raises(Violation, match=r"h3-0-0 has (said that it hangs|been silent or deaf)"):
+        script.wait(1.6 * DEADLINE)
 
 
 def test_a_short_cut_from_one_coordinator_explains_no_eviction_by_its_rival() -> None:

@@ -269,6 +269,12 @@ def test_a_script_passes_only_with_its_fix(
 
 
 @pytest.mark.parametrize("seed", JITTERS)
+@pytest.mark.parametrize("play", _WITHOUT_THE_FIX)
+def test_a_script_passes_with_witnesses_too(play: Callable[[int], None], seed: int) -> None:
+    play(seed)
+
+
+@pytest.mark.parametrize("seed", JITTERS)
 @pytest.mark.parametrize("checkpoint_every", [2, 50], ids=["seed 10000021989", "seed 10000022022"])
 def test_a_dead_worker_is_reported_although_only_a_frozen_one_knew_of_it(checkpoint_every: int, seed: int) -> None:
     """The second coordinator meets only newcomers, and assigns them a layout from a checkpoint or from step 0.
@@ -316,7 +322,7 @@ def test_a_seed_with_many_quick_faults_has_only_the_evictions_that_are_owed(seed
         *(47000000540, 47000000553),  # With the faults that they once drew, no bad host could be singled out.
     ],
 )
-@pytest.mark.usefixtures("no_room_for_witnesses")
+@pytest.mark.usefixtures("with_and_without_witnesses")
 def test_a_seed_with_wrong_hosts_finishes_with_the_right_bits(seed: int) -> None:
     assert not (result := simulate(seed)).check, str(result)
 

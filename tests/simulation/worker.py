@@ -61,11 +61,21 @@ class Worker(Process):
         self.training = Thread(self, self._train)
         self._tasks: deque[Task] = deque()
         self._stuck = ""
-        self._heard = self._ping_at = 0.0
+        self._heard = self._ping_at = self._made_report_at = self._ticked_at = 0.0
         self._stamp: m.Stamp | None = None
         self._newest_sent_at = 0.0
         """When the newest message that has arrived was sent. Old messages may trickle in long after a cut."""
         self.world.after(self.world.about(_PING / 4), self, self._heartbeat)
+
+    @property
+    def silence(self) -> float:
+        """What its host sees: the seconds since its network thread ran. On waking, that thread reports at once."""
+        return 0.0 if self.running else self.world.now - self._ticked_at
+
+    def freeze(self) -> None:
+        if self.running and (self.world.now > self.thawed_at or self._made_report_at == self.world.now):
+            self._ticked_at = self.world.now
+        super().freeze()
 
     def follow(self, leader: "Leader | None") -> None:
         if self.line is not None and self.line is not leader:
@@ -204,6 +214,7 @@ class Worker(Process):
         self.report()
 
     def _report(self) -> m.Report:
+        self._made_report_at = self.world.now
         health = self.transport.unreachable, self.transport.reached, self._stuck
         return self.protocol.report(*health, self._now() - self._heard, self.transport.silences())
 

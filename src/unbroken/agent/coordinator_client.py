@@ -89,6 +89,7 @@ class CoordinatorClient:
         self._now = self._heard = self._lost_at = 0.0
         self._stand_at = 0.0  # The earliest time at which this host may stand again.
         self._doubt = Doubt(election)
+        self._own_doubt = 0, 0.0  # The generation of the claim that this host has doubted for a refusal, and when.
         self._side = 0  # A copy of `Watcher.side`, for the thread that polls etcd.
         self._etcd_is_away = False
         self._lost, self._needs_etcd = threading.Event(), threading.Event()
@@ -129,7 +130,12 @@ class CoordinatorClient:
     def _backoff(self) -> ElectionBackoff:
         jitter = 0 if self.connections.relaying or self.connections.coordinating else self.connections.jitter
         has_workers = self._candidacy.settings.workers > 0
-        return backoff(self._candidacy.hosts, jitter, has_workers, self._deadline, self._watcher.is_appointed)
+        is_cold = bool(self._watcher.watchers) and not self._has_open_paths
+        return backoff(self.hosts, jitter, has_workers, self._deadline, self._watcher.is_appointed, is_cold)
+
+    @property
+    def _has_open_paths(self) -> bool:
+        return self._watcher.is_appointed or (self.connections.coordinating and self.silence < _KEEPALIVE_SECONDS)
 
     @property
     def _backoff_elapsed(self) -> bool:
@@ -220,7 +226,7 @@ class CoordinatorClient:
 
     def _note_answer(self, address: str) -> None:
         self._heard, self._incumbent = self._now, ""
-        self._connected_to = address
+        self._connected_to, self._own_doubt = address, (0, 0.0)
         if address == self.connections.coordinator:
             self._answered = address
         self._lost.clear()
@@ -347,12 +353,24 @@ class CoordinatorClient:
     def _has_died(self, leadership: Leadership) -> bool:
         """Whether the coordinator's port refuses connections. An open connection spares this possibly slow probe.
 
-        A firewall refuses them too. So this counts only for a port that has answered, or that is on this machine.
+        A firewall refuses them too. So this counts only on this machine, or for a port that has answered, if confirmed.
         """
         if (claim := leadership.claim) is None or claim.address == self._connected_to:
             return False
         is_local = claim.address.rpartition(":")[0] == self._candidacy.settings.advertise
-        return (is_local or claim.address == self._answered) and self._refuses(claim.address)
+        is_refused = (is_local or claim.address == self._answered) and self._refuses(claim.address)
+        return is_refused and (is_local or self._death_is_confirmed(claim, leadership.revision))
+
+    def _death_is_confirmed(self, claim: Claim, revision: int) -> bool:
+        """Doubts the claim. True if another host has done so first, or the coordinator misses its turn to clear it."""
+        generation, doubted_at = self._own_doubt
+        if claim.doubted:
+            return generation != claim.generation or self._now - doubted_at > self._doubt_timeout / 2
+        if generation == claim.generation:
+            self._answered = ""  # It lives, so its refusals prove nothing.
+        elif self._election.doubt(claim, revision):
+            self._own_doubt = claim.generation, self._now
+        return False
 
     def _refuses(self, address: str) -> bool:
         """A method, so that the simulation can answer it without a network."""
@@ -415,6 +433,7 @@ class CoordinatorClient:
             predecessor=self.standing.generation,
             inherited=self.standing.rank,
             etcd_logins=self._election.etcd.logins,
+            has_open_paths=self._has_open_paths,
         )
         self.candidates.append(self._fork_client.start(CandidateRole(candidacy)))
 

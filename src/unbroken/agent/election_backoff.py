@@ -23,16 +23,24 @@ class ElectionBackoff:
     candidacy_delay: float = 0.0  # From the loss until the host may doubt the coordinator, or stand for election.
 
 
-def backoff(hosts: int, jitter: float, has_workers: bool, deadline: float, is_watcher: bool = False) -> ElectionBackoff:
+def backoff(
+    hosts: int,
+    jitter: float,
+    has_workers: bool,
+    deadline: float,
+    is_watcher: bool = False,
+    has_cold_paths: bool = False,
+) -> ElectionBackoff:
     """`jitter` is in [0, 1). A host without workers goes first, since a large run's coordinator slows workers down.
 
     A watcher goes next. Every relay keeps its path to the watchers open, so no first packet to that winner is slow.
+    A host that `has_cold_paths` comes after them, even if it has no workers.
     """
-    if hosts <= _SMALL_RUN or not has_workers:
+    if hosts <= _SMALL_RUN or not (has_workers or has_cold_paths):
         return ElectionBackoff()
     if is_watcher:
         return ElectionBackoff(_ELECTION_SECONDS / 2, 0.0, _ELECTION_SECONDS / 2)
-    if jitter * hosts < _EARLY_CANDIDATES:
+    if jitter * hosts < _EARLY_CANDIDATES or not has_workers:
         return ElectionBackoff(_ELECTION_SECONDS, 0.1, _ELECTION_SECONDS)
     interval = hosts / _POLLS_PER_SECOND
     wait = next((deadlines for most, deadlines in _LATER_WAVES if jitter * hosts < most), 1)

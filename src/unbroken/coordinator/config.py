@@ -36,3 +36,5 @@ class CoordinatorConfig:
     """The name of that host's agent, as `host_of` gives it."""
     inherited: Rank = field(default=Rank(trains=True, saves=True))
     """The rank that the last coordinator gave that host."""
+    has_open_paths: bool = False
+    """Whether every relay has just been connected to that host, so that no first packet is slow."""

@@ -51,6 +51,8 @@ class Candidacy(msgspec.Struct, frozen=True):
     inherited: Rank = Rank(trains=True, saves=True)
     """The first generation of the coordinator that last answered the host, and the rank that it gave."""
     etcd_logins: tuple[str, ...] = ()
+    has_open_paths: bool = False
+    """Whether the host is a watcher, or ran the last coordinator."""
 
     def claim(self, generation: int, address: str) -> "Claim":
         rank = self.inherited._replace(trains=True, seniority=max(self.inherited.seniority, -term_of(generation)))
@@ -137,12 +139,13 @@ class Election:
         """Raises `EtcdAway` if no election could be won now, although `look` may still work."""
         self.etcd.check_writable(self._key)
 
-    def doubt(self, claim: Claim, revision: int, doubters: Rank = _LOWEST) -> None:
+    def doubt(self, claim: Claim, revision: int, doubters: Rank = _LOWEST) -> bool:
         """Marks the claim as doubted. This finds a frozen or cut-off coordinator sooner than its lease would.
 
         The claim keeps its lease. With a long deadline that expires first, and a new lease would delay the election.
+        Returns False if the entry is no longer at `revision`.
         """
-        self.take(msgspec.structs.replace(claim, doubted=True, doubters=doubters), revision, None)
+        return self.take(msgspec.structs.replace(claim, doubted=True, doubters=doubters), revision, None)
 
     def post(self, notice: Notice, seconds: int) -> list[Notice]:
         """Replaces the host's notice with one that expires after `seconds`. Returns the other hosts' notices."""

@@ -83,6 +83,10 @@ class Reason(Enum):
     OUTVOTED = "its host has other data or learning rates than most hosts"
     LEFT = "it left"
 
+    def words(self, text: str) -> bool:
+        """Whether an event's `text` has this reason's wording, up to the detail."""
+        return text.startswith(self.value.partition("{")[0])
+
 
 SILENCES = frozenset({Reason.SILENT, Reason.STALE, Reason.DEAF, Reason.NEVER_REPORTED})
 """The reasons that a coordinator would also find if it were itself cut off."""

@@ -49,6 +49,7 @@ _MAX_RESTARTS = 3
 _MISSED_HEARTBEATS, _MIN_PATIENCE_SECONDS = 3.5, 0.3
 _MANY_STUTTERERS, _STUTTER_MEMORY = 3, 2
 """If so many hosts are late within so many deadlines, the cluster is overloaded, and a false alarm would follow."""
+_SPANS = 8
 _RECALLS = 3
 """So often a worker is recalled with no step in between. Then it would cost more time than its state saves."""
 
@@ -72,6 +73,8 @@ class _Record:
     """When it last heard each of the peers in `Report.peer_silences`."""
     seen_at: float = -math.inf
     """This coordinator's own last sighting of it. The watchers may also see a worker that is cut off from here."""
+    earlier_spans: tuple[tuple[float, float], ...] = ()
+    """`back_at` and `seen_at`, as they were before each of the last gaps."""
     evicted_at: list[float] = field(default_factory=list)
     eviction: Eviction | None = None
     """Set while the worker is evicted."""
@@ -205,6 +208,7 @@ class Membership:
         if self.is_large_run and not stale and self._calm_seconds < gap < 2 * self.min_patience():
             self._stuttered_at[host_of(worker)] = self.now
         if self.elapsed - record.arrived_at > _GAP * self._deadline:
+            record.earlier_spans = (*record.earlier_spans[-_SPANS:], (record.back_at, record.seen_at))
             record.back_at = self.elapsed
         record.missed_since = {peer: self.now - silence for peer, silence in report.peer_silences.items()}
         for peer in () if self.is_large_run else record.missed_since.keys() & self.awaited.keys():
@@ -276,11 +280,14 @@ class Membership:
         self._living[pulse.host] = pulse.silences, self.now
 
     def merge(self, copy: Sightings, made_at: float) -> list[Evicted]:
-        """Takes a host's table. Returns the evictions by watchers or other coordinators that are news."""
-        table = self.sightings
-        for worker in (event.worker for event in copy.unwritten if not event.generation):
-            if (verdict := copy.workers.get(worker)) and self._was_heard_at(worker, made_at + verdict.time - copy.time):
-                table.overrule(worker, verdict)
+        """Takes a host's table. Returns the evictions by watchers or other coordinators that are news.
+
+        `made_at` is the earliest `elapsed` at which the copy can have been made. It is 0 if the host cannot tell.
+        """
+        table, shift = self.sightings, (made_at or self.elapsed) - copy.time
+        for event in copy.unwritten:
+            if (verdict := copy.workers.get(event.worker)) and self._refutes(event, verdict.time + shift):
+                table.overrule(event.worker, verdict)
         news = table.adopt(copy, self.awaited, self.elapsed) + table.merge(copy, made_at, self.elapsed)
         seen = (made_at + entry.time - copy.time for entry in copy.workers.values() if not entry.is_gone)
         self.watched_at = max(self.watched_at, *seen, -math.inf)
@@ -301,11 +308,15 @@ class Membership:
                 table.charges[worker] = self._inherited_charges[worker] = max(charge, table.charges.get(worker, charge))
         return news
 
-    def _was_heard_at(self, worker: str, time: float) -> bool:
-        """Whether the worker has reported here without a gap since that `elapsed` time, and has no fault pending."""
-        if worker not in self.live or worker in self.sightings.charges or self.live[worker].hung_call:
+    def _refutes(self, event: Evicted, time: float) -> bool:
+        """Whether this coordinator was in touch with the worker when another process evicted it, by `elapsed`."""
+        if (record := self._records.get(event.worker)) is None:
             return False
-        return self._records[worker].back_at < time and not self.is_long_unseen(worker)
+        spans = *record.earlier_spans, (record.back_at, record.seen_at)
+        if any(reason.words(event.reason) for reason in SILENCES - {Reason.DEAF}):
+            return any(start < time < end + _RECENT * self._deadline for start, end in spans)
+        is_pending = event.worker in self.sightings.charges or record.report.hung_call or record.eviction
+        return record.back_at < time and not (event.generation or is_pending or self.is_long_unseen(event.worker))
 
     def suspect(self, worker: str) -> None:
         if worker not in self.suspected:

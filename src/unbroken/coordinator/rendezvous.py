@@ -20,10 +20,12 @@ _STRAGGLERS = 0.25
 """Deadlines to wait for the last few workers, when the rest hold the whole state."""
 _LONG_SILENCE = 0.4
 """Deadlines. A worker that was missed for so long while others were seen is not just slow to find this coordinator."""
+_MOST_OF_A_DEADLINE, _LAST_MOMENT, _TOO_LATE = 0.6, 0.94, 1.1
+"""Deadlines since a worker's last sighting. An eviction that is late already may as well wait for its worker."""
 _UNWATCHED_WAIT, _UNWATCHED_WAIT_IF_LARGE = 0.3, 0.5
 """Deadlines that any other worker gets to report, since no watcher may have been left to see it."""
 _ARRIVAL, _ARRIVAL_ON_COLD_PATHS = 0.9, 1.8
-"""Deadlines in which a large run gathers. Only the paths to a watcher are open, and a first packet can take seconds."""
+"""Deadlines in which a large run gathers. On a path that was not in use, a first packet can take seconds."""
 _MANY_WORKERS = 6
 _FEW = 0.25
 """To start without more than this fraction of a large run costs more than to wait."""
@@ -50,7 +52,8 @@ class Rendezvous:
         self._in_a_hurry = doubt_seconds(config.deadline) < config.vacancy < config.deadline
         """The previous coordinator fell silent, so its workers' deadline is running. They may also just be slow."""
         self._frozen_seconds = 0.0
-        self._has_sightings = self._finished = self._was_watcher = False
+        self._has_sightings = self._finished = False
+        self._has_open_paths = config.has_open_paths
         self._starting = self._crowd = 0
         """How many hosts are still starting, and the most that were ever starting or had arrived."""
 
@@ -78,7 +81,7 @@ class Rendezvous:
 
     def heard_sightings(self, heartbeat: HostHeartbeat, is_inherited: bool) -> None:
         """`is_inherited` says that the heartbeat has the whole table of an earlier coordinator."""
-        self._was_watcher |= is_inherited and self._config.agent in heartbeat.watchers
+        self._has_open_paths |= is_inherited and self._config.agent in heartbeat.watchers
         self._has_sightings |= is_inherited
         if self._finished:
             self.found_finished()
@@ -98,9 +101,18 @@ class Rendezvous:
     def overdue(self) -> set[str]:
         """The awaited workers to evict now: those that nobody sees, and those that cannot reach this coordinator."""
         membership = self._membership
-        if self._workers_are_arriving or not membership.attention.may_judge(membership.elapsed):
+        if not membership.attention.may_judge(membership.elapsed):
             return set()
-        return {worker for worker in membership.awaited if membership.elapsed > self._due(worker)}
+        waited_for = () if self._workers_are_arriving else membership.awaited
+        overdue = {worker for worker in waited_for if membership.elapsed > self._due(worker)}
+        return overdue.union(filter(self._is_last_moment, membership.awaited))
+
+    def _is_last_moment(self, worker: str) -> bool:
+        """No wait for a worker to find this coordinator outlasts the deadline, if others missed it for most of that."""
+        membership, deadline = self._membership, self._config.deadline
+        began = membership.deadline_began(worker)
+        was_missed = membership.watched_at - began > _MOST_OF_A_DEADLINE * deadline
+        return was_missed and _LAST_MOMENT < (membership.elapsed - began) / deadline < _TOO_LATE
 
     def may_be_arriving(self, evicted: str) -> bool:
         """Whether a withheld eviction must wait. When a cut heals, hosts come over one by one."""
@@ -129,7 +141,7 @@ class Rendezvous:
         if not membership.is_large_run:
             return awaited_at + SILENCE * deadline
         latest = awaited_at + _ARRIVAL_ON_COLD_PATHS * deadline
-        if not self._was_watcher:
+        if not self._has_open_paths:
             return latest
         # While reports still pour in, the worker's may be waiting behind them.
         read_all_at = max(self.last_return, membership.resumed_at) + membership.skipped + DISCOVERY_SECONDS

@@ -148,6 +148,7 @@ def _config(candidacy: Candidacy, generation: int, store: Store) -> CoordinatorC
         stop_timeout=s.stop_timeout,
         agent=candidacy.agent,
         inherited=candidacy.inherited,
+        has_open_paths=candidacy.has_open_paths,
     )
 
 

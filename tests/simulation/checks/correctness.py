@@ -188,8 +188,6 @@ class Checks:
                 times = [time for time, _ in self.unreported.reports.get(event.worker, ())]
                 if not (event.is_copy and event.time in times):
                     self.evicted(leader, event)
-                else:
-                    self.promise.passed_on(event)
             case events.LaidOut():
                 self.unreported.laid_out(leader, event)
             case events.Warned():

@@ -33,7 +33,7 @@ _FINDING = 0.25 * DEADLINE
 """A winner that etcd has named for so long knows that every healthy host has found it."""
 _AFTERMATH = DEADLINE
 """For so long after a fault has ended, it may still be the cause of an eviction."""
-_LATELY = 0.7 * DEADLINE
+_UNHEARD = Reason.SILENT, Reason.STALE, Reason.NEVER_REPORTED
 
 
 @dataclass
@@ -50,6 +50,8 @@ class PromiseCheck:
         self.terms: dict[Leader, Term] = defaultdict(lambda: Term(size=self._size))
         self._size = 0
         self._joined_at: dict[str, float] = {}
+        """When a coordinator first heard each worker, or first did again after an eviction."""
+        self._away: set[str] = set()
         self._met_at: dict[str, float] = defaultdict(lambda: -math.inf)
         """When each host last had a coordinator, unless it uses a relay. Then it knows only its own workers."""
         self._listed_at: dict[str, float] = {}
@@ -78,6 +80,7 @@ class PromiseCheck:
         worker, recent = self._run.workers[event.worker], self._world.now - _AFTERMATH
         self._owed.pop(worker.name, None)
         self._settled.add(worker.name)
+        self._away.add(worker.name)
         self._links = {link: since for link, since in self._links.items() if worker.name not in link}
         if not any(has_reason(event, r) for r in (*SILENCES, Reason.CUT_OFF, Reason.STUCK, Reason.RESTARTED)):
             return  # Errors and corruption have checks of their own.
@@ -104,20 +107,10 @@ class PromiseCheck:
         if isinstance(event, LaidOut):
             self._size = len(event.workers)
             self._listed_at |= {worker.id: self._world.now for worker in event.workers}
-        if isinstance(event, Evicted) and not event.generation and has_reason(event, Reason.SILENT):
+        if isinstance(event, Evicted) and event.is_copy and any(has_reason(event, reason) for reason in _UNHEARD):
             spans = self._in_touch[leader, event.worker]
-            if any(start < event.time - DEADLINE and event.time <= end + _LOOK * 2 for start, end in spans):
-                raise Violation("healthy", f"{leader.name} heard {event.worker} all along, and repeats its eviction")
-
-    def passed_on(self, event: Evicted) -> None:
-        """A coordinator has published another's eviction, which its own hosts may only now see.
-
-        That settles a later fault only if no layout has listed the worker in between, on a host that still lives.
-        """
-        owed, listed_at = self._owed.get(event.worker), self._listed_at.get(event.worker, -math.inf)
-        if owed and event.time > owed.since - DEADLINE and (event.time > listed_at or not owed.leader.home.alive):
-            del self._owed[event.worker]
-            self._settled.add(event.worker)
+            if any(start <= event.time < end + DEADLINE / 3 for start, end in spans):
+                raise Violation("healthy", f"{leader.name} had just heard {event.worker}, and repeats its eviction")
 
     def heard(self, leader: "Leader", name: str, age: float) -> None:
         """A worker that is back, is heard and stops again has a new fault, even if all that falls between two looks.
@@ -126,7 +119,9 @@ class PromiseCheck:
         """
         term, spans, now = self.terms[leader], self._in_touch[leader, name], self._world.now
         term.heard_at[name] = now
-        self._joined_at.setdefault(name, now - _LOOK * leader.alive)  # If it died of that report, it has told no host.
+        if name in self._away or name not in self._joined_at:
+            self._away.discard(name)
+            self._joined_at[name] = now - _LOOK * leader.alive  # If it died of that report, it has told no host.
         is_fresh = age < DEADLINE / 5
         if is_fresh and spans and now - spans[-1][1] < DEADLINE / 5:
             spans[-1][1] = now
@@ -201,7 +196,7 @@ class PromiseCheck:
         self._owed = {name: owed for name, owed in self._owed.items() if name in gone}
         for name in sorted(gone - self._settled - self._owed.keys()):
             worker = run.workers[name]
-            if self._takes_part(worker, term) and not worker.protocol.leaving:
+            if term.takes_part(name) and not worker.protocol.leaving:
                 met = [h for h in run.hosts if h.name == worker.host or self._met_at[h.name] >= self._joined_at[name]]
                 witnesses = [host for host in met if host.running]
                 since = now - _LOOK if worker.running else worker.stopped_at
@@ -233,16 +228,6 @@ class PromiseCheck:
                 self._settled.add(name)
             elif now > max(owed.since + DEADLINE, self._obstructed_at + _ELECTION):
                 raise Violation("deadline", f"{name} has been gone for {now - owed.since:.2f} s, and is not evicted")
-
-    def _takes_part(self, worker: "Worker", term: Term) -> bool:
-        """A worker that is in no layout does too. If it was evicted before, it must have been back of late."""
-        name, now = worker.name, self._world.now
-        if name not in term.heard_at or name in term.turned_away or term.is_reported(name):
-            return False
-        if name not in term.reported_at:
-            return True
-        has_outlived_the_layout = worker.alive or worker.stopped_at >= term.laid_out_at
-        return has_outlived_the_layout and term.heard_at[name] > max(term.reported_at[name], now - _LATELY)
 
     def _could_not_find(self, leader: "Leader", event: Evicted) -> bool:
         """Whether the worker's host lacked etcd while the others had the time to find this coordinator there."""

@@ -31,15 +31,24 @@ class Term:
             if event.reason == Reason.CLOSED.value:
                 self.closed.add(event.worker)
         elif isinstance(event, events.LaidOut):
+            self.turned_away.update(name for name in self.reported_at if not self._is_back(name, now))
             self.laid_out_at, self.size = now, max(self.size, len(event.workers))
             for worker in event.workers:
                 self.reported_at.pop(worker.id, None)
                 self.closed.discard(worker.id)
+                self.turned_away.discard(worker.id)
         self.has_ended |= isinstance(event, events.Finished | events.Failed)
 
     @property
     def is_large(self) -> bool:
         return max(self.size, len(self.heard_at) - len(self.reported_at)) > _LARGE
+
+    def takes_part(self, worker: str) -> bool:
+        """A worker that is in no layout does too."""
+        return worker in self.heard_at and worker not in self.turned_away and not self.is_reported(worker)
+
+    def _is_back(self, worker: str, now: float) -> bool:
+        return self.heard_at.get(worker, -math.inf) > self.reported_at[worker]
 
     def is_reported(self, worker: str) -> bool:
         """A worker gets at most one event between two layouts."""

@@ -6,13 +6,9 @@ from tests.simulation.relayed.test_newcomers import _training
 from tests.simulation.script import JITTERS
 from tests.simulation.world import DEADLINE
 
-_OPEN = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/new-firewall-rule-costs-an-election.md"
-)
-
 
 @pytest.mark.parametrize("seed", JITTERS)
-@pytest.mark.parametrize("then_rejects", [False, pytest.param(True, marks=_OPEN)])
+@pytest.mark.parametrize("then_rejects", [False, True])
 def test_it_causes_no_election(then_rejects: bool, seed: int) -> None:
     script = _training((1, 1, 1, 1), seed)
     host = script.run.hosts[-1]
