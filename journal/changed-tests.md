@@ -1623,3 +1623,15 @@ Neither happens now, since the burst waits in the kernel. Its successor keeps th
 
 `test_a_file_that_only_one_step_reads_is_refused` was expected to fail, and is replaced. It edited the file after step 2, before step 5 first read it, so the run had the bits of the reference on the new file.
 `test_a_file_that_is_edited_before_any_step_reads_it_counts_as_edited` shows that. `tests/data/test_late_reads.py` edits such a file between two reads, and demands the refusal. No independent reader has checked this yet.
+
+## The checks of evictions, restored
+
+| change | reason |
+|---|---|
+| `PromiseCheck.published` holds a copy to a third of a deadline | The limit of 11de66a. It also covers a rival's verdicts, and workers that "did not report". |
+| `PromiseCheck.passed_on` and `_takes_part` are deleted | Both were excuses. No copy settles a later fault, and a worker that is back is owed an event however long ago it was heard. `test_a_copy_of_an_earlier_eviction_does_not_settle_a_later_fault` now emits the copy, where it called `passed_on`. |
+| A host counts as knowing a worker only if it has had a coordinator since that worker's return from an eviction | At e10640cc it had to have the worker in its table as present, which is the same. `passed_on` had hidden the difference in one script. |
+| `checks/evictions.py` reads nothing of the coordinator's state | It demands an event for a running worker that is silent, deaf or hung. Its assertions about the coordinator's lists moved unchanged to `checks/bookkeeping.py`, since a suspicion and a repeated eviction have no event. No other check asks that one. |
+| The simulated host sees a worker run only if its network thread has | As a real host does: see [seed 2215](bugs/eviction-just-after-the-deadline.md). It matters only if a worker wakes and freezes in one instant. No check changed for it. |
+| Seeds 2215, 6000000824 and 245 leave `test_open_seeds.py`, and the firewall's case in `test_resets.py` must pass | All pass, and each cause has a script. |
+| Three tests with `no_room_for_witnesses` also run with witnesses | Stricter. |

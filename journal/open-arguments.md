@@ -47,7 +47,7 @@ These are the cases that the project admitted at e10640cc. Three more are fixed:
 | what was weaker at e10640cc | now |
 |---|---|
 | No `evicted` while etcd and most hosts are lost | Cannot be restored without a false event, as above. A warning names the workers. |
-| A large run's worker has 1.8 deadlines to reach a winner that was no watcher | **Still to do.** One deadline was tried, and failed the test with slow first packets. But that is no proof: a worker that is unreachable for a deadline may be evicted. Left: let only watchers stand while one of them lives. |
+| A large run's worker has 1.8 deadlines to reach a winner that was no watcher | Restored for the last coordinator's host too, and a spare host that is no watcher now stands after the watchers. **Still 1.8** for any other winner, which takes the loss or delay of all watchers. One deadline fails the test with slow first packets, whose inputs are the same. |
 | Healthy workers are evicted | Restored, with tests, for [the stopped fork](bugs/starved-agent-costs-its-worker.md) and [the notices](bugs/notices-evict-training-workers.md). **Still to do** for the first load of 1,000 workers: the new test shows that loads are spread out, but the evictions were never reproduced. |
 | `verify` fails after a stop in a failover | Restored. |
 | A restore after one of two machines is lost in an update | Cannot be restored, as above. The case with no loss is fixed. |
@@ -60,12 +60,12 @@ These are the cases that the project admitted at e10640cc. Three more are fixed:
 
 | what was weaker at e10640cc | now |
 |---|---|
-| Copies of evictions skip the three checks for a healthy worker | Restored in part. A host's verdict of silence fails if the coordinator heard the worker for the whole deadline before it. The old check needed one report in the last third. **Still to do:** that limit, which [9 of 1,901 runs would break](changed-tests.md#from-c2050e42). |
+| Copies of evictions skip the three checks for a healthy worker | Restored. A copy of any verdict of silence fails if the coordinator that repeats it had heard the worker in the third of a deadline before it. |
 | `unreported` excuses one cut without a limit | Cannot be restored, as above. It now demands the warning. |
-| A successor's limit of 1.9 deadlines | **Still to do,** as above. One deadline is now an expected failure. |
+| A successor's limit of 1.9 deadlines | As above. One deadline stays an expected failure for a winner whose paths were not in use. |
 | Emergency checkpoints get a sixth folder in `capacity` | Cannot be restored: a clean-up first would cost a stop on a slow store its steps. |
 | `capacity` ignores a folder with only a manifest | Restored once the run has saved as far, which bounds them. |
-| `no_room_for_witnesses` | Restored for the deaf workers, six tests of last holders and the paused stop. It stays on ten tests, one of them new. That is right where a witness removes the scenario, but not every case was shown to be such. |
+| `no_room_for_witnesses` | All ten tests were run with witnesses. Three now run both ways. In the other seven no check fails, but the scenario does not come about: the witness holds the state, so there is no restore, repair or last holder to wait for, or it saves the reported step, which a test of its own covers. |
 | `explains` | Unchanged, and rightly so. It needs a host that really miscalculates. |
 | Two wrong hosts have no failing test | Restored by scripts in `test_bad_machines.py`. **Still to do:** `may_blame_the_job` still lets a random run end if it has two wrong hosts, or too few sound ones. Seed 47000000119 needed that, of 200 that were run: two hosts' wrong sums end a sound job. |
 | The bound on a safe checkpoint's age takes five checkpoints | **Still to do:** a default of five restores it. |

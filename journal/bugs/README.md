@@ -503,12 +503,12 @@ The README lists [all open bugs](../../README.md#known-issues).
 | bug | status |
 |---|---|
 | [An Emu3 trained, but `export --huggingface` refused it](emu3-cannot-be-exported.md) | fixed |
-| [A new coordinator repeats a cut-off host's eviction of a worker that it hears](new-coordinator-repeats-a-false-eviction.md) | **open** |
+| [A new coordinator repeats a cut-off host's eviction of a worker that it hears](new-coordinator-repeats-a-false-eviction.md) | fixed |
 | [Only `status` knows of a stop that its coordinator did not record](only-status-knows-of-an-emergency-stop.md) | **open** |
-| [Two simulated runs evict a worker just after the deadline](eviction-just-after-the-deadline.md) | **open** |
+| [Two simulated runs evict a worker just after the deadline](eviction-just-after-the-deadline.md) | fixed |
 | [A worker that is lost with every host that knew of it gets no event](worker-is-lost-with-all-who-knew-of-it.md) | **open** |
 | [No host can join while every member lacks the store](no-join-without-the-store.md) | **open** |
-| [A firewall that begins to reject a host's connections costs an election](new-firewall-rule-costs-an-election.md) | **open** |
+| [A firewall that begins to reject a host's connections costs an election](new-firewall-rule-costs-an-election.md) | fixed |
 | [After two hangs that ended by themselves, a third in the same call is noticed late](third-hang-is-noticed-late.md) | **cannot be fixed** |
 | [A coordinator that was behind with its messages delayed a stop by two deadlines](backlog-delays-a-stop.md) | fixed |
 | [A dead worker's eviction was shown twice after a failover](newer-layout-redates-an-eviction.md) | fixed |

@@ -12,7 +12,6 @@ An audit also saw one after 15.10 s at a deadline of 15 s, on an overloaded mach
 
 **Fix.** An eviction needs no election any more: [the watchers](../watchers.md) make it, and a host reports its own hung worker. If most hosts or all watchers are lost, the rest [ask etcd](../watchers.md#notices-in-etcd).
 It [remains late](../watchers.md#what-is-left) if all watchers are lost with the coordinator when too little of a dead host's deadline is left to show the vacancy in etcd.
-Seed 6000000824 was late too: etcd was away, all three watchers died with their relays, and the coordinator was replaced before it had ruled out its own cut.
 
 **Test.** `tests/simulation/test_notices.py` and `tests/simulation/test_clocks.py` pass, as does `tests/simulation/test_watchers.py::test_a_hung_call_is_reported_within_its_timeout_although_the_coordinator_freezes_just_before`. `tests/simulation/test_known_issues.py::test_a_dead_host_is_evicted_in_time_although_the_coordinator_and_all_watchers_die_just_before` is expected to fail.
 

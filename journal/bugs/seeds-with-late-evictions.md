@@ -22,6 +22,6 @@ A seed draws other faults after any change of timing, so each cause has a script
 
 Seeds 6000002030 and 6000002898 stopped all hosts during a worker's silence. They no longer draw those faults, and were not traced again. They look like a worker that is [lost with all who knew of it](worker-is-lost-with-all-who-knew-of-it.md).
 
-Seed 2215 still fails, and there the check looks wrong: a worker wakes and freezes again in the same instant. Its host sees it run, but the check starts a new deadline only if a coordinator has heard it.
+Seed 2215 has [an entry of its own](eviction-just-after-the-deadline.md).
 
 **Test.** `tests/simulation/test_clocks.py` and `tests/simulation/test_authority.py`.
