@@ -142,8 +142,16 @@ class Dispatcher:
 
     def flush(self, now: float, at_once: bool) -> None:
         self._ping_the_late(now)
+        self._replace_lost_relays()
         self.tell_hosts(now, at_once)
         self._connections.flush(timings.hold(self._coordinator.config.deadline, self._membership.world_size), now)
+
+    def _replace_lost_relays(self) -> None:
+        """Hosts that count on a dead relay cannot be watchers, so the next failover would find none."""
+        membership = self._membership
+        is_settled = self._coordinator.commit.laid_out and not (membership.awaited or membership.evictions.withheld)
+        if is_settled and not self._coordinator.ended and self.relays.give_up_inherited():
+            self.subscribers.review_relays(membership.now)
 
     def _ping_the_late(self, now: float) -> None:
         """A worker that wakes must find a fresh stamp. With an old one, its report would not end its silence."""

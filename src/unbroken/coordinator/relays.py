@@ -19,10 +19,15 @@ class Relays:
         self.table = _route_table(address, inherited)
         self.appointed: set[str] = set()
         """The hosts that are to run a relay. Some may not have started it yet."""
-        self._inherited = set(inherited)
+        self._inherited, self._awaits_hosts = set(inherited), True
         self._listed: dict[str, str] = {}
         """The address of each host's relay, which a host no longer reports once it is stopping."""
         self._fan_in, self._deadline = fan_in, deadline
+
+    def give_up_inherited(self) -> bool:
+        """For when every host has come or is gone. Returns whether any were still awaited, so that a review is due."""
+        was_awaiting, self._awaits_hosts = self._awaits_hosts and bool(self._inherited), False
+        return was_awaiting
 
     def review(self, hosts: Mapping[str, tuple[HostHeartbeat, float]], now: float) -> None:
         """Appoints relays as needed. `hosts` has each host's latest heartbeat, and the time of its arrival."""
@@ -30,7 +35,8 @@ class Relays:
         able = {name: h.relay for name, (h, heard) in hosts.items() if h.relay is not None and heard > cutoff}
         self.appointed = {name for name, relay in able.items() if name in self.appointed or relay in self._inherited}
         running = {name: able[name] for name in self.appointed if able[name]}
-        self._inherited = self._inherited - {*running.values()} if now < self._deadline else set()
+        self._awaits_hosts &= now < self._deadline
+        self._inherited = self._inherited - {*running.values()} if self._awaits_hosts else set()
         wanted = self._wanted([h for h, _ in hosts.values()])
         if (lacking := wanted - len(self.appointed) - len(self._inherited)) > 0:
             # Chosen by hash and not by name, so that the loss of one rack takes few relays.

@@ -27,6 +27,7 @@ class _Host:
     heard_at: float = 0.0
     is_spare: bool = False
     """Whether it is in a large run and has no workers. Such a host wins the next election."""
+    is_unheard: bool = False
     told_at: float = -math.inf
     edition: object = None
 
@@ -45,20 +46,20 @@ class Watchers:
         now, host = self._membership.now, self._hosts.setdefault(heartbeat.host, _Host())
         if host.address != heartbeat.watcher_address:
             host.told_at = -math.inf
-        host.address, host.heard_at = heartbeat.watcher_address, now
+        host.address, host.heard_at, host.is_unheard = heartbeat.watcher_address, now, False
         host.is_spare = not heartbeat.workers and self._membership.is_large_run
         if heartbeat.watchers and not self._has_inherited and now < self._deadline:
             # The earlier watchers stay, since the hosts that have yet to find this coordinator answer only to them.
             self._appointed, self._has_inherited = heartbeat.watchers, True
             for name, address in heartbeat.watchers.items():
-                self._hosts.setdefault(name, _Host(address, heard_at=self._deadline))
+                self._hosts.setdefault(name, _Host(address, heard_at=self._deadline, is_unheard=True))
 
     def review(self) -> None:
         if self._membership.is_large_run and self._membership.now - self._reviewed_at < _REVIEW * self._deadline:
             return
         self._reviewed_at, self._late = self._membership.now, None
         long_ago = self._membership.now - _SILENT * self._deadline
-        silent = [name for name, host in self._hosts.items() if host.heard_at <= long_ago]
+        silent = [name for name, host in self._hosts.items() if host.heard_at <= long_ago or self._is_lost(name)]
         # If this coordinator is the one that hears nothing, the silent watchers must evict its host's workers.
         for name in () if self._mandate.lacks_majority else silent:
             del self._hosts[name]
@@ -71,6 +72,13 @@ class Watchers:
 
         able = sorted([name for name, host in self._hosts.items() if host.address], key=rank)
         self._appointed = {name: self._hosts[name].address for name in able[: len(TURNS)]}
+
+    def _is_lost(self, name: str) -> bool:
+        """Whether an inherited watcher, which has not been heard yet, had workers and has none left."""
+        if not self._hosts[name].is_unheard:
+            return False
+        table = self._membership.sightings
+        return name in map(m.host_of, table.gone) and name not in map(m.host_of, table.present)
 
     def news(self) -> m.Watch | None:
         """For all the hosts that use no relay, if more than the times of the sightings has changed."""
