@@ -14,6 +14,7 @@ from functools import partial
 from pathlib import Path
 
 from unbroken.agent.linux import die_with_parent
+from unbroken.comm.system import hurry_session
 from unbroken.comm.token_certificate import CERTIFICATE_FILE, KEY_FILE, SCHEME, write_server_files
 
 _FOLDER_PREFIX = "unbroken-etcd-"
@@ -130,9 +131,15 @@ class EtcdServer:
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.DEVNULL,
                 stderr=log,
-                process_group=0,
-                preexec_fn=partial(die_with_parent, os.getpid()),
+                start_new_session=True,
+                preexec_fn=partial(_prepare, os.getpid()),
             )
+
+
+def _prepare(parent: int) -> None:
+    """Elections and evictions wait for etcd, so it must not wait for a core behind the workers."""
+    die_with_parent(parent)
+    hurry_session()
 
 
 def _scratch_folder(stack: ExitStack) -> Path:

@@ -68,6 +68,13 @@ def set_urgent(urgent: bool, thread: int = 0) -> None:
             os.setpriority(os.PRIO_PROCESS, thread, new)
 
 
+def hurry_session() -> None:
+    """For the first process of a new session. Linux may share the cores among sessions before it looks at threads."""
+    set_urgent(True)
+    with suppress(OSError):
+        Path("/proc/self/autogroup").write_bytes(b"%d" % os.getpriority(os.PRIO_PROCESS, 0))
+
+
 def hurry_sockets(links: threading.Thread) -> None:
     """Raises the priority of this thread, and of those that make the handshakes: `links` and ZeroMQ's."""
     set_urgent(True)
