@@ -1635,3 +1635,8 @@ Neither happens now, since the burst waits in the kernel. Its successor keeps th
 | The simulated host sees a worker run only if its network thread has | As a real host does: see [seed 2215](bugs/eviction-just-after-the-deadline.md). It matters only if a worker wakes and freezes in one instant. No check changed for it. |
 | Seeds 2215, 6000000824 and 245 leave `test_open_seeds.py`, and the firewall's case in `test_resets.py` must pass | All pass, and each cause has a script. |
 | Three tests with `no_room_for_witnesses` also run with witnesses | Stricter. |
+
+## A dead learner in `chaos`
+
+With seed 1006 of the storm, a host was killed before its worker was in any layout, and the eviction waited for etcd until after that host's restart. `chaos` called it the eviction of a healthy worker.
+`_killer` now also takes a layout in which the restarted host has another id as proof that the worker is from before the kill. Such an eviction is judged for lateness, like any dead worker's.

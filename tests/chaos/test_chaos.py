@@ -227,6 +227,17 @@ def test_a_warning_shows_that_a_worker_in_no_layout_is_from_before_its_host_s_re
         assert len(list(of_the_dead(log, [[evicted]], faults, 1, named=True))) == is_dead
 
 
+@pytest.mark.parametrize(
+    ("placed", "is_dead"), [("host0-new-0-0", True), ("host0-old-0-0", False), ("host1-x-0-0", False)]
+)
+def test_so_does_a_layout_with_another_id_of_the_restarted_host(placed: str, is_dead: bool) -> None:
+    evicted, faults = events.Evicted(20, "host0-old-0-0", "silent"), [InjectedFault(10, "crash", (0,), 12)]
+    workers = (events.PlacedWorker(placed, placed[:5], 1, (0,), 0),)
+    log = [evicted, events.LaidOut(21, 1, events.Process("host1", 2), workers, "1f1b")]
+    assert of_the_healthy(log, faults, 1, named=True) == [evicted] * (not is_dead)
+    assert len(list(of_the_dead(log, [[evicted]], faults, 1, named=True))) == is_dead
+
+
 def test_every_kind_of_fault_is_injected_and_every_promise_holds(tmp_path: Path) -> None:
     kinds = ["crash", "freeze", "slow", "cut", "join", "leave", "coordinator", "stage", "power"]
     faults = _fault_file(tmp_path, *({"at": 2 * n, "kind": k, "seconds": 4} for n, k in enumerate(kinds)))

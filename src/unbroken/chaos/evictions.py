@@ -141,14 +141,25 @@ def _killer(
     named: bool,
     numbers: Mapping[str, int],
 ) -> InjectedFault | None:
-    """The fault that had killed the worker. A restarted host has a new id, so only an id known before then counts."""
+    """The fault that had killed the worker.
+
+    A restarted host has a new id. So the worker's must have been known before then, or a layout must show the new one.
+    """
     host = host_of(event.worker)
     placed = (e.time for e in log if isinstance(e, events.LaidOut) and any(host_of(w.id) == host for w in e.workers))
     evicted = (e.time for e in log if isinstance(e, events.Evicted) and host_of(e.worker) == host)
     missed = (e.time for e in log if isinstance(e, events.Warned) and event.worker in e.message)
     known_at = min((*placed, *evicted, *missed), default=event.time)
-    fatal = (f for f in faults if f.kind in FATAL and _is_on(event.worker, f.hosts, named, numbers))
-    return next((f for f in fatal if f.time <= event.time and known_at < (f.until or math.inf)), None)
+    fatal = [f for f in faults if f.kind in FATAL and _is_on(event.worker, f.hosts, named, numbers)]
+
+    def restarted_as_another(kill: InjectedFault) -> bool:
+        end = min((f.time for f in fatal if f.time > kill.time), default=math.inf)
+        layouts = (e for e in log if isinstance(e, events.LaidOut) and (kill.until or math.inf) < e.time < end)
+        ids = {host_of(w.id) for e in layouts for w in e.workers if machine_of(w.id) == machine_of(event.worker)}
+        return named and event.time < end and bool(ids) and host not in ids
+
+    earlier = (f for f in fatal if f.time <= event.time)
+    return next((f for f in earlier if known_at < (f.until or math.inf) or restarted_as_another(f)), None)
 
 
 def _is_on(worker: str, hosts: Sequence[int], named: bool, numbers: Mapping[str, int]) -> bool:
