@@ -34,8 +34,8 @@ These are the cases that the project admitted at e10640cc. Three more are fixed:
 | entry | verdict |
 |---|---|
 | [pairs-look-like-wider-tokens](bugs/pairs-look-like-wider-tokens.md) | The bytes can be the same, but the check reads only the first 1,024, and knows nothing of the job. **Left:** accept the stated type if the wider one does not fit the size or a later block, or gives ids beyond the model's embedding. |
-| [killer-that-acts-as-a-memory-limit](bugs/killer-that-acts-as-a-memory-limit.md) | The two do look alike. **"Cannot be fixed" does not follow,** since ending the run is a choice. **Left:** save, pause with the message, and retry ever less often. A job that lacks memory would then wait, where a test now demands that it fail. |
-| [first-load-of-the-job-hangs](bugs/first-load-of-the-job-hangs.md) | **Not fixed:** only the silence is. A limit need not refuse a job. **Left:** start the load again with twice the limit, [as for a worker](bugs/worker-hangs-as-it-starts.md). |
+| [killer-that-acts-as-a-memory-limit](bugs/killer-that-acts-as-a-memory-limit.md) | Stands. The two look alike, and pausing would break the promise that a lasting fault of the job ends the run with status 1. The entry has the argument. |
+| [first-load-of-the-job-hangs](bugs/first-load-of-the-job-hangs.md) | Fixed for an idle load that has written nothing. To repeat any other could leave a half-written cache, and so turn a reported hang into wrong data. |
 | [generation-beyond-a-double](bugs/generation-beyond-a-double.md) | Stands. The number is exact and documented, and a string would break readers that compare it. |
 | [room-for-four-is-not-always-enough](bugs/room-for-four-is-not-always-enough.md) | Stands for refused deletes, for a late upload to a directory, and for a partition, where two attempts failed. **Left:** the placeholders with `If-Match` on S3. |
 | [evictions-need-etcd-in-a-failover](bugs/evictions-need-etcd-in-a-failover.md) | Stands: the event is late, or names workers that train. The coordinator gets the same inputs when a cut parts it from the others and etcd, and they lack the store. A passing test forbids the event there. [The proof's row](bugs/late-or-false-evictions.md) depends on that rival's lack of the store. |
@@ -70,6 +70,6 @@ These are the cases that the project admitted at e10640cc. Three more are fixed:
 | Two wrong hosts have no failing test | Restored by scripts in `test_bad_machines.py`. **Still to do:** `may_blame_the_job` still lets a random run end if it has two wrong hosts, or too few sound ones. Seed 47000000119 needed that, of 200 that were run: two hosts' wrong sums end a sound job. |
 | The bound on a safe checkpoint's age takes five checkpoints | **Still to do:** a default of five restores it. |
 | The audits excuse a restore after a lost witness | Cannot be restored while that restore stays. |
-| A hand-over's memory limit follows `plan` | **Still to do:** a fixed limit beside it. |
+| A hand-over's memory limit follows `plan` | Restored: a test fails if that limit passes 1,030 MiB. It is 1,014 now, and was 1,000 in the audit that found the bug. |
 | docs/failures.md: an eviction needs neither a coordinator nor etcd | Corrected. |
 | docs/cluster.md: a stop first waits for a checkpoint that is under way | **Still to do.** It is abandoned, as docs/checkpoints.md says. |

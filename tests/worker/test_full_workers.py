@@ -176,6 +176,11 @@ def test_a_host_that_is_full_of_frozen_layers_hands_them_over(directory: Path, t
         assert not second.all("restored")
 
 
+def test_the_limit_of_that_hand_over_has_not_grown() -> None:
+    """It follows `plan`, and so would hide a larger footprint. It is about 1,014 MiB, and 1,000 were once enough."""
+    assert just_enough(*full("frozen wide", 60)) / 0.85 <= 1030 * MIB
+
+
 def test_a_host_that_measures_a_little_more_leads_and_joins_full_workers(directory: Path, tmp_path: Path) -> None:
     (job := tmp_path / "job.py").write_text(WITH_BALLAST)
     with EtcdCluster(tmp_path / "etcd", 1) as etcd, ExitStack() as hosts:
