@@ -3,7 +3,9 @@
 import re
 from contextlib import ExitStack
 from pathlib import Path
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from tests.agent.test_going_back import obeys
@@ -12,6 +14,7 @@ from tests.checkpoint.test_timelines import clean, current, mark, reinstate, sav
 from tests.simulation.store import Files
 from tests.support.harness import JOBS, sets, unbroken
 from unbroken import events
+from unbroken.agent.preflight_runner.recorded_inputs import InputCheck
 from unbroken.agent.startup_checks import claim_directory
 from unbroken.checkpoint import attempts, catalog, forgotten, ledger
 from unbroken.checkpoint.ledger import Ledger, entries
@@ -20,6 +23,7 @@ from unbroken.checkpoint.manifest import folder, manifest_path
 from unbroken.checkpoint.records import in_doubt, logs
 from unbroken.checkpoint.records.fingerprints import check_readable
 from unbroken.checkpoint.records.open_checks import read_open_checks, read_reserve
+from unbroken.checkpoint.records.run import _last_step
 from unbroken.checkpoint.store import open_store
 from unbroken.comm.messages import Finding
 from unbroken.errors import Damaged, Refused
@@ -104,8 +108,72 @@ def test_a_checkpoint_that_a_live_run_has_reported_since_the_ledger_was_read_sto
 
 
 def test_a_manifest_that_never_got_its_entry_stops_no_start(files: Files) -> None:
+    (log := logs.history_log(files, seq(0, 0).generation + 70)).append(events.Stepped(0, 70, 1.0, 1.0, 1, "hash", 1.0))
+    log.flush()
     attempts._write_manifest(Ledger(files), ledger.read(files), written(files, 70, seq(0, 70)), seq(0, 70))
     assert not forgotten.find(files, ledger.read(files))
+
+
+def test_a_copy_keeps_the_checkpoints_that_are_newer_than_its_ledger_and_its_history(files: Files) -> None:
+    (copy := Files()).data.update(files.data)
+    train(files, 70, 80)
+    copy.data.update({path: files.data[path] for path in files.list("saves")})
+    with pytest.raises(Damaged, match=r"does not know the checkpoints of steps \[70, 80\]"):
+        forgotten.refuse_if_any(copy, ledger.read(copy))
+    assert obeys(copy, 20)
+    train(copy, *range(81, 90))
+    assert catalog.read_manifest(copy, 70) and catalog.read_manifest(copy, 80)
+
+
+def test_a_retract_stays_spent_although_the_ledger_has_lost_it(files: Files) -> None:
+    kept = {path: files.data[path] for path in files.list("ledger")}
+    assert obeys(files, 20, retract=True)
+    train(files, 21, 30, 40, 50, 60)
+    for path in files.list("ledger"):
+        files.delete(path)
+    files.data.update(kept)
+    with pytest.raises(Damaged, match="does not know the checkpoints") as stop:
+        obeys(files, 20, retract=True)
+    follow(files, stop.value)
+    assert not obeys(files, 20, retract=True)
+    train(files, *range(61, 70))
+    assert_whole(files)
+
+
+@pytest.mark.parametrize("went_back", [False, True])
+def test_a_run_that_has_lost_its_whole_ledger_can_go_on(files: Files, went_back: bool) -> None:
+    if went_back:
+        assert obeys(files, 40)
+        train(files, 50, 60)
+    for path in files.list("ledger"):
+        files.delete(path)
+    with pytest.raises(Damaged, match="ledger is missing") as stop:
+        ledger.read(files)
+    forgotten.replace_a_missing_ledger(files)
+    follow(files, stop.value)
+    assert catalog.newest_step(files) == 60
+    train(files, *range(61, 70))
+    assert_whole(files)
+
+
+def test_version_0_3_0_can_decode_no_file_of_the_ledger(files: Files) -> None:
+    """It then tells its user to upgrade. It would ignore any field that it does not know."""
+
+    class ItsRecord(msgspec.Struct):
+        head: tuple[int, str] = (0, "")
+        previous: str = ""
+
+    class ItsFile(msgspec.Struct):
+        body: ItsRecord
+
+    for path in files.list("ledger"):
+        with pytest.raises(msgspec.ValidationError):
+            msgspec.json.decode(files.data[path], type=ItsFile)
+
+
+def test_a_pending_retraction_hides_no_step_from_the_checks_of_data_and_rates(files: Files) -> None:
+    assert obeys(files, 20, retract=True)
+    assert InputCheck(files, None, pytest.fail).trained == _last_step(files, SimpleNamespace(first_step=0))[0] == 60
 
 
 def test_going_back_from_a_damaged_checkpoint_loses_no_other(files: Files) -> None:

@@ -4,23 +4,24 @@ A scheduler runs the same line again whenever a host comes back, so the flag is 
 """
 
 import socket
+from contextlib import suppress
 from functools import reduce
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from unbroken.agent.worker_processes import machine_name
-from unbroken.checkpoint import catalog, forgotten, ledger
+from unbroken.checkpoint import catalog, forgotten, ledger, resumes
 from unbroken.checkpoint.ledger import Ledger, LedgerState, older_hosts
 from unbroken.checkpoint.ledger import changes as c
 from unbroken.checkpoint.ledger.state import apply
 from unbroken.checkpoint.records import in_doubt
-from unbroken.checkpoint.records.logs import coordinators
+from unbroken.checkpoint.records.logs import coordinators, starts_of_timelines_after
 from unbroken.checkpoint.records.run import read_run
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import LAST_TIMELINE, timeline_of
 from unbroken.comm.settings import DOUBT_STEPS
-from unbroken.errors import Damaged, JobFailed, Refused
+from unbroken.errors import Damaged, JobFailed, Refused, UnbrokenError
 from unbroken.events import Started
 from unbroken.preflight.fingerprint import FORMAT
 
@@ -76,11 +77,25 @@ def go_back(store: Store, start: Started, flags: FromSave) -> Started | None:
             return next((one.start for one in reversed(state.timelines) if one.start.time == start.time), None)
 
 
+def take_back(store: Store, start: Started, own_launch: str) -> None:
+    """For a host that has gone back, and then cannot start. Once another has launched, its coordinator decides."""
+
+    def decide(state: LedgerState) -> list[c.Change]:
+        if state.timeline != start.timeline or (state.launch and state.launch.id != own_launch):
+            return []
+        return resumes.after_failure(state, was_refused=True, retracts_to=start.from_step)
+
+    with suppress(UnbrokenError):
+        Ledger(store).update(decide)
+
+
 def _recovering(store: Store, state: LedgerState, start: Started, flags: FromSave) -> list[c.Change]:
     """Goes back. If the ledger has lost entries, it takes their checkpoints back in, and skips their timelines."""
     if not ((saves := forgotten.find(store, state)) or forgotten.has_lost_entries(store, state)):
         return _going_back(store, state, start, flags)
-    changes: list[c.Change] = [c.Recover(saves)]
+    if any(save.timeline > state.timeline for save in saves) and flags.step != forgotten.latest_step(saves):
+        raise forgotten.refusal(state, saves)  # The flag may be a scheduler's, which a lost entry had spent.
+    changes: list[c.Change] = [c.Recover(saves, starts_of_timelines_after(store, state))]
     used = max([state.timeline, *(save.timeline for save in saves), *map(timeline_of, coordinators(store))])
     while (after := reduce(apply, changes, state)).timeline <= used:
         changes += _going_back(store, after, start, flags)
@@ -142,6 +157,8 @@ def _is_due(state: LedgerState, flags: FromSave) -> bool:
     if flags.timeline is not None:
         _check_timeline(starts, flags.timeline, step, retract)
         is_spent = flags.timeline < following
+    elif step in state.lost_goings_back:
+        is_spent = True
     elif retract:
         is_spent = any(start.from_step == step and start.retract for start in starts)
     else:

@@ -20,7 +20,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from unbroken import events
-from unbroken.agent import finding_notes, last_failure, resuming
+from unbroken.agent import finding_notes, going_back, last_failure, resuming
 from unbroken.agent.addresses import Unreachable, describe_unreachable
 from unbroken.agent.beacon import Beacon
 from unbroken.agent.event_feed import finished_event
@@ -36,7 +36,7 @@ from unbroken.checkpoint.records.run import agree_on_rates, read_status, record_
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.settings import Credentials
 from unbroken.comm.shared_flags import shared_flags
-from unbroken.errors import Refused
+from unbroken.errors import Refused, UnbrokenError
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.preflight.fingerprint import PreflightResult
 
@@ -91,8 +91,13 @@ class Entrance:
     def enter(self) -> Membership | Ending:
         """Waits for as long as a live launch cannot be reached. Returns the run's last event if it ends meanwhile."""
         with closing(self):
-            while (entered := self._host.retry_with_one_reading(self._try)) is None:
-                pass
+            try:
+                while (entered := self._host.retry_with_one_reading(self._try)) is None:
+                    pass
+            except UnbrokenError:
+                if self._went_back:
+                    going_back.take_back(self._host.store, self._went_back, self._own.id)
+                raise
         return entered
 
     def close(self) -> None:

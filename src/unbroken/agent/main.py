@@ -28,9 +28,11 @@ from unbroken.agent.spot_checks.marking import Marker
 from unbroken.agent.supervisor import StopSignals, Supervisor
 from unbroken.agent.turns import await_turn
 from unbroken.agent.worker_processes import WorkerProcesses
+from unbroken.checkpoint import forgotten
 from unbroken.checkpoint.notes import HostNotes
 from unbroken.checkpoint.records import unmarked
 from unbroken.checkpoint.records.run import RunRecord, stored_run
+from unbroken.checkpoint.store import StoreError
 from unbroken.checkpoint.store.probe import require_exclusive_create
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.comm.etcd import EtcdAway
@@ -94,6 +96,9 @@ def run_agent(
 def _wait_for_the_store(host: Host, memory: Memory) -> None:
     directory = host.settings.directory
     host.retry(partial(for_host(host.store).ask, "find", directory, partial(require_configured_mounts, directory)))
+    if host.settings.timeline == 1:
+        with suppress(StoreError):  # What follows waits for the store.
+            forgotten.replace_a_missing_ledger(host.store)
     checks.claim_directory(host.store, directory, host.stack, host.is_local, host.settings.deadline, host.feed.warn)
     if not host.is_local:
         host.retry(partial(_check_what_is_remembered, host, memory))

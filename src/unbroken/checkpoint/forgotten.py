@@ -7,13 +7,21 @@ A whole checkpoint that the history does not report may have lost its entry too,
 is completed, which is right in both cases.
 """
 
+from collections.abc import Sequence
 from contextlib import suppress
 
 from unbroken.checkpoint import attempts, catalog, ledger
-from unbroken.checkpoint.ledger import Ledger, LedgerState
+from unbroken.checkpoint.ledger import Ledger, LedgerState, entries
 from unbroken.checkpoint.ledger.changes import Save
+from unbroken.checkpoint.ledger.older_formats import LedgerMissing
 from unbroken.checkpoint.manifest import LARGEST_MANIFEST, decode_manifest, is_own_file, manifest_path, step_of
-from unbroken.checkpoint.records.logs import is_ahead_of, read_recorded_results, was_reported_as_saved
+from unbroken.checkpoint.records.logs import (
+    coordinators,
+    has_step,
+    is_ahead_of,
+    read_recorded_results,
+    was_reported_as_saved,
+)
 from unbroken.checkpoint.store import NoRoom, Store
 from unbroken.errors import Damaged
 from unbroken.numerics.digests import digest
@@ -21,20 +29,40 @@ from unbroken.numerics.digests import digest
 
 def find(store: Store, state: LedgerState) -> tuple[Save, ...]:
     """Oldest first. If the run is live, they include those that it has committed since `state`."""
-    whole = _unknown(store, state)
-    found = sorted((save for save in whole if _was_committed(store, state, save)), key=lambda save: save.timeline)
-    return tuple(save for _, save in sorted({save.step: save for save in found}.items()))
+    whole = [
+        save for save in _unknown(store, state) if (save.timeline, save.step) > (state.timeline, state.newest_step)
+    ]
+    if not any(_was_committed(store, state, save) for save in whole):
+        return ()
+    by_step = {save.step: save for save in sorted(whole, key=lambda save: save.timeline)}
+    return tuple(save for _, save in sorted(by_step.items()))
+
+
+def latest_step(saves: Sequence[Save]) -> int:
+    return max((save.timeline, save.step) for save in saves)[1]
+
+
+def refusal(state: LedgerState, saves: Sequence[Save]) -> Damaged:
+    return Damaged(
+        f"The run's ledger has lost its entries from number {state.head.number + 1} on, and so does not know the "
+        f"checkpoints of steps {[save.step for save in saves]}. Put those files back in ledger/. If they are lost, and "
+        "no spot check has failed, take any flags for going back off the line, and resume with "
+        f"--timeline {state.timeline + 1} --from-save {latest_step(saves)}. "
+        "The run then keeps those checkpoints for good."
+    )
+
+
+def replace_a_missing_ledger(store: Store) -> None:
+    """For a start with --timeline. With an empty first entry, the run is like any that has lost the later ones."""
+    try:
+        ledger.read(store)
+    except LedgerMissing:
+        store.create(entries.entry_path(1), entries.seal(entries.Entry(1, "", (), version=entries.VERSION))[1])
 
 
 def refuse_if_any(store: Store, state: LedgerState) -> None:
     if (saves := find(store, state)) and ledger.read(store).head == state.head:
-        steps = [save.step for save in saves]
-        raise Damaged(
-            f"The run's ledger has lost its entries from number {state.head.number + 1} on, and so does not know the "
-            f"checkpoints of steps {steps}. Put those files back in ledger/. If they are lost, and no spot check has "
-            f"failed, resume with --timeline {state.timeline + 1} --from-save {max(steps[-1], state.newest_step)}. "
-            "The run then keeps those checkpoints for good."
-        )
+        raise refusal(state, saves)
     if has_lost_entries(store, state) and ledger.read(store).head == state.head:
         raise Damaged(
             "The run's history is newer than its ledger and its checkpoints, as in a copy that was made while the run "
@@ -86,8 +114,10 @@ def _read(store: Store, path: str) -> Save | None:
 
 
 def _was_committed(store: Store, state: LedgerState, save: Save) -> bool:
-    """False for one that was pruned, or whose coordinator was lost between the manifest and the entry."""
-    if save.timeline > state.timeline:
+    """False if its coordinator may have been lost between the manifest and the entry.
+
+    A step is recorded before its manifest is written. So if the history lacks it, that has lost its end too.
+    """
+    if save.timeline > state.timeline or was_reported_as_saved(store, save.timeline, save.step):
         return True
-    is_next = save.timeline == state.timeline and save.step > state.newest_step
-    return is_next and was_reported_as_saved(store, save.timeline, save.step)
+    return not has_step(store, coordinators(store), save.step)

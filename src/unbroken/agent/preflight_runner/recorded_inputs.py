@@ -10,7 +10,7 @@ from itertools import chain, repeat
 from msgspec.structs import replace
 
 from unbroken.agent.preflight_runner.batch_reader import BatchReader, Unreadable
-from unbroken.checkpoint.catalog import saved_steps
+from unbroken.checkpoint import ledger
 from unbroken.checkpoint.records import fingerprints, pins
 from unbroken.checkpoint.records.logs import read_backwards, read_recorded_results
 from unbroken.checkpoint.records.run import read_run, read_status
@@ -40,8 +40,9 @@ class InputCheck:
         """The history has only the steps after this one."""
         self._job = run.job if run else None
         self.fork_start = ForkStart(run.order.offset, sources=run.order.sources) if run else ForkStart()
-        self._start = max([self._first, *saved_steps(self.store)]) if self.from_save is None else self.from_save
-        recorded = read_recorded_results(self.store, self._start, self._damaged).steps
+        self._state = ledger.read(self.store, with_history=True).before_pending_retractions
+        self._start = max(self._first, self._state.newest_step) if self.from_save is None else self.from_save
+        recorded = read_recorded_results(self.store, self._start, self._damaged, self._state).steps
         self._recomputed = [recorded[step] for step in sorted(recorded) if step > self._start]
         self.trained = max(self._start, *recorded, 0)
         """The last step that the run has reported."""
@@ -134,7 +135,7 @@ class InputCheck:
     def _earlier_steps(self) -> Iterator[Stepped]:
         """The recorded steps that will not be computed again, newest first."""
         due, early = self._start, dict[int, Stepped]()  # A run that went back and returned has lower steps later.
-        for event in read_backwards(self.store, self._damaged) if due > self._first else ():
+        for event in read_backwards(self.store, self._damaged, self._state) if due > self._first else ():
             if isinstance(event, Stepped) and event.step <= due:
                 early.setdefault(event.step, replace(event, examples=None))
             while due in early:

@@ -113,6 +113,8 @@ class Recover(_Change, frozen=True, tag="recover"):
     """Takes in checkpoints whose entries were lost. Those may have made them permanent, so they are kept for good."""
 
     saves: tuple[Save, ...]
+    goings_back: tuple[int, ...] = ()
+    """The steps at which the lost timelines began. A `--from-save` of such a step stays spent."""
 
 
 class GoBack(_Change, frozen=True, tag="go back"):

@@ -32,6 +32,9 @@ LARGEST = 64 << 20
 BASE_EVERY = 100
 VERSION = 1
 _SEALED = re.compile(rb'\{"hash":"([0-9a-f]{32})","body":(.*)\}\n', re.DOTALL)
+_FENCE = b'{"head":null,"previous":null,'
+"""Each record begins so. Version 0.3.0 would ignore the fields that it does not know, and then prune by a wrong state.
+But it cannot decode these two, and so tells its user to upgrade."""
 _IF_LOST = (
     f"Put the file back. If it is lost, or this is a copy that was made while the run was writing, delete {SNAPSHOT} "
     "and the entries from that one on. The run then forgets what they said, so give --keep-saves and --keep-every "
@@ -57,7 +60,7 @@ def entry_path(number: int) -> str:
 
 def seal(record: Entry | LedgerState) -> tuple[str, bytes]:
     """The record's hash, and the contents of its file."""
-    body = strict_json.encode(record)
+    body = _FENCE + strict_json.encode(record)[1:]
     return digest(body), b'{"hash":"%s","body":%s}\n' % (digest(body).encode(), body)
 
 
@@ -168,8 +171,9 @@ def _decode(data: bytes | None, kind: type[T], number: int) -> tuple[str, T]:
         raise _damaged(number, "is missing")
     if (found := hash_of(data)) is None:
         raise _damaged(number, "does not match its checksum")
+    body = data[data.index(b"{", 1) : -2]
     try:
-        return found, msgspec.json.decode(data[data.index(b"{", 1) : -2], type=kind)
+        return found, msgspec.json.decode(b"{" + body[len(_FENCE) :] if body.startswith(_FENCE) else body, type=kind)
     except (msgspec.DecodeError, ValueError, RecursionError):
         raise Refused(f"{entry_path(number)} was written by a later version of Unbroken. Upgrade this host.") from None
 

@@ -40,6 +40,10 @@ _Logs = dict[int, list[str]]
 """The segments of each log of the history, by its coordinator's first generation."""
 
 
+class LedgerMissing(Damaged):
+    """The store has no entries, but is not of an older format."""
+
+
 class _Ending(msgspec.Struct):
     """The part of a status that an `End` has."""
 
@@ -57,7 +61,12 @@ def read(store: Store, with_history: bool) -> LedgerState:
     """`old_retractions` and `old_goings_back` take two requests for each log, so only `with_history` has them."""
     paths = [path for path in store.list("history") if re.fullmatch(r"history/\d{20}-\d+\.jsonl", path)]
     logs = {int(name[8:]): list(group) for name, group in groupby(paths, lambda path: path.rpartition("-")[0])}
-    state = LedgerState(timelines=tuple(_timelines(store, logs)))
+    try:
+        state = LedgerState(timelines=tuple(_timelines(store, logs)))
+    except Damaged:
+        for step in _manifest_steps(store.list("saves")):  # A ledger's timelines have no files of their own.
+            _manifest(store, manifest_path(step), step)
+        raise
     listed = store.list("saves")
     files = [path for path in listed if path != older_hosts.FORMAT_2_BARRIER]
     state = replace(state, checkpoints=_checkpoints(store, state, files, logs))
@@ -256,11 +265,19 @@ def _manifest(store: Store, path: str, step: int) -> Manifest | None:
     except Damaged:
         return None
     if manifest.file:
-        raise Damaged(f"The run's ledger is missing: {path} needs the folder ledger/. Put that folder back.")
+        newest = max([step, *_manifest_steps(store.list("saves"))])
+        raise LedgerMissing(
+            f"The run's ledger is missing: {path} needs the folder ledger/. Put that folder back. If it is lost, and "
+            f"no spot check has failed, resume with --timeline 1 --from-save {newest}."
+        )
     return manifest
 
 
 # Files.
+
+
+def _manifest_steps(files: list[str]) -> list[int]:
+    return [step_of(path) for path in files if path == manifest_path(step_of(path))]
 
 
 def _suffix(number: int) -> str:

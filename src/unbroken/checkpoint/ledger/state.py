@@ -129,6 +129,8 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
     old_retractions: tuple[Retraction, ...] = ()
     old_goings_back: tuple[int, ...] = ()
     """What versions without timelines retracted, and the steps that they went back to."""
+    lost_goings_back: tuple[int, ...] = ()
+    """As `Recover.goings_back`."""
 
     @property
     def timeline(self) -> int:
@@ -175,6 +177,11 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
                 Retraction(_first_generation(number), step) for step in (of_all, later.start.discards_from) if step
             ]
         return found
+
+    @property
+    def before_pending_retractions(self) -> "LedgerState":
+        """For the checks of a job's data and rates. These must still fit the steps that may yet come back."""
+        return replace(self, timelines=tuple(replace(timeline, is_pending=False) for timeline in self.timelines))
 
     def checkpoint(self, step: int) -> c.Save | None:
         """One that counts, or that was set aside."""
@@ -315,7 +322,8 @@ def _withdraw_keep(state: LedgerState) -> LedgerState:
 
 def _recover(state: LedgerState, change: c.Recover) -> LedgerState:
     state = _split_at(state, state.newest_step, (replace(save, is_permanent=True) for save in change.saves))
-    return replace(state, highest_save=max([state.highest_save, *(save.step for save in change.saves)]))
+    highest = max([state.highest_save, *(save.step for save in change.saves)])
+    return replace(state, highest_save=highest, lost_goings_back=(*state.lost_goings_back, *change.goings_back))
 
 
 def _prune(state: LedgerState, prune: c.Prune) -> LedgerState:

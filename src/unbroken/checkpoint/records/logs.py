@@ -195,8 +195,18 @@ def is_ahead_of(store: Store, state: LedgerState) -> bool:
     return False
 
 
-def read_backwards(store: Store, skip: Skip | None = None) -> Iterator[Event]:
-    for events in _segments_backwards(store, skip):
+def starts_of_timelines_after(store: Store, state: LedgerState) -> tuple[int, ...]:
+    """The steps from which the timelines that `state` lacks have trained."""
+    history, starts = _History(store, state), dict[int, int]()
+    for path in history.paths:
+        if (timeline := _timeline_of_log(path)) > state.timeline and timeline not in starts:
+            for event in (event for event in history.read(path, lambda _: None) if isinstance(event, Stepped)):
+                starts.setdefault(timeline, event.step - 1)
+    return tuple(starts.values())
+
+
+def read_backwards(store: Store, skip: Skip | None = None, state: LedgerState | None = None) -> Iterator[Event]:
+    for events in _segments_backwards(store, skip, state):
         yield from reversed(events)
 
 
@@ -341,8 +351,10 @@ def decoding(path: str) -> Iterator[None]:
         raise Damaged(f"The run's record is damaged: {path} cannot be read ({error}).") from None
 
 
-def _segments_backwards(store: Store, skip: Skip | None = None) -> Iterator[list[Event]]:
-    history = _History(store)
+def _segments_backwards(
+    store: Store, skip: Skip | None = None, state: LedgerState | None = None
+) -> Iterator[list[Event]]:
+    history = _History(store, state)
     return (history.standing(path, history.read(path, skip)) for path in reversed(history.paths))
 
 

@@ -144,8 +144,9 @@ def _differences_so_far(store: Store, run: RunRecord, preflight: PreflightResult
 
 def _last_step(store: Store, run: RunRecord) -> tuple[int, int]:
     """The last that is saved or recorded, and the running hash of its rates, or 0."""
-    saved = max([run.first_step, *saved_steps(store)])
-    recorded = read_recorded_results(store, saved, lambda _: None).steps
+    state = ledger.read(store, with_history=True).before_pending_retractions
+    saved = max(run.first_step, state.newest_step)
+    recorded = read_recorded_results(store, saved, lambda _: None, state).steps
     last = max([saved, *recorded])
     return last, recorded[last].rates if last in recorded else 0
 
