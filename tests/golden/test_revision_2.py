@@ -12,6 +12,9 @@ from unbroken.checkpoint.records import checked_json
 from unbroken.checkpoint.records.run import read_run
 from unbroken.checkpoint.records.texts import _Pinned, count_texts, texts_path
 from unbroken.checkpoint.store import open_store
+from unbroken.device.arithmetic import OlderRun
+from unbroken.device.older_bits import Change, OlderBits
+from unbroken.errors import Refused
 
 
 def make_older(directory: Path, revision: int = 2) -> None:
@@ -36,6 +39,7 @@ def line(case: str, directory: Path, steps: int = 2) -> tuple[object, ...]:
         ("dropped layers", ""),
         ("shared group", "used to share"),
         ("copied group", ""),
+        ("one shared group", ""),
     ],
 )
 def test_only_a_run_whose_bits_would_change_is_refused(case: str, reason: str, tmp_path: Path) -> None:
@@ -82,3 +86,9 @@ def test_revision_3_is_refused_only_for_what_has_changed_since(case: str, reason
     make_older(tmp_path, revision=3)
     again = unbroken("reference", *line(case, tmp_path, 3), status=2 if reason else 0)
     assert len(again.all("step")) == (0 if reason else 3) and reason in again.errors
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/compiled-random-float-needs-a-fork.md")
+def test_revision_3_may_go_on_with_a_compiled_random_float() -> None:
+    (older_bits := OlderBits()).guard(OlderRun("run", 3))
+    older_bits.changed(Change.EAGER_DRAW)

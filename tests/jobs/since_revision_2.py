@@ -27,7 +27,7 @@ def job(case: str, steps: int = 2) -> Job:
     configured: dict = {"lr": 0.02}
 
     def optimizer(named: list[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
-        group = configured if case == "shared group" else dict(configured)
+        group = configured if "shared group" in case else dict(configured)
         group["params"] = [p for _, p in named]
         for p in group["params"] if case == "masks" else ():
             mask = p.detach() > 0
@@ -35,13 +35,14 @@ def job(case: str, steps: int = 2) -> Job:
         return torch.optim.SGD([group])
 
     x = torch.randn(8, 4, generator=torch.Generator().manual_seed(0))
+    first = nn.Tanh if case == "one shared group" else lambda: Block(case, case == "all hooked")
     return Job(
-        layers=[*[lambda: Block(case, case == "all hooked")] * 2, lambda: Block(case, case.endswith("hooked"))],
+        layers=[first, first, lambda: Block(case, case.endswith("hooked"))],
         dataset=TensorDataset(x, 9 * x),
         loss=lambda output, target: ((output - target).square().sum(), len(target)),
         optimizer=optimizer,
         per_layer=case == "masks",
-        compile=case not in ("shared group", "copied group", "masks"),
+        compile=not case.endswith(("group", "masks")),
         global_batch=4,
         micro_batch=2,
         steps=steps,

@@ -116,6 +116,15 @@ def test_an_update_of_two_machines_counts_only_with_the_hashes_of_both(
     assert _stop(script) == [4] and script.run.storage.files.list(folder(5))
 
 
+def test_a_stop_just_after_a_tie_that_the_coordinator_has_seen_saves_the_step_before(seed: int) -> None:
+    script = _training(seed, (1, 1), 1)
+    script.declare("miscompute")
+    (worker,) = script.run.hosts[1].workers
+    worker.trainer.after_update = lambda: worker.trainer.spoil_update(1)
+    script.until(lambda: worker.trainer.replica.state_hashes.step == 5)
+    assert _stop(script)[:1] == [4]
+
+
 @pytest.mark.parametrize("wrong", [1, 2, 3])
 def test_two_machines_outvote_a_third(seed: int, wrong: int) -> None:
     script = _training(seed, (1, 1, 1), 1)

@@ -34,7 +34,10 @@ def guarded(preflight: PreflightResult, store: Store, directory: str) -> Preflig
         revision = max(revision, 3)  # It was not recorded, but came with those pins.
     for doubt in _doubts(preflight, run, store) if revision < 3 else ():
         raise Refused(describe_older_run(directory, doubt))
-    return replace(preflight, older_run=OlderRun(directory, revision))
+    trained = sum(
+        part.cost.gradient > 0 for parts in (preflight.profile.layers, preflight.profile.ties) for part in parts
+    )
+    return replace(preflight, older_run=OlderRun(directory, revision, trained == 1))
 
 
 def _doubts(preflight: PreflightResult, run: RunRecord, store: Store) -> Iterator[str]:

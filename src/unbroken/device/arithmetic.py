@@ -34,6 +34,7 @@ class OlderRun(msgspec.Struct, frozen=True):
 
     directory: str
     revision: int
+    trains_one_layer_state: bool = False
 
 
 def environment(arithmetic: Arithmetic) -> dict[str, str]:

@@ -51,7 +51,9 @@ class OlderBits:
         return self._run is not None
 
     def forbids(self, change: Change) -> bool:
-        return self._run is not None and self._run.revision <= _LAST_REVISION.get(change, 1)
+        if self._run is None or (change is Change.SHARED_GROUPS and self._run.trains_one_layer_state):
+            return False
+        return self._run.revision <= _LAST_REVISION.get(change, 1)
 
     def guard(self, run: OlderRun) -> None:
         """From now on this process computes for that run. Call it before the job loads."""
