@@ -1640,3 +1640,15 @@ Neither happens now, since the burst waits in the kernel. Its successor keeps th
 
 With seed 1006 of the storm, a host was killed before its worker was in any layout, and the eviction waited for etcd until after that host's restart. `chaos` called it the eviction of a healthy worker.
 `_killer` now also takes a layout in which the restarted host has another id as proof that the worker is from before the kill. Such an eviction is judged for lateness, like any dead worker's.
+
+## A copy before every update, and lost entries
+
+| change | reason |
+|---|---|
+| `simulation/test_emergency.py`: an update that does not end must save step 4, not 3 | Stricter. The interval that it patched is gone. |
+| There, a tie, a lost second machine and a mismatch in the ledger must save step 4, where they had to save nothing | Saving nothing was the bug. Step 5 is still forbidden. |
+| There, `test_a_contribution_that_a_clean_up_has_removed_is_written_again` first gets step 4 | The same. Step 5's contribution must still be removed, written again and committed. |
+| There, the expected failure without room now lacks disk and memory | It used to patch the copy away. With spare memory it must pass. |
+| There, the slow store takes 1 s as well as 2 s. `test_troubled_stores.py` demands "stopped" in every case | Stricter. |
+| `test_earlier_state.py` is rewritten | It tested the interval. It now demands that no frozen weight is copied, and that the copy gives the live state's shards. |
+| `test_a_manifest_that_never_got_its_entry_stops_no_start` records its step in the history | Every writer does so before a manifest. Without the step, the store is [a copy that lacks files](bugs/copy-loses-its-newest-checkpoints.md), which a new test covers. |

@@ -9,12 +9,12 @@ These are the cases that the project admitted at e10640cc. Three more are fixed:
 
 | case | verdict |
 |---|---|
-| [A stop in a long update](bugs/stop-in-a-long-update-saves-nothing.md) | Fixed, given [room in `TMPDIR`](bugs/long-update-without-room-in-tmpdir.md). With PyTorch's own optimizers, or with mostly frozen weights, it still loses up to 31 steps. **Left:** a copy before every update, which was rejected only for its cost. |
-| [A wrong replica in an emergency checkpoint](bugs/gaps-in-emergency-checkpoints.md) | Fixed where there is a majority. A tie rules out the disputed step, but not the earlier ones. **Left:** save the copy that is kept for long updates. |
+| [A stop in a long update](bugs/stop-in-a-long-update-saves-nothing.md) | Fixed by a copy before every update, given [room in `TMPDIR` or in memory](bugs/long-update-without-room-in-tmpdir.md). **Left** for a worker with neither: a checkpoint before every update. |
+| [A wrong replica in an emergency checkpoint](bugs/gaps-in-emergency-checkpoints.md) | Fixed: after a tie, the step before is saved. **Left,** for [a tie that the coordinator has seen](bugs/tie-drops-the-earlier-step.md): load that copy in place of a checkpoint. |
 | [A frozen cluster and a starting host](bugs/frozen-cluster-loses-the-run.md) | Stands. Any wait has an end, and a freeze can outlast it. |
 | [A first host without its mount](bugs/late-mount-and-an-emptied-etcd.md) | Stands. Both proposed rules refuse sound clusters. |
 | [Everything that knew of a checkpoint is lost](what-remains.md#proofs) | Stands. |
-| [A late finding, after a full store or among many lost hosts](bugs/full-store-drops-the-reserve.md) | Stands for a store that is too small. The second proof shows only that four checkpoints are too few. **Left:** keep five by default. |
+| [A late finding, after a full store or among many lost hosts](bugs/full-store-drops-the-reserve.md) | Stands for a store that is too small. Fixed among many lost hosts, where the default now keeps a fifth. |
 | [A rare miscalculation](bugs/sampling-misses-rare-faults.md) | Stands for any sampling. `--checks all` closes it, and is off only for its cost. The entry says both that nothing is left to try, and that a replica for all of a disputed side's layers is. |
 | A host that goes wrong in every step, and leaves within 32 (the same entry) | **Does not stand.** The proof takes it as given that no other host has had a sample. **Left:** check one of each host's samples on another machine in every step, before the vote. |
 | A stage with no room for a witness (the same entry) | An argument from cost. **Left:** repeat each of its updates elsewhere, a layer at a time, where one in 32 is repeated now. |
@@ -24,7 +24,7 @@ These are the cases that the project admitted at e10640cc. Three more are fixed:
 | [A file that only some steps read](bugs/file-of-a-later-pass-is-not-pinned.md) | Now pinned when a pass first reads it. A short text that is edited during the run still passes, since a sound job may be steered by one. |
 | Data from a server, a written cache or C (the same entry) | Now pinned by a second read with a fixed seed, for up to a million examples. |
 | A fork of a run of 0.2 cannot compare code | Stands. The code was never recorded. |
-| The upgrade drops what etcd remembered | **No attempt and no proof,** only a line in the changelog. **Left:** read the old entry once. |
+| The upgrade drops what etcd remembered | [Fixed.](bugs/upgrade-drops-etcd-s-memory.md) |
 | [The check of shifted labels](bugs/labels-of-wrapped-and-denoising-models.md) | Fixed for a wrapped first layer. **Does not stand** for a loss without `cross_entropy`: `log_softmax` with `nll_loss` or `gather` is the same loss. **Left:** take each position's target from the loss's gradient with respect to the logits. |
 | [A copy that is synced both ways](bugs/synced-copy-joins-the-original.md) | Stands. |
 | [A restore after one of a stage's two machines is lost in an update](bugs/tie-dies-with-all-who-knew.md) | Stands. Without it, an update with no witness would count. |
@@ -68,8 +68,8 @@ These are the cases that the project admitted at e10640cc. Three more are fixed:
 | `no_room_for_witnesses` | All ten tests were run with witnesses. Three now run both ways. In the other seven no check fails, but the scenario does not come about: the witness holds the state, so there is no restore, repair or last holder to wait for, or it saves the reported step, which a test of its own covers. |
 | `explains` | Unchanged, and rightly so. It needs a host that really miscalculates. |
 | Two wrong hosts have no failing test | Restored by scripts in `test_bad_machines.py`. **Still to do:** `may_blame_the_job` still lets a random run end if it has two wrong hosts, or too few sound ones. Seed 47000000119 needed that, of 200 that were run: two hosts' wrong sums end a sound job. |
-| The bound on a safe checkpoint's age takes five checkpoints | **Still to do:** a default of five restores it. |
+| The bound on a safe checkpoint's age takes five checkpoints | Restored, if the store has room: the default keeps a fifth when it is needed. |
 | The audits excuse a restore after a lost witness | Cannot be restored while that restore stays. |
 | A hand-over's memory limit follows `plan` | Restored: a test fails if that limit passes 1,030 MiB. It is 1,014 now, and was 1,000 in the audit that found the bug. |
 | docs/failures.md: an eviction needs neither a coordinator nor etcd | Corrected. |
-| docs/cluster.md: a stop first waits for a checkpoint that is under way | **Still to do.** It is abandoned, as docs/checkpoints.md says. |
+| docs/cluster.md: a stop first waits for a checkpoint that is under way | Corrected. |

@@ -9,7 +9,17 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
-| [Without room in `TMPDIR`, a stop in a long update saves nothing](long-update-without-room-in-tmpdir.md) | **open** |
+| [A copy whose history was newer than its ledger resumed from an older step in silence](history-ahead-of-the-ledger.md) | fixed |
+| [A backup of a live run lost its newest checkpoints at its first start](copy-loses-its-newest-checkpoints.md) | fixed |
+| [A spent `--retract` was obeyed again after the ledger had lost its end](lost-entry-renews-a-retract.md) | fixed |
+| [The advice for a damaged first entry locked the run for good](lost-first-entry-locks-the-run.md) | fixed |
+| [A forgotten host of 0.3.0 took an upgraded run, which then lost permanent checkpoints](host-of-0-3-0-takes-an-upgraded-run.md) | fixed |
+| [A refused `--retract` had gone back all the same, and the next resume deleted every checkpoint](refused-retract-stays.md) | fixed |
+| [Under Slurm, a moved run's old copy resumed](slurm-resumes-an-old-copy.md) | fixed |
+| [The upgrade from 0.2 dropped what etcd remembered of a run](upgrade-drops-etcd-s-memory.md) | fixed |
+| [Hosts that were stopped in turn during a long update saved nothing](stuck-stage-does-not-join-a-stop.md) | fixed |
+| [A stop just after a tie saves nothing, if the coordinator has seen the tie](tie-drops-the-earlier-step.md) | **open** |
+| [Without room in `TMPDIR` or in memory, a stop in a long update saves nothing](long-update-without-room-in-tmpdir.md) | **open** |
 | [A `--retract` to a damaged checkpoint was no longer taken back](failed-retract-is-not-taken-back.md) | fixed |
 | [A flaky newcomer put all of a sound machine's lone steps in doubt](flaky-newcomer-costs-sound-checkpoints.md) | fixed |
 | [A host with other rates could take a live run back](other-rates-take-a-live-run-back.md) | fixed |
@@ -141,6 +151,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [While a `--retract` was pending, a resume could change the batches of trained steps](pending-retraction-hides-the-history.md) | fixed |
+| [A failed `--from-save` of the newest checkpoint lifted the bars on bad machines](failed-going-back-to-the-newest-lifts-bars.md) | fixed |
 | [`--set version=1.10` passed 1.1](set-turns-text-into-a-number.md) | fixed |
 | [The event of a skipped step had the loss 0](skipped-step-has-the-loss-zero.md) | fixed |
 | [An auxiliary loss that only a rare input injects is not refused](gradient-that-a-rare-input-adds.md) | fixed |
@@ -502,9 +514,11 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [The workers of one host together filled `TMPDIR`](copies-of-all-workers-fill-tmpdir.md) | fixed |
+| [A sound run with a compiled float from `random` is refused at a resume](compiled-random-float-needs-a-fork.md) | **open** |
 | [An Emu3 trained, but `export --huggingface` refused it](emu3-cannot-be-exported.md) | fixed |
 | [A new coordinator repeats a cut-off host's eviction of a worker that it hears](new-coordinator-repeats-a-false-eviction.md) | fixed |
-| [Only `status` knows of a stop that its coordinator did not record](only-status-knows-of-an-emergency-stop.md) | **open** |
+| [Only `status` knows of a stop that its coordinator did not record](only-status-knows-of-an-emergency-stop.md) | fixed |
 | [Two simulated runs evict a worker just after the deadline](eviction-just-after-the-deadline.md) | fixed |
 | [A worker that is lost with every host that knew of it gets no event](worker-is-lost-with-all-who-knew-of-it.md) | **open** |
 | [No host can join while every member lacks the store](no-join-without-the-store.md) | **open** |

@@ -11,6 +11,8 @@ Severity: broken promise. Status: fixed.
 **Fix.** `run.json` records that a later revision has accepted the run, after which no layout counts. A run of format 3 whose first pin has the job's inputs began after the fixes. That is revision 3, and the present one is 4:
 it differs only in keeping a layer eager that computes with a float from `random`.
 
-**Cost.** The first resume of an older run rewrites `run.json`. A run of 0.3.0 with such groups is refused even if only one layer trains, since a worker that built that layer twice also used the dictionaries twice. A fork carries it on.
+A run of 0.3.0 with such groups resumes too if only one layer state trains, since no other shared them.
+
+**Cost.** The first resume of an older run rewrites `run.json`.
 
 **Test.** `tests/golden/test_revision_2.py::test_this_version_s_layouts_do_not_count_against_an_older_fork` and `test_revision_3_is_refused_only_for_what_has_changed_since`

@@ -1,4 +1,4 @@
-# Without room in `TMPDIR`, a stop in a long update saves nothing
+# Without room in `TMPDIR` or in memory, a stop in a long update saves nothing
 
 Severity: lost work. Status: open.
 
@@ -6,6 +6,7 @@ Severity: lost work. Status: open.
 
 **Cause.** The update overwrites the only state in place, and there is no room for another.
 
-**Fix.** None yet. Left to try: take the copy from spare memory, or make ordinary checkpoints more often.
+**Fix.** In part: without room on the disk, the copy goes to spare memory, if that could hold it twice. With neither, only the store has room.
+An update that has outlasted `--stop-timeout` makes a checkpoint due, so it is the first long update that can lose steps. Left to try: a checkpoint before every update of a worker that has no copy.
 
-**Test.** `tests/simulation/test_emergency.py::test_such_a_stop_saves_without_room_on_the_disk` is expected to fail.
+**Test.** `tests/simulation/test_emergency.py::test_without_room_on_the_disk_spare_memory_holds_that_step` passes, and `test_such_a_stop_saves_without_any_room` is expected to fail.

@@ -116,6 +116,7 @@ def test_an_update_of_two_machines_counts_only_with_the_hashes_of_both(
     assert _stop(script) == [4] and script.run.storage.files.list(folder(5))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tie-drops-the-earlier-step.md")
 def test_a_stop_just_after_a_tie_that_the_coordinator_has_seen_saves_the_step_before(seed: int) -> None:
     script = _training(seed, (1, 1), 1)
     script.declare("miscompute")
