@@ -67,7 +67,7 @@ class Mixer(nn.Linear):
 
 def faulty_adam(parameters: list[Tensor], *state: Any, **settings: Any) -> None:
     adam(parameters, *state, **settings)
-    if parameters and START <= state[4][0] < 2 * START:
+    if parameters and START <= state[4][0] < (START + 1 if FAULT == "one update" else 2 * START):
         parameters[0].mul_(1 + 2**-20)
 
 
@@ -81,7 +81,7 @@ def faulty_step(step: Step, model: Any, buckets: Any, number: int, *rest: Any, *
 
 if FAULT == "rounding":
     begin_step, Step.__init__ = Step.__init__, faulty_step
-if FAULT == "update":
+if FAULT in ("update", "one update"):
     sys.modules["torch.optim.adam"].adam = faulty_adam
 
 

@@ -14,19 +14,21 @@ from tests.support.servers import EtcdCluster
 
 JOB = JOBS / "faulty_machine.py"
 NO_ROOM_FOR_WITNESSES = "from unbroken.plan.costs import Costs; Costs.can_witness = lambda *_: False"
+NO_MEMORY_FOR_UPDATES = "from unbroken.worker.lone_updates import UpdateFiles; UpdateFiles.begin_step = lambda *_: None"
+SHORTAGES = {"update": NO_ROOM_FOR_WITNESSES, "one update": f"{NO_ROOM_FOR_WITNESSES}\n{NO_MEMORY_FOR_UPDATES}"}
 
 
 def on_machine(name: str) -> list[str]:
     return ["unshare", "--uts", "sh", "-c", f'echo {name} >/proc/sys/kernel/hostname && exec "$@"', "sh"]
 
 
-@pytest.mark.parametrize("fault", ["gradient", "rounding", "update"])
+@pytest.mark.parametrize("fault", ["gradient", "rounding", "update", "one update"])
 def test_the_run_bars_a_faulty_machine_and_ends_with_the_right_bits(tmp_path: Path, fault: str) -> None:
     """Each machine holds a stage alone, so no replica could tell."""
     if subprocess.call([*on_machine("trial"), "true"]):
         pytest.skip("Host names of their own need root.")
     run = tmp_path / "run"
-    (tmp_path / "sitecustomize.py").write_text(NO_ROOM_FOR_WITNESSES if fault == "update" else "")
+    (tmp_path / "sitecustomize.py").write_text(SHORTAGES.get(fault, ""))
     with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as stack:
 
         def join(machine: str, fault: str = "") -> Command:
@@ -47,6 +49,17 @@ def test_the_run_bars_a_faulty_machine_and_ends_with_the_right_bits(tmp_path: Pa
     reference = unbroken("reference", JOB, "--dir", tmp_path / "reference", "--json").bits()
     assert bits_of(events) == reference
     assert "ok    The run is exact" in unbroken("verify", run, "--against", tmp_path / "reference").output
+
+
+def test_no_step_counts_in_which_a_host_gets_every_pass_wrong(tmp_path: Path) -> None:
+    """So it cannot escape by leaving early, although its own checker agrees with it."""
+    flags, token = ("--dir", tmp_path, "--json", "--stages", 2), {"UNBROKEN_TOKEN": "the secret of a test"}
+    with Command("run", JOB, *flags, "--workers", 1, env=token) as sound:
+        etcd = sound.wait_for("started")["etcd"]
+        with Command("join", JOB, *flags, "--etcd", etcd, env=token | {"FAULT": "gradient"}) as faulty:
+            (failure,) = sound.wait(1).all("failed")
+            faulty.wait(1)
+    assert max(sound.bits()) == 229 and "at step 230" in failure["message"]
 
 
 def test_a_witness_notices_the_first_wrong_update_of_a_stage_on_one_machine(tmp_path: Path) -> None:

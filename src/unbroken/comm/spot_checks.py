@@ -23,8 +23,6 @@ class SpotCheck(msgspec.Struct, frozen=True, tag=True):
     """The worker that computed the samples."""
     checked_by: str = ""
     """For a check on another host, the worker there that has passed it on."""
-    is_awaited: bool = False
-    """Whether the step waits for the answer, as with `--checks all`."""
 
     @property
     def due(self) -> int:
