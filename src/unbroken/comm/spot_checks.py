@@ -23,6 +23,7 @@ class SpotCheck(msgspec.Struct, frozen=True, tag=True):
     """The worker that computed the samples."""
     checked_by: str = ""
     """For a check on another host, the worker there that has passed it on."""
+    checks_all: bool = False
 
     @property
     def due(self) -> int:

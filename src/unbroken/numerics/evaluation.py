@@ -36,6 +36,8 @@ class Evaluation:
         self.batch_hashes: set[tuple[int, int]] = set()
         """The micro-batch and the hash of each load."""
         self._model, self._step, self._sampler = model, step, sampler
+        if sampler:
+            sampler.batch_hashes = self.batch_hashes
         self._guards = {index: guard_of(model, index) for index in model.layers}
 
     def forward(self, layers: range, micro_batch: int, inputs: Tensors = ()) -> Tensors:

@@ -56,6 +56,10 @@ def train_step(
         replica.verify()
     with trace("commit", "spot checks"):
         spot_checks.files = data.pins_for_samples()
+        if step.sampler:
+            step.sampler.batch_hashes = stats.batches
+            if not stats.finite:  # The step is then tried on another machine, which shows whose fault that is.
+                step.sampler.remote = ()
         spot_checks.submit(step, replica, task.seq.generation, stage.peers, stage.layout)
         if isinstance(full := step.sampler, FullSampler):
             confirm_all_passes(spot_checks, full, replica, task.seq.generation, stage.worker, stage.layout.workers)
