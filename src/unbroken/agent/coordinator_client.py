@@ -10,6 +10,7 @@ to a new coordinator, or calls `_stand`.
 A coordinator that lacks etcd cannot see that another has been elected, so its hosts watch etcd in its place.
 """
 
+import math
 import queue
 import random
 import threading
@@ -52,6 +53,7 @@ _UNREACHED = 3  # By now a coordinator that has never answered would have been r
 _KEEPALIVE_SECONDS = 20
 """Between idle polls of etcd in a large run. On some networks, a path that is idle for 30 s takes seconds to reopen."""
 _CANDIDATE_INTERVAL = 0.5  # Seconds between two candidates of one host, which gives the first time to win.
+_RECONNECTION_SECONDS = 3.0  # After a cut, the connection to the coordinator may be back so much later than etcd.
 _INCUMBENT_SECONDS = 5.0  # At most so long, a starting host waits for a coordinator that has no claim.
 
 _FROM_CANDIDATE = msgspec.msgpack.Decoder(Elected | Resigned)
@@ -92,6 +94,7 @@ class CoordinatorClient:
         self._own_doubt = 0, 0.0  # The generation of the claim that this host has doubted for a refusal, and when.
         self._side = 0  # A copy of `Watcher.side`, for the thread that polls etcd.
         self._etcd_is_away = False
+        self._etcd_back_at = -math.inf  # When etcd first answered after a failure. Infinite until it does.
         self._lost, self._needs_etcd = threading.Event(), threading.Event()
         self._lost.set()
         self._needs_etcd.set()
@@ -230,7 +233,7 @@ class CoordinatorClient:
         if address == self.connections.coordinator:
             self._answered = address
         self._lost.clear()
-        self._etcd_is_away = False  # It is asked anew at the next loss.
+        self._etcd_is_away, self._etcd_back_at = False, -math.inf  # It is asked anew at the next loss.
 
     def _tend_candidates(self) -> None:
         """Reads the messages of this host's candidates, and removes the candidates that have exited."""
@@ -300,7 +303,7 @@ class CoordinatorClient:
                 time.sleep(0.02)
                 continue
             try:
-                began, leadership = time.monotonic(), self._election.look()
+                began, leadership = time.monotonic(), self._look()
                 latency, is_dead = time.monotonic() - began, self._is_dead(leadership)
                 if (is_dead or leadership.claim is None) and self._election_is_overdue:
                     self._election.check_writable()
@@ -315,6 +318,15 @@ class CoordinatorClient:
                     warned = True
                     self._warn(f"This host has no coordinator, and cannot elect one. {error}")
             time.sleep(random.uniform(0.02, 0.06) * (1 + min(self.silence / 2, 5)) + self._backoff.poll_interval)
+
+    def _look(self) -> Leadership:
+        try:
+            leadership = self._election.look()
+        except EtcdAway:
+            self._etcd_back_at = math.inf
+            raise
+        self._etcd_back_at = min(self._etcd_back_at, self._now)
+        return leadership
 
     def _wait_until_needed(self) -> None:
         while not self._needs_etcd.wait(random.uniform(0.5, 1) * _KEEPALIVE_SECONDS):
@@ -389,6 +401,8 @@ class CoordinatorClient:
 
     def _doubt_stands(self, claim: Claim, revision: int, earliest: float) -> bool:
         rank = self.standing.rank_against(claim, self._now, self.silence, self._side, is_led=not self.is_lost)
+        if self._now - self._etcd_back_at < _RECONNECTION_SECONDS and self._accepts(claim.address):
+            rank = m.Rank()  # A cut has just healed, and this host is about to rejoin. Nobody need make way for it.
         return self._doubt.stands(claim, revision, rank, self._now, earliest, self._doubt_timeout)
 
     def _consider(self, leadership: Leadership, dead: bool) -> None:

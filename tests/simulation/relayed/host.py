@@ -126,7 +126,7 @@ class _CoordinatorClient(CoordinatorClient):
         if self._lost.is_set() and self._now >= max(self._look_at, self._lost_at + backoff.first_poll):
             self._look_at = self._now + 0.04 * (1 + min(self.silence / 2, 5)) + backoff.poll_interval
             with suppress(EtcdAway):
-                self._consider(leadership := self._election.look(), self._is_dead(leadership))
+                self._consider(leadership := self._look(), self._is_dead(leadership))
         elif self._needs_etcd.is_set() and not self._lost.is_set() and self._now >= self._watch_at:
             self._watch_at = self._now + _POLL + backoff.poll_interval
             with suppress(EtcdAway):
