@@ -343,8 +343,11 @@ class Assign(_Message, frozen=True):
     """The most workers on one machine that have no state yet."""
     head_start: bool = False
     """A promise that the next `Work` asks only for the next step. A worker may begin that as soon as it has loaded."""
-    absent: tuple[str, ...] = ()
-    """Silent workers that the layout leaves out, and whose eviction is yet to be reported."""
+    absent: dict[str, int] = {}
+    """Silent workers that the layout leaves out, and whose eviction is yet to be reported.
+
+    Each has the generation as of which it is known to exist, or 0 if it has reported to this coordinator.
+    """
 
 
 class Learner(msgspec.Struct, frozen=True):
@@ -606,7 +609,7 @@ class Inventory(_Message, frozen=True, omit_defaults=True):
     """
     unvetted: bool = False
     """Whether the ledger may hold something against this worker: see coordinator/evidence.py."""
-    absent: tuple[str, ...] = ()
+    absent: dict[str, int] = {}
     """`Assign.absent` of that `layout`."""
 
 

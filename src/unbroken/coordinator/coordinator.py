@@ -493,7 +493,7 @@ class Coordinator:
             self.rendezvous.inherit_layout(layout, inventory.absent, self.command.seq.generation == generation + 1)
             for worker in (*layout.workers, *inventory.absent):
                 if membership.liveness.of(worker) in (Liveness.AWAITED, Liveness.GIVEN_UP):
-                    membership.sightings.date(worker, inventory.as_of.generation)
+                    membership.sightings.date(worker, inventory.absent.get(worker) or inventory.as_of.generation)
         if not self.checkpointing.is_current(report.writing):
             self.checkpointing.lose(report.peer.id)
 

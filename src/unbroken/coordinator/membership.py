@@ -603,9 +603,10 @@ class Membership:
 
     # Queries.
 
-    def absent(self) -> tuple[str, ...]:
-        """The silent workers whose eviction is yet to be reported."""
-        return tuple(sorted({*self.suspected, *self.awaited, *self.evictions.withheld} - self.leaving))
+    def absent(self) -> dict[str, int]:
+        """The silent workers whose eviction is yet to be reported, for `Assign.absent`."""
+        absent = sorted({*self.suspected, *self.awaited, *self.evictions.withheld} - self.leaving)
+        return {worker: 0 if worker in self._records else self.sightings.known_as_of(worker) for worker in absent}
 
     def outsiders(self, members: Set[str]) -> set[str]:
         """The responsive workers that are not among `members`."""

@@ -3,7 +3,7 @@
 The wait before a layout starts again after a pause.
 """
 
-from collections.abc import Set
+from collections.abc import Iterable, Set
 
 from unbroken.comm.messages import HostHeartbeat, Report, host_of
 from unbroken.comm.timings import DISCOVERY_SECONDS, doubt_seconds
@@ -86,7 +86,7 @@ class Rendezvous:
         if self._finished:
             self.found_finished()
 
-    def inherit_layout(self, layout: Layout, absent: tuple[str, ...], first_quiesce: bool) -> None:
+    def inherit_layout(self, layout: Layout, absent: Iterable[str], first_quiesce: bool) -> None:
         """Takes the previous coordinator's latest known layout. It stands in for a table while no host has one."""
         # If only newcomers had reported so far, the wait for the workers that hold the state may have ended early.
         self._gathering |= first_quiesce

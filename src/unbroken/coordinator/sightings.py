@@ -69,6 +69,11 @@ class SightingTable:
             self.present[worker] = entry._replace(as_of=as_of)
             self.edition += 1
 
+    def known_as_of(self, worker: str) -> int:
+        """The latest generation in which the worker may have been seen: a layout's, or else the last of its term."""
+        incarnation, _, _, as_of = self.entry(worker) or Sighting(self.first_incarnation, False, 0.0)
+        return as_of or first_generation(incarnation // INCARNATIONS_PER_TERM + 1, 0) - 1
+
     def renew(self, worker: str) -> None:
         """For a worker that has been away. The table that named it may have missed its eviction."""
         if (entry := self.present.get(worker)) and entry.incarnation < self.first_incarnation:
@@ -84,8 +89,7 @@ class SightingTable:
             self._put(worker, Sighting(entry.incarnation, True, now))
 
     def evict(self, worker: str, reason: str, now: float, wall: float, generation: int = 0) -> Evicted:
-        incarnation, _, _, as_of = self.present[worker]
-        as_of = as_of or first_generation(incarnation // INCARNATIONS_PER_TERM + 1, 0) - 1  # The last of its term.
+        incarnation, as_of = self.present[worker].incarnation, self.known_as_of(worker)
         event = Evicted(wall, worker, reason, key=str(incarnation), generation=generation, as_of=as_of)
         self.remove(worker, now)
         self.unwritten = [*self.unwritten[-_MAX_UNWRITTEN:], event]

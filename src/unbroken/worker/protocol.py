@@ -137,7 +137,7 @@ class WorkerProtocol:
         self._layout_known_to = -1
         """The coordinator under which `layout` has trained. It need not be sent the layout at each quiesce."""
         self._departed: tuple[str, ...] = ()
-        self._absent: tuple[str, ...] = ()
+        self._absent: dict[str, int] = {}
         self._as_of = m.SequenceNumber(0, 0)
         self._steps: dict[int, Stepped] = {}
         self._recorded = self._saved = 0
@@ -284,7 +284,7 @@ class WorkerProtocol:
             layout=None if known else self.layout,
             progress=outcome.progress,
             departed=self._departed,
-            absent=() if known else self._absent,
+            absent={} if known else self._absent,
             logged_updates=outcome.logged_updates,
             as_of=self._as_of,
             open_checks=() if known else self._open_checks,
