@@ -28,11 +28,13 @@ from unbroken.agent.host import Host
 from unbroken.agent.last_entry import LastEntry, Memory
 from unbroken.agent.launch_search import Glimpse, LaunchSearch, Outcome
 from unbroken.agent.resuming import Announcer
+from unbroken.agent.room_to_launch import RoomToLaunch
 from unbroken.checkpoint import forgotten, ledger
 from unbroken.checkpoint.attempts import keep_changes, remember_keep
 from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
 from unbroken.checkpoint.ledger.changes import Keep, KeepEvery, Launch, SetMetrics
 from unbroken.checkpoint.records.run import agree_on_rates, read_status, record_job_file, update_run_record
+from unbroken.checkpoint.store import NoRoom
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.settings import Credentials
 from unbroken.comm.shared_flags import shared_flags
@@ -87,12 +89,14 @@ class Entrance:
         self._reserved = LastEntry(run)
         self._search: LaunchSearch | None = None
         self._went_back: events.Started | None = None
+        self._room: RoomToLaunch | None = None
+        """Set once this host is about to launch. No coordinator would then make room in a full store."""
 
     def enter(self) -> Membership | Ending:
         """Waits for as long as a live launch cannot be reached. Returns the run's last event if it ends meanwhile."""
         with closing(self):
             try:
-                while (entered := self._host.retry_with_one_reading(self._try)) is None:
+                while (entered := self._host.retry_with_one_reading(self._try_or_make_room)) is None:
                     pass
             except UnbrokenError:
                 if self._went_back:
@@ -104,6 +108,15 @@ class Entrance:
         if self._search:
             self._search.close()
         self._search = None
+
+    def _try_or_make_room(self) -> Membership | Ending | None:
+        try:
+            return self._try()
+        except NoRoom:
+            if self._room:
+                self._host.store.end_reading()
+                self._room.make()
+            raise
 
     def _try(self) -> Membership | Ending | None:
         self._started = self._started or self._announcer.event()
@@ -165,6 +178,7 @@ class Entrance:
         host = self._host
         resuming.check_from_save(host)  # Again, since a finding or a bar may have come while this host waited.
         if outcome is Outcome.JOIN:
+            self._room = None
             self._agree_on_metrics(state.launch)
             agree_on_rates(host.store, self._rates, is_first=False)
             update_run_record(host.store, self._preflight)
@@ -174,6 +188,7 @@ class Entrance:
             return None
         if outcome is Outcome.LAUNCH:
             forgotten.refuse_if_any(host.store, state)
+            self._room = self._room or RoomToLaunch(host.store, self._unspent_keep_flags(outcome, state)[0])
             if forgotten.commit_the_rest(host.store, state):
                 self._started = None
                 return None
