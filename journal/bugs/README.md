@@ -514,6 +514,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [No run could start in a full store](full-store-refuses-every-start.md) | fixed |
 | [The workers of one host together filled `TMPDIR`](copies-of-all-workers-fill-tmpdir.md) | fixed |
 | [A sound run with a compiled float from `random` is refused at a resume](compiled-random-float-needs-a-fork.md) | **open** |
 | [An Emu3 trained, but `export --huggingface` refused it](emu3-cannot-be-exported.md) | fixed |
