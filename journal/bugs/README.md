@@ -21,6 +21,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A stop just after a tie saves nothing, if the coordinator has seen the tie](tie-drops-the-earlier-step.md) | **open** |
 | [Without room in `TMPDIR` or in memory, a stop in a long update saves nothing](long-update-without-room-in-tmpdir.md) | **open** |
 | [A `--retract` to a damaged checkpoint was no longer taken back](failed-retract-is-not-taken-back.md) | fixed |
+| [A restart of the coordinator's host cost frozen workers their unsaved steps](restart-displaces-evicted-holders.md) | fixed |
 | [A flaky newcomer put all of a sound machine's lone steps in doubt](flaky-newcomer-costs-sound-checkpoints.md) | fixed |
 | [A host with other rates could take a live run back](other-rates-take-a-live-run-back.md) | fixed |
 | [A job that crashed at once lost its last good step](crash-outruns-the-report.md) | fixed |

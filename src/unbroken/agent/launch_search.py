@@ -6,7 +6,7 @@ store. How long they must be absent depends on the ports in the last status:
 
 | the launch's ports         | what has happened                    | the wait                            |
 |----------------------------|--------------------------------------|-------------------------------------|
-| (the status says it ended) | it was stopped, finished or failed   | none                                |
+| (the status says it ended) | it was stopped, finished or failed   | none, but for frozen unsaved steps  |
 | all refuse connections     | its processes were killed            | none beyond the preflight's seconds |
 | some do not answer         | its machines are gone, or cut off    | a deadline, up to 5 s               |
 | one accepts                | it is frozen, or holding an election | 10 s, or two deadlines              |
@@ -163,7 +163,7 @@ class LaunchSearch:
             return Outcome.LAUNCH  # This is a copy with an etcd of its own.
         self._take_note(signs, verdict)
         if signs.has_ended and not self._has_outlived_a_stop(signs):
-            return Outcome.LAUNCH
+            return Outcome.WAIT if self._awaits_frozen_workers(signs) else Outcome.LAUNCH
         if verdict is Verdict.SILENCE and self._has_other_token():
             return Outcome.WAIT
         if self._is_dead(signs):
@@ -191,9 +191,12 @@ class LaunchSearch:
 
     def _patience_with(self, signs: _Signs) -> float:
         """For a launch whose processes are still there. Its unsaved steps get as long as a late mount or etcd does."""
-        has_unsaved_steps = signs.is_own_cluster and signs.status and signs.status.has_unsaved_steps
-        are_wanted = has_unsaved_steps and self._host.settings.from_save is None
-        return max(self._patience, START_DEADLINES * self._deadline if are_wanted else 0)
+        return max(self._patience, START_DEADLINES * self._deadline if self._wants_unsaved_steps(signs) else 0)
+
+    def _wants_unsaved_steps(self, signs: _Signs) -> bool:
+        if not (status := signs.status) or not signs.is_own_cluster or self._host.settings.from_save is not None:
+            return False
+        return status.has_unsaved_steps or (status.state == "stopped" and status.step > status.saved)
 
     @cached_property
     def _seconds_between_statuses(self) -> float:
@@ -252,6 +255,16 @@ class LaunchSearch:
         """A coordinator that leaves while etcd is away stops the run, and the other hosts then wait to elect again."""
         is_stopped = signs.status is not None and signs.status.state == "stopped"
         return is_stopped and _since(self._beacon_changed_at) < _STILL_SECONDS
+
+    def _awaits_frozen_workers(self, signs: _Signs) -> bool:
+        """A coordinator that leaves while all workers are silent stops the run too, and they may have unsaved steps."""
+        status, patience = signs.status, self._patience_with(signs)
+        is_early = self._wants_unsaved_steps(signs) and _since(self._clocks.began) < patience
+        if not (status and is_early and knock_on_all(status.addresses) is Knock.ACCEPTED):
+            return False
+        self._ports = Knock.ACCEPTED
+        self._explain_the_wait(signs)
+        return True
 
     def _is_dead(self, signs: _Signs) -> bool:
         silence, status = _since(self._clocks.showed_life), signs.status

@@ -672,8 +672,12 @@ class Membership:
 
     def may_rejoin(self, present: Container[str]) -> list[StateHashes]:
         """The last reported state of each worker that is not `present`, unless that worker has died or left."""
-        others = (w for w in self._records if w not in present and not self.evicted_for(w, Reason.CLOSED))
-        return [report.state_hashes for w in others if not (report := self._records[w].report).leaving]
+        return [report.state_hashes for report in self.last_reports(but_for=present)]
+
+    def last_reports(self, but_for: Container[str]) -> list[Report]:
+        """Of the workers that have neither died nor left."""
+        others = (w for w in self._records if w not in but_for and not self.evicted_for(w, Reason.CLOSED))
+        return [report for w in others if not (report := self._records[w].report).leaving]
 
     def count_in_touch(self) -> int:
         return len(self.live) - self._count_out_of_touch(self._troubled().keys() & self.live.keys())

@@ -15,6 +15,8 @@ def describe(coordinator: Coordinator, time: float, routes: RouteTable, etcd: st
     step = coordinator.commit.state.step or max([log.saved, *(r.state_hashes.step for r in membership.live.values())])
     if isinstance(coordinator.ended, Finished):  # Another coordinator may have made the last steps.
         step = coordinator.ended.step
+    silent_holders = [r for r in membership.last_reports(but_for=membership.live) if r.state_hashes.step > log.saved]
+    peers = [report.peer for report in (*silent_holders, *membership.live.values())]
     return Status(
         time=time,
         state=state,
@@ -34,7 +36,7 @@ def describe(coordinator: Coordinator, time: float, routes: RouteTable, etcd: st
         joining=tuple(sorted(membership.live.keys() - placed - membership.suspected - membership.leaving)),
         leaving=len(membership.leaving),
         relays=routes.relays,
-        addresses=tuple({host_of(worker): report.peer.address for worker, report in membership.live.items()}.values()),
+        addresses=tuple({host_of(peer.id): peer.address for peer in peers}.values()),
         speeds=coordinator.balancer.host_speeds(),
         generation=coordinator.config.generation,
         stepped_at=log.last.time if log.last else 0.0,
