@@ -22,6 +22,7 @@ from unbroken.checkpoint.records.logs import (
     read_recorded_results,
     was_reported_as_saved,
 )
+from unbroken.checkpoint.records.texts import last_step_of_another_job
 from unbroken.checkpoint.store import NoRoom, Store
 from unbroken.errors import Damaged
 from unbroken.numerics.digests import digest
@@ -82,7 +83,7 @@ def commit_the_rest(store: Store, state: LedgerState) -> bool:
     The history must have that step with the same hash. It is what the host has compared its job with.
     """
     for save in sorted(_unknown(store, state), key=lambda save: -save.step):
-        if save.timeline != state.timeline or save.step <= state.newest_step:
+        if save.timeline != state.timeline or save.step <= max(state.newest_step, last_step_of_another_job(store)):
             continue
         with suppress(Damaged, NoRoom):  # Another host may have launched, and cleaned up.
             manifest = catalog.manifest_of(store, save)

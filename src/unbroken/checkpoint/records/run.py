@@ -347,13 +347,23 @@ def _match_texts(
         status = None if pin.job else _read_status_file(store)
         changes = pin.compare(preflight, run.file, status.steps if status else 0)
         _refuse(changes.refused and changes.refused + other_examples)
+        edits, launch = pin.edits(preflight.texts), pin.launch_with_workers
+        ended = read_written_status(store) if edits else None
+        if launch and ended and ended.live and ended.launch == launch.id:
+            _refuse(edits)  # Other hosts have gone on after the stop.
         if changed_inputs and has_compared_edits != changes.may_reach_the_data:
             _refuse([difference] if (difference := changed_inputs(changes.may_reach_the_data)) else [])
         has_compared_edits = changes.may_reach_the_data
         is_current = pin.job and not (changes.may_reach_the_data and pin.job.steps != preflight.texts.steps)
         if is_current and not (pin.job and pin.job.is_outdated_by(preflight.texts)):
             return
-        if pin.create(preflight.texts, _last_step(store, run)[0] if pin.pins_less_than(preflight.texts) else 0):
+        if edits and launch:  # Some of its workers may only be frozen. A launch without hosts takes the run from them.
+            empty = msgspec.structs.replace(launch, id=secrets.token_hex(16), course=None, metrics=None)
+            ledger.Ledger(store).begin(empty, replacing=launch)
+            continue
+        unproven_until = _last_step(store, run)[0] if pin.pins_less_than(preflight.texts) else 0
+        edited_at = max(_last_step(store, run)[0], ended.step if ended else 0) if edits else 0
+        if pin.create(preflight.texts, unproven_until, edited_at):
             return
 
 

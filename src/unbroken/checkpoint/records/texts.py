@@ -1,9 +1,10 @@
 """The texts of the run's job: see preflight/texts. The first host writes `texts/0.json`, and the highest number counts.
 
 A run that has ended without a checkpoint computes every step again, so the first host after it may pin other texts.
+Nothing of the old job may outlast that: neither workers that have missed the ending, nor an uncommitted checkpoint.
 """
 
-from itertools import count, takewhile
+from itertools import count
 
 import msgspec
 
@@ -39,12 +40,24 @@ class _Pinned(msgspec.Struct, frozen=True):
     """The time of the ending after which it was pinned, or 0."""
     unproven_until: int = 0
     """For an older run's first pin: its last recorded step. If a step up to there differs, the job was edited."""
+    edited_at: int = 0
+    """If this replaces the texts of another job: the last step that the other is known to have trained."""
+
+
+def last_step_of_another_job(store: Store) -> int:
+    return max((pin.edited_at for pin in _pins(store)), default=0)
 
 
 def has_changed_metrics(store: Store) -> bool:
     """Whether a resume has edited the loss's metrics. Two values under one name then need not agree."""
-    pins = takewhile(bool, (checked_json.read(store, texts_path(number), _Pinned) for number in count()))
-    return len({pin.job.metrics for pin in pins if pin and pin.job.inputs}) > 1  # Older pins have no such hash.
+    return len({pin.job.metrics for pin in _pins(store) if pin.job.inputs}) > 1  # Older pins have no such hash.
+
+
+def _pins(store: Store) -> list[_Pinned]:
+    pins = list[_Pinned]()
+    while found := checked_json.read(store, texts_path(len(pins)), _Pinned):
+        pins.append(found)
+    return pins
 
 
 def began_with_inputs(store: Store) -> bool:
@@ -56,17 +69,15 @@ class TextPin:
     """What the store holds as a host starts."""
 
     def __init__(self, store: Store) -> None:
-        self._store, newest, proven = store, None, None
-        for number in count():
-            self._free_path = texts_path(number)
-            if not (found := checked_json.read(store, self._free_path, _Pinned)):
-                break
-            newest, proven = found, proven if found.unproven_until else found.job
-        state = ledger.read(store)
+        state, pins = ledger.read(store), _pins(store)  # In this order, since a host pins before it launches.
+        self._store, self._free_path, newest = store, texts_path(len(pins)), pins[-1] if pins else None
+        proven = next((pin.job for pin in reversed(pins) if not pin.unproven_until), None)
         ending = state.ending or state.failure
         self._ended = ending.time if ending else 0.0
         self._has_checkpoints = state.newest_step > state.first_step or state.timeline > 0
         self.job = newest.job if newest and (self._has_checkpoints or newest.after == self._ended) else None
+        self._lapsed = newest.job if newest and not self.job else None
+        self.launch_with_workers = state.launch if state.launch and state.launch.metrics is not None else None
         refusal = end if (end := state.failure) and end.failure and end.failure.status == Refused.status else None
         if newest and refusal and newest.after != self._ended and refusal.step < newest.unproven_until:
             self.job = proven
@@ -80,13 +91,17 @@ class TextPin:
         was, now = _as_typed(first, here.texts, is_older=True), _as_typed(here.file, here.texts, is_older=False)
         return compare(JobTexts(was, steps or here.texts.steps), JobTexts(now, here.texts.steps))
 
+    def edits(self, here: JobTexts) -> list[str]:
+        """What `compare` would refuse, had the run not ended without a checkpoint."""
+        return compare(self._lapsed, here).refused if self._lapsed else []
+
     def pins_less_than(self, here: JobTexts) -> bool:
         """Whether an earlier version has trained the run without pinning any code, or what else the job reads."""
         return bool(here.inputs and not self.job.inputs) if self.job else self._has_checkpoints
 
-    def create(self, job: JobTexts, unproven_until: int = 0) -> bool:
+    def create(self, job: JobTexts, unproven_until: int = 0, edited_at: int = 0) -> bool:
         """False if another host was first."""
-        pinned = _Pinned(job, self._ended, unproven_until)
+        pinned = _Pinned(job, self._ended, unproven_until, edited_at)
         return self._store.create(self._free_path, checked_json.encode(pinned))
 
 
