@@ -152,6 +152,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [An edited job took over the old job's state](edited-job-takes-the-old-job-s-state.md) | fixed |
 | [While a `--retract` was pending, a resume could change the batches of trained steps](pending-retraction-hides-the-history.md) | fixed |
 | [A failed `--from-save` of the newest checkpoint lifted the bars on bad machines](failed-going-back-to-the-newest-lifts-bars.md) | fixed |
 | [`--set version=1.10` passed 1.1](set-turns-text-into-a-number.md) | fixed |
