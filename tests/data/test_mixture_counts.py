@@ -186,6 +186,15 @@ def test_a_fork_tells_sources_of_one_length_apart() -> None:
     assert_whole_epochs(trained_on(parent) + trained_on(fork, 2), [a.numbers, b.numbers, c.numbers])
 
 
+@pytest.mark.parametrize("keeps_the_other", [False, True])
+def test_a_source_goes_on_after_another_of_its_length_has_replaced_it(keeps_the_other: bool) -> None:
+    a, b, c = (Numbers(range(start, start + 40)) for start in (0, 40, 80))
+    parent, last = counting(Mixture([a, b], (1, 1)), steps=2), [a, b, c][: 2 + keeps_the_other]
+    first = forked(parent, counting(Mixture([a, c], (1, 1)), steps=4), 2)
+    second = forked(first, counting(Mixture(last, [1] * len(last)), steps=20), 4)
+    assert_whole_epochs(trained_on(parent) + trained_on(first, 2) + trained_on(second, 4), [a.numbers, b.numbers])
+
+
 @pytest.mark.parametrize(("step", "next_example"), [(1, 16), (3, 20)])
 def test_a_fork_reads_on_in_a_source_that_has_grown(step: int, next_example: int) -> None:
     parent, job = (counting(Mixture([Numbers(range(size))], [1]), steps=step + 1, shuffle=False) for size in (20, 99))

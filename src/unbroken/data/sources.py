@@ -100,7 +100,7 @@ def inherit(model: Model, parent: MixtureRecord, dropped: Sequence[Source], posi
     ]
     datasets, own = zip(*_data_sets_of(model), strict=True)
     known, orders = [*left, *dropped], []
-    same = _same_sources(model, datasets, own, known, len(left))
+    same, recognised = _same_sources(model, datasets, own, known, len(left))
     for number, counted in enumerate(_schedule_of(model.job.dataset).turns_before(position)):
         order, used = own[number], 0 if is_mixture else position
         if number in same:
@@ -109,16 +109,17 @@ def inherit(model: Model, parent: MixtureRecord, dropped: Sequence[Source], posi
             if order.size != earlier.size and (is_mixture or used != position):
                 used = min(used, earlier.size)
         orders.append(replace(order, offset=used - counted))
-    unused = tuple(source for number, source in enumerate(known) if number not in same.values())
+    unused = tuple(source for number, source in enumerate(known) if number not in recognised)
     return Inherited(tuple(orders) if is_mixture or orders != list(own) else (), unused)
 
 
 def _same_sources(
     model: Model, datasets: Sequence[Any], orders: Sequence[DataOrder], known: Sequence[Source], of_parent: int
-) -> dict[int, int]:
+) -> tuple[dict[int, int], set[int]]:
     """From the fork's numbers to those of the `known`, of which the first are the parent's own.
 
-    A fork may add, drop and reorder sources, or change their transforms.
+    A fork may add, drop and reorder sources, or change their transforms. Also returns those of the `known` whose
+    example was found. One that only has the same length may have been replaced, and so may come back in a later fork.
     """
     hash_of = cache(lambda number, index: _hash_of(model, datasets[number], index))
 
@@ -145,7 +146,7 @@ def _same_sources(
             if (match := next((other for other in unmatched if is_same(number, other)), None)) is not None:
                 same[number] = match
                 unmatched.remove(match)
-    return same
+    return same, {other for number, other in same.items() if has_its_example(number, other)}
 
 
 def _schedule_of(dataset: Any) -> Schedule:
