@@ -12,7 +12,8 @@ from unbroken.errors import Refused
 
 HEAD_BYTES = 1024
 
-_SUFFIXES = (".npy", ".npz", ".pt", ".safetensors", ".arrow", ".parquet", ".gz", ".zst")
+_SUFFIXES = (".npz", ".pt", ".safetensors", ".arrow", ".parquet", ".gz", ".zst")
+"""Flat tokens are often named .npy, and the first bytes always tell those from a file of `numpy.save`."""
 _LLM_C_HEADERS = (struct.pack("<2i", *header) for header in ((20240520, 1), (20240522, 1), (20240801, 7)))
 _SIGNATURES = {
     "a shard of llm.c, whose tokens follow the first 1024 bytes": b"|".join(map(re.escape, _LLM_C_HEADERS)),
