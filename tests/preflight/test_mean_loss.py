@@ -137,3 +137,49 @@ def test_a_sum_over_a_ragged_batch_is_told_from_a_mean(kind: str, micro_batch: i
     assert inprocess.probe(replace(job_with(summed, micro_batch), collate=collate))
     with pytest.raises(Refused, match="returns a mean"):
         inprocess.probe(replace(job_with(mean, micro_batch), collate=collate))
+
+
+def with_random_negatives(output: Tensor, target: Tensor) -> Tensor:
+    rows, scores = torch.arange(len(output)), output[:, 0]
+    first, second = (scores[rows, torch.randint(5, rows.shape)] for _ in range(2))
+    return nn.functional.softplus(first + second - scores[rows, target[:, 0]])
+
+
+def of_two_views(output: Tensor, target: Tensor) -> Tensor:
+    views = nn.functional.normalize(torch.cat([output[:, 0], output[:, 1]]))
+    scores = (views @ views.T / 0.2).masked_fill(torch.eye(len(views), dtype=torch.bool), -1e9)
+    return cross_entropy(scores, torch.arange(len(views)).roll(len(output)), reduction="none")
+
+
+TERMS: dict[str, Callable[[Tensor, Tensor], Tensor]] = {
+    "contrastive": lambda o, t: contrastive(o, "none"),
+    "two views": of_two_views,
+    "random negatives": with_random_negatives,
+    "a random mask": lambda o, t: tokens(o, t, reduction="none")[torch.rand(t.numel()) < 0.5],
+    "noise": lambda o, t: (o - torch.randn_like(o)).square().flatten(),
+}
+
+
+@pytest.mark.parametrize("micro_batch", [2, 4, 8])
+@pytest.mark.parametrize("kind", TERMS)
+def test_terms_that_are_random_or_depend_on_other_rows_must_be_summed(kind: str, micro_batch: int) -> None:
+    def job(reduce: Callable[[Tensor], Tensor]) -> Job:
+        return job_with(lambda o, t: (reduce(terms := TERMS[kind](o, t)), len(terms)), micro_batch)
+
+    assert inprocess.probe(job(torch.sum))
+    assert inprocess.probe(job(lambda terms: terms.mean() * len(terms)))
+    with pytest.raises(Refused, match="returns a mean"):
+        inprocess.probe(job(torch.mean))
+
+
+@pytest.mark.parametrize("labels", [0, 1])
+def test_a_first_micro_batch_with_too_few_labels_hides_no_mean(labels: int) -> None:
+    def job(divisor: Callable[[Tensor], Any]) -> Job:
+        whole = job_with(lambda o, t: (tokens(o, t, reduction="sum") / divisor(t >= 0), (t >= 0).sum()))
+        return replace(whole, dataset=torch.utils.data.TensorDataset(X, sparse), shuffle=False)
+
+    sparse = LABELS.clone()
+    sparse.view(-1)[labels:24] = -100
+    assert inprocess.probe(job(lambda mask: 1))
+    with pytest.raises(Refused, match="returns a mean"):
+        inprocess.probe(job(lambda mask: mask.sum().clamp(min=1)))

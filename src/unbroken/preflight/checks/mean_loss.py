@@ -1,13 +1,15 @@
 """Refuses a loss that returns a mean beside a count. A step would divide it by the count a second time.
 
-The loss is given every row twice. A sum then doubles, and each row keeps its gradient. A mean stays the same, and each
-row gets half of its gradient. Only that exact pattern is refused, so weights, masks and terms across examples pass.
+The loss is given every row twice. A sum then doubles, and each row keeps its gradient. Under a mean, each row gets half
+of its gradient. Terms that are random, or that compare rows, may follow neither pattern exactly. Such a loss is refused
+if both its value and its gradient for each counted item fall to about a half.
 
 A loss that takes only one size of batch cannot be tried so. It is refused if it averages, and does not multiply back.
 """
 
 import math
-from collections.abc import Callable
+import statistics
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any, NamedTuple
@@ -26,6 +28,11 @@ from unbroken.torch_private import tree_leaves, tree_map, tree_map_only
 
 _TOLERANCE = 0.03
 """Relative. It allows for the rounding of bfloat16, and a sum differs from a mean by a factor of 2."""
+_DRAWS = 32
+"""Trials of a loss that draws random numbers."""
+_MOST_MICRO_BATCHES = 16
+_FEW_ELEMENTS = 1 << 18
+"""An output up to this size is cheap to try further, with up to four copies."""
 
 _Loss = Callable[[Any, Any], Any]
 
@@ -74,25 +81,40 @@ def check_loss_is_a_sum(model: Model, index: int, inputs: Tensors) -> None:
         arguments = inputs if index else batch.inputs
         with model.calls(f"the forward pass of {model.name(index)}", "at step 1", "forward", index, 1, 0):
             output = layer(*tree_map_only(Tensor, Tensor.clone, arguments))
-        if any(map(_has_rows, tree_leaves(output))):
-            count = _count_beside_a_mean(model, loss, output, batch.target, len(batch.examples))
-        else:  # The last layer has reduced the rows itself.
-            layer_and_loss: _Loss = lambda given, target: loss(layer(*given), target)  # noqa: E731
-            count = _count_beside_a_mean(model, layer_and_loss, arguments, batch.target, len(batch.examples))
-        if count:
+        tried: _Loss = loss
+        if not any(map(_has_rows, tree_leaves(output))):  # The last layer has reduced the rows itself.
+            tried, output = lambda given, target: loss(layer(*given), target), arguments
+        for target in _targets_like(model, batch.target):
+            run = partial(_run, model, tried, output, target, with_gradients=False)
+            if (once := run(copies=1)).items not in (0, 1):  # The mean of one item is also its sum.
+                break
+            if once.items and run(copies=2).items == 1:  # A step is then the average of the micro-batches' means.
+                return
+        else:
+            return
+        if count := _count_beside_a_mean(model, tried, output, target, len(batch.examples), once):
             raise Refused(
-                f"The loss returns a mean beside the count {count:g}: given every example twice, it had the same "
-                "value. A step divides by the count, so the loss and the gradient would be divided twice. Return the "
+                f"The loss returns a mean beside the count {count:g}: given every example twice, it did not "
+                "double. A step divides by the count, so the loss and the gradient would be divided twice. Return the "
                 'sum, as with reduction="sum" or `mean * count`, and take the count from the batch.'
             )
 
 
-def _count_beside_a_mean(model: Model, loss: _Loss, output: Any, target: Any, examples: int) -> float:
+def _targets_like(model: Model, first: Any) -> Iterator[Any]:
+    """The first micro-batch's target, and then those of step 1 that fit the same output."""
+
+    def shapes(target: Any) -> list[torch.Size]:
+        return [leaf.shape for leaf in tree_leaves(target) if isinstance(leaf, Tensor)]
+
+    yield first
+    for number in range(1, min(model.order.micro_batches_of(1), _MOST_MICRO_BATCHES)):
+        if shapes(target := load_batch(model, model.order, 1, number).target) == shapes(first):
+            yield target
+
+
+def _count_beside_a_mean(model: Model, loss: _Loss, output: Any, target: Any, examples: int, once: _Result) -> float:
     """The count that `loss` returns if it returns a mean with it, and otherwise 0."""
     run = partial(_run, model, loss, output, target)
-    once = run(copies=1, with_gradients=False)
-    if once.items in (0, 1):  # With the count 1, a step is the average of the micro-batches' means.
-        return 0
     grows_by = partial(_grows_by, model, loss, output, target, examples, once)
     is_a_sum = partial(grows_by, 2)
     try:
@@ -100,22 +122,59 @@ def _count_beside_a_mean(model: Model, loss: _Loss, output: Any, target: Any, ex
     except JobFailed:
         _refuse_averaging(run, once.items, examples, is_a_sum)
         return 0
-    if not math.isclose(twice.loss, once.loss, rel_tol=_TOLERANCE):
-        # A mean is halved if its sum goes by a list, which was not doubled, and its count by the rows.
-        return once.items if math.isclose(2 * twice.loss, once.loss, rel_tol=_TOLERANCE) and grows_by(1) else 0
+    shapes = [leaf.shape for leaf in tree_leaves(output) if _has_rows(leaf)]
+    is_small = sum(shape.numel() for shape in shapes) <= _FEW_ELEMENTS
+    if math.isclose(twice.loss, 2 * once.loss, rel_tol=1e-5 if is_small else _TOLERANCE):
+        return 0
+    # A mean is halved if its sum goes by a list, which was not doubled, and its count by the rows.
+    if math.isclose(2 * twice.loss, once.loss, rel_tol=_TOLERANCE) and grows_by(1):
+        return once.items
+    stays = math.isclose(twice.loss, once.loss, rel_tol=_TOLERANCE)
     counts_rows = math.isclose(twice.items, 2 * once.items, rel_tol=_TOLERANCE)
     # The count may be the constant `micro_batch`. Rows that are time steps may be averaged, so they must be examples.
-    shapes = [leaf.shape for leaf in tree_leaves(output) if _has_rows(leaf)]
-    is_constant = once.items == examples and all(shape[0] == examples not in shape[1:] for shape in shapes)
+    is_constant = stays and once.items == examples and all(shape[0] == examples not in shape[1:] for shape in shapes)
     if not counts_rows and is_constant:
         is_constant = not _operations(run).has_factor(once.items)  # `mean * 4, 4` is a sum.
-    if not (counts_rows or is_constant):
-        return 0
-    whole, halves = (run(copies=copies, with_gradients=True).gradients for copies in (1, 2))
-    if not any(half[1].any() for half in halves):  # It has cut the second copy off.
-        _refuse_averaging(run, once.items, examples, is_a_sum)
-    error = math.hypot(*(_norm(2 * half - full) for full, half in zip(whole, halves, strict=True)))
-    return once.items if error < _TOLERANCE * math.hypot(*map(_norm, whole)) else 0
+    if counts_rows or is_constant:
+        whole, halves = (run(copies=copies, with_gradients=True).gradients for copies in (1, 2))
+        if stays and not any(half[1].any() for half in halves):  # It has cut the second copy off.
+            _refuse_averaging(run, once.items, examples, is_a_sum)
+            return 0
+        error = math.hypot(*(_norm(2 * half - full) for full, half in zip(whole, halves, strict=True)))
+        if error < _TOLERANCE * math.hypot(*map(_norm, whole)):
+            return once.items
+        del whole, halves
+    # A contrastive loss jumps when a row first meets its own copy, so two copies are better compared with four.
+    return once.items if _thins_out(run, 2 if is_small else 1) and not is_a_sum() else 0
+
+
+def _thins_out(run: Callable[..., _Result], copies: int) -> bool:
+    """Whether twice as many `copies` about halve the loss and the gradient for each counted item, beyond chance."""
+    values, gradients = ((list[float](), list[float]()) for _ in range(2))
+    of_first_copy = of_last_copy = 0.0
+    for draw in range(_DRAWS):
+        for side, size in enumerate((copies, 2 * copies)):
+            result = run(copies=size, with_gradients=True, draw=draw)
+            gradient = sum(float(part.float().abs().sum()) for part in result.gradients)
+            if not (result.items and math.isfinite(result.loss + gradient)):
+                return False
+            values[side].append(abs(result.loss) / result.items)
+            gradients[side].append(gradient / result.items)
+        of_first_copy += sum(_norm(part[0]) for part in result.gradients)
+        of_last_copy += sum(_norm(part[-1]) for part in result.gradients)
+        if sum(values[1]) >= sum(values[0]) * (1 - _TOLERANCE) and draw:
+            return False
+        if draw and all(len(set(side)) == 1 for side in values):  # It draws no random numbers.
+            break
+    reads_all_copies = 2 * of_last_copy > of_first_copy
+    # The value gets more room, since a contrastive term grows with the logarithm of the rows.
+    return reads_all_copies and _falls_below(0.75, *values) and _falls_below(0.65, *gradients)
+
+
+def _falls_below(share: float, before: Sequence[float], after: Sequence[float]) -> bool:
+    """By three standard errors."""
+    margins = [share * old - new for old, new in zip(before, after, strict=True)]
+    return statistics.fmean(margins) > 3 * statistics.stdev(margins) / math.sqrt(len(margins))
 
 
 def _doubled(value: Any, examples: int | None) -> Any:
@@ -162,7 +221,9 @@ def _operations(run: Callable[..., _Result]) -> _Operations:
     return found
 
 
-def _run(model: Model, loss: _Loss, output: Any, target: Any, copies: int, with_gradients: bool) -> _Result:
+def _run(
+    model: Model, loss: _Loss, output: Any, target: Any, copies: int, with_gradients: bool, draw: int = 0
+) -> _Result:
     leaves: list[Tensor] = []
 
     def repeated(tensor: Tensor) -> Tensor:
@@ -174,7 +235,7 @@ def _run(model: Model, loss: _Loss, output: Any, target: Any, copies: int, with_
         leaves.append(repeated(tensor).requires_grad_())
         return leaves[-1].clone()
 
-    with model.calls("the loss", "at step 1", "loss", 1, 0):
+    with model.calls("the loss", "at step 1", "loss", 1, draw):
         returned = loss(tree_map_only(Tensor, differentiable, output), tree_map_only(Tensor, repeated, target))
         try:
             value, count = checked_loss(returned)
