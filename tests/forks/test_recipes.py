@@ -151,3 +151,12 @@ def test_a_refused_resume_names_the_fork_only_if_that_would_be_accepted(forks: F
     assert f"`--init-from {run} --weights-only`" in forks.reference(run, status=2, optimizer="SGD").errors
     assert f"`--init-from {run} --changed-layers`" in forks.reference(run, status=2, dropout=0.1).errors
     assert "--init-from" not in forks.reference(run, status=2, width=5).errors
+
+
+@pytest.mark.parametrize("flag", [("--skip-examples", 3), ("--weights-only",)], ids=str)
+def test_the_advice_to_fork_a_fork_names_the_flag_to_drop(
+    flag: tuple[object, ...], forks: Forks, tmp_path: Path
+) -> None:
+    line = tmp_path / "fork", "--init-from", forks.parent(tmp_path / "parent"), *flag
+    forks.reference(*line)
+    assert f"`--init-from {line[0]}`, and without {flag[0]}." in forks.reference(*line, status=2, **LOWER).errors

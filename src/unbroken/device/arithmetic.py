@@ -78,5 +78,5 @@ def describe_older_run(directory: str, reason: str) -> str:
     return (
         f"The run in {directory} began with an older arithmetic, and its bits might change if it were resumed: "
         f"{reason}. To carry it on with all its saved state, run this command with a new --dir and "
-        f"`--init-from {directory}`."
+        f"`--init-from {directory}`, and without any --skip-examples or --weights-only."
     )

@@ -89,7 +89,7 @@ def open_or_begin(
     try:
         run = register_run(origin)
     except Refused as error:
-        raise Refused(f"{error}{_advice_to_fork(store, directory, preflight)}") from None
+        raise Refused(f"{error}{_advice_to_fork(flag, store, directory, preflight)}") from None
     if flag and not found:
         _refuse_another_origin(flag, run)  # Another host may have been first, with another flag.
     if run.origin and run.first_step and not catalog.newest_step(store):
@@ -112,7 +112,7 @@ def _refuse_another_origin(flag: InitFrom, run: RunRecord) -> None:
         raise refusal(flag, f"--dir already holds a fork that began with {began}. {remedy}")
 
 
-def _advice_to_fork(store: Store, directory: str, preflight: PreflightResult) -> str:
+def _advice_to_fork(flag: InitFrom | None, store: Store, directory: str, preflight: PreflightResult) -> str:
     """For a resume that is refused. Empty unless a fork would accept the job."""
     run = read_run(store)
     if run is None or not catalog.saved_steps(store) or any(recipe.other_model(run.job, preflight.job)):
@@ -120,10 +120,18 @@ def _advice_to_fork(store: Store, directory: str, preflight: PreflightResult) ->
     flags = f"--init-from {directory}"
     with suppress(Damaged):
         flags += " --changed-layers" * any(recipe.changed_modules(read_definitions(store), preflight.definitions))
+    spent = ["--skip-examples"] if flag and flag.skip_examples else []
     if any(recipe.other_state(run.job, preflight.job)):
-        return f"\nTo begin a new run with its newest weights, give a new --dir and `{flags} --weights-only`."
+        flags += " --weights-only"
+        return f"\nTo begin a new run with its newest weights, give a new --dir and `{flags}`{_without(spent)}."
+    spent += ["--weights-only"] if flag and flag.weights_only else []
     older = "The run began with an older arithmetic, which may be the cause. " * (run.job.revision == 1)
     return (
         f"\n{older}To carry on from its newest checkpoint with this job, fork it: run this command with a new --dir "
-        f"and `{flags}`."
+        f"and `{flags}`{_without(spent)}."
     )
+
+
+def _without(spent: list[str]) -> str:
+    """These flags of the run's own fork may stay on its line, but would act again in a new fork."""
+    return f", and without {' and '.join(spent)}" if spent else ""
