@@ -1,6 +1,8 @@
 """If a number or a variable has moved `steps`, a resume compares what the layers and the loss hold."""
 
+from collections.abc import Callable
 from functools import partial
+from itertools import count
 from pathlib import Path
 from types import MappingProxyType
 
@@ -84,3 +86,76 @@ def test_a_hash_that_runs_have_stored_keeps_its_meaning() -> None:
         assert compare(pinned(1, *hashes(1), by_a_variable), pinned(2, *hashes(2), by_a_variable)).refused
         edited = indirect_hashes("the loss", min), settings_hashes("the loss", min)
         assert compare(pinned(1, *stored, by_a_variable), pinned(2, *edited, by_a_variable)).refused
+
+
+WITH_TERMS = """
+import torch, unbroken
+from operator import getitem, setitem
+EPOCHS = 1
+def take(table, key): return table.pop(key)
+def by_way_of(table): return take(table, "z")
+def halve(table):
+    table["z"] /= 2
+def report(table):
+    found = {}
+    found["z"] = table["z"].detach()
+    return found.pop("z")
+
+def loss(output, target):
+    terms = {"error": (output - target).square().sum(), "z": output.square().sum()}
+    alias = terms
+    z = READ
+    return sum(terms.values()), len(target), {"z": (z, 1)}
+
+def job():
+    return unbroken.Job(
+        layers=[torch.nn.Identity], dataset=[(1, 1)], loss=loss, optimizer=torch.optim.SGD, global_batch=1,
+        micro_batch=1, steps=len(list(range(EPOCHS))), seed=0 * EPOCHS,
+    )
+"""
+Pin = Callable[..., JobTexts]
+
+
+@pytest.fixture
+def pin(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Pin:
+    def texts(read: str = 'terms["z"]', epochs: int = 1, settings: str = "") -> JobTexts:
+        path, yaml = tmp_path / f"job_{next(numbers)}.py", tmp_path / "a.yaml"
+        path.write_text(WITH_TERMS.replace("READ", read).replace("EPOCHS = 1", f"EPOCHS = {epochs}"))
+        yaml.write_text(f"{settings}rate: 1")
+        found = collect(job := load_job(path, ()), JobFile(str(path), (), Arithmetic()), (), [str(yaml)])
+        return JobTexts(found.texts, job.steps, describe_functions(job))
+
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setenv(JOB_FILE_VARIABLE, "")
+    numbers = count()
+    return texts
+
+
+@pytest.mark.parametrize(
+    "read",
+    [
+        'terms.pop("z")',
+        'alias.pop("z")',
+        "by_way_of(terms)",
+        "halve(table=terms)",
+        'setitem(terms, "z", 0)',
+        "(terms := {})",
+    ],
+)
+def test_a_metric_that_changes_the_terms_is_part_of_the_loss(read: str, pin: Pin) -> None:
+    assert compare(pin(), pin(read)).refused and compare(pin(read), pin()).refused
+
+
+@pytest.mark.parametrize("read", ['terms.get("z")', "report(terms)", "len(terms)", "getitem(target, 0)"])
+def test_a_metric_that_only_reads_the_terms_may_be_edited(read: str, pin: Pin) -> None:
+    assert not compare(pin(), pin(read, epochs=2)).refused
+
+
+@pytest.mark.parametrize("epochs", [1, 2])
+def test_an_unedited_job_fits_a_pin_that_left_out_other_parts(epochs: int, pin: Pin) -> None:
+    with pytest.MonkeyPatch.context() as earlier:
+        earlier.setattr("unbroken.preflight.texts.slicing.may_change", lambda *_: False)
+        earlier.setattr("unbroken.preflight.texts.collect.without_formatting", lambda path, text: text)
+        stored = pin('take(terms, "z")', settings="---\n")
+    assert not compare(stored, pin('take(terms, "z")', epochs, "---\n")).refused
+    assert compare(stored, pin('take(terms, "error")', epochs, "---\n")).refused

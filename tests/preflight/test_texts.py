@@ -157,6 +157,9 @@ def test_any_other_change_is_refused_by_name(edit: Edit, change: tuple[str, ...]
     ("name", "before", "after", "is_same"),
     [
         ("a.yaml", "rate: 0.1\nname: 'a #1'\n", "rate:   0.1  # It's tuned.\r\nname: 'a #1' \r\n", True),
+        ("a.yaml", "# Tuned.\nrate: 0.1\n", "# Tuned.\n--- # Here.\nrate: 0.1\n...\n", True),
+        ("a.yaml", "prompt: |\n  a", "---\nprompt: |\n  a", True),
+        ("a.yaml", "a: 1\nb: 2", "a: 1\n---\nb: 2", False),
         ("a.toml", "rate=0.1", "rate = 0.1  # Tuned.\r\n", True),
         ("a.yaml", "name: 'a #1'", "name: 'a #2'", False),
         ("a.yaml", "prompt: |\n  a #1", "prompt: |\n  a #2", False),

@@ -2,6 +2,7 @@
 
 Trying a job cannot show that an edit is harmless, since the edit may act only at a later step. So a run compares texts.
 
+mutations   tells whether a metric may change the loss
 bare_loss   compiles the loss without its metrics
 changes     `Text`, and which changes of a job's texts a run accepts
 collect     finds the texts of a job

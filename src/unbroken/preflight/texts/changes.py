@@ -13,6 +13,7 @@ Messages leave out what follows a comma in the phrase.
 """
 BARE_LOSS = "the loss without its metrics"
 """One of `JobTexts.parts` and `Inputs.settings`. It stands for the loss's others if the metrics have been edited."""
+_WHOLE_LOSS = {"the loss", "a function that the loss calls"}
 DEEPER = ", deeper"
 """Ends the name of a part's second hash, which replaces the first in a run that has stored both."""
 
@@ -92,6 +93,13 @@ class _Pair(NamedTuple):
         strings = zip(self.was.strings, self.now.strings, strict=False)
         return any(old != new and not (was_path and is_path) for (old, was_path), (new, is_path) in strings)
 
+    def comparable(self) -> "_Pair":
+        """Versions differ in what they leave out of a text. The stricter forms then show that it is unedited."""
+        was, now = self.was.stricter or self.was, self.now.stricter or self.now
+        is_cut_otherwise = was.shape == now.shape and self.was.shape != self.now.shape
+        is_unedited = (was.essence, was.shape, was.numbers) == (now.essence, now.shape, now.numbers)
+        return self._replace(was=was, now=now) if is_cut_otherwise or is_unedited else self
+
     def describe(self) -> str:
         if self.now.kind == "module":
             return f"the code of {self.name} has changed"
@@ -122,13 +130,14 @@ def compare(run: JobTexts, here: JobTexts) -> Changes:
     was, now = run.parts, here.parts
     if run.inputs and here.inputs and not (edited or has_other_files):
         was, now = run.inputs.settings, here.inputs.settings
-    is_bare = BARE_LOSS in was and run.has_other_metrics_than(here)
-    for name, hashed in was.items():
-        part = name.removesuffix(DEEPER)
-        is_replaced = name + DEEPER in was or (is_bare and part in ("the loss", "a function that the loss calls"))
-        if now.get(name, hashed) != hashed and not is_replaced:
-            cause = edited[0].describe() if edited else moved or "job() reads other files"
-            return Changes([f"{part} has other settings, and {cause}"])
+    differing = [name for name, hashed in was.items() if now.get(name, hashed) != hashed and name + DEEPER not in was]
+    parts = [name.removesuffix(DEEPER) for name in differing]
+    if BARE_LOSS in was and run.has_other_metrics_than(here):  # Either form of the loss may then vouch for it.
+        excused = {BARE_LOSS} if _WHOLE_LOSS.isdisjoint(parts) else _WHOLE_LOSS
+        parts = [part for part in parts if part not in excused]
+    if parts:
+        cause = edited[0].describe() if edited else moved or "job() reads other files"
+        return Changes([f"{parts[0]} has other settings, and {cause}"])
     return Changes([], may_reach_the_data=True)
 
 
@@ -169,7 +178,7 @@ def _paired(run: dict[str, Text], here: dict[str, Text]) -> tuple[list[_Pair], b
             pairs.append(_Pair(name, run.get(name, not_set), here.get(name, not_set)))
     gone, new = _files_only_in(run, here), _files_only_in(here, run)
     pairs += [_Pair(name, run[old_name], here[name]) for old_name, name in zip(gone, new, strict=False)]
-    return pairs, len(gone) != len(new)
+    return [pair.comparable() for pair in pairs], len(gone) != len(new)
 
 
 def _files_only_in(texts: dict[str, Text], others: dict[str, Text]) -> list[str]:

@@ -8,6 +8,8 @@ from contextlib import suppress
 _QUOTED_OR_IDLE = re.compile(r"""("(?:\\.|[^"\\])*"|'[^']*')|[ \t]+#.*|[ \t]+$|(?<=[:,] ) +""", re.MULTILINE)
 _BLOCK_OF_TEXT = re.compile(r"\s[|>][-+\d]*[ \t]*(#.*)?$", re.MULTILINE)
 """Within one of YAML's, a `#` begins no comment."""
+_START_OF_DOCUMENT = re.compile(r"\A((?:[ \t]*(?:#.*)?\n)*)---(?:[ \t]+#.*|[ \t]*)\n")
+_END_OF_DOCUMENT = re.compile(r"(?<=\n)\.\.\.\s*\Z")
 
 
 def without_formatting(path: str, text: str) -> str:
@@ -17,6 +19,7 @@ def without_formatting(path: str, text: str) -> str:
         if path.endswith((".json", ".toml")):
             values = json.loads(text) if path.endswith(".json") else tomllib.loads(text)
             return json.dumps(values, default=str, ensure_ascii=False)
-    if path.endswith((".yaml", ".yml")) and not _BLOCK_OF_TEXT.search(text):
-        return _QUOTED_OR_IDLE.sub(lambda found: found[1] or "", text)
-    return text
+    if not path.endswith((".yaml", ".yml")):
+        return text
+    text = _END_OF_DOCUMENT.sub("", _START_OF_DOCUMENT.sub(r"\1", text))
+    return text if _BLOCK_OF_TEXT.search(text) else _QUOTED_OR_IDLE.sub(lambda found: found[1] or "", text)

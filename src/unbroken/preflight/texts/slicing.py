@@ -8,6 +8,8 @@ import sys
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 
+from unbroken.preflight.texts.mutations import may_change
+
 _COMPARED_FIELDS = {"learning_rate", "global_batch", "per_layer"}
 FREE_FIELDS = frozenset({*_COMPARED_FIELDS, "after_update", "on_nonfinite", "data_files", "unpinned_files"})
 """Of `Job`. A start compares the values of the first three for every step so far. The others change no such step."""
@@ -75,16 +77,21 @@ def _metrics(module: ast.Module) -> Iterator[ast.AST]:
         if isinstance(loss, ast.Call) and called_name(loss) == "partial" and loss.args:
             loss = loss.args[0]
         if isinstance(loss, ast.Lambda):
-            yield from _metrics_in([ast.Return(loss.body)])
+            yield from _metrics_in([ast.Return(loss.body)], module)
         elif isinstance(loss, ast.Name) and names.count(loss.id) == 1:  # Another caller might use the metrics.
             for node in nodes:
                 if isinstance(node, ast.FunctionDef) and node.name == loss.id and not node.decorator_list:
-                    yield from _metrics_in(node.body)
+                    yield from _metrics_in(node.body, module)
 
 
-def _metrics_in(body: list[ast.stmt]) -> Iterator[ast.AST]:
+def _metrics_in(body: list[ast.stmt], module: ast.Module) -> Iterator[ast.AST]:
+    def only_reads(expression: ast.AST, names: set[str]) -> bool:
+        return not (_writes(expression) or may_change(expression, names, ast.Module(body, []), module))
+
     match body[-1]:
-        case ast.Return(ast.Tuple([total, count, metrics])) if not _writes(metrics):
+        case ast.Return(ast.Tuple([total, count, metrics])) if only_reads(
+            metrics, {ast.unparse(total), ast.unparse(count)}
+        ):
             yield metrics
         case _:
             return
@@ -97,9 +104,9 @@ def _metrics_in(body: list[ast.stmt]) -> Iterator[ast.AST]:
     table = metrics.id if is_summed and isinstance(metrics, ast.Name) and metrics.id not in needed else ""
     for statement in reversed(body[:-1]):
         match statement:
-            case ast.Assign([ast.Name(name)], value) if name not in needed and not _writes(value):
+            case ast.Assign([ast.Name(name)], value) if name not in needed and only_reads(value, needed):
                 yield statement
-            case ast.Assign([ast.Subscript(ast.Name(name))], value) if name == table and not _writes(value):
+            case ast.Assign([ast.Subscript(ast.Name(name))], value) if name == table and only_reads(value, needed):
                 yield statement
             case _:
                 return
