@@ -77,3 +77,4 @@ Hashing data in memory takes 0.05 s for a tensor of 1 GiB, 2.9 s for 200,000 pai
 
 The check gives the loss every row twice. Comparing values alone would refuse a sum with a large constant, and a last layer that returns its own sum. So it also requires
 that each row's gradient is halved. A mean with the count 1 is accepted: it is what gradient accumulation computes, and with `micro_batch=1` a right loss looks just the same.
+Contrastive and random terms need [a further trial](bugs/mean-of-unsteady-terms-is-accepted.md).

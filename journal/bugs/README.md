@@ -152,6 +152,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [An edited metric could take a term out of the loss](metric-changes-the-terms.md) | fixed |
+| [A contrastive or random mean beside a count was accepted](mean-of-unsteady-terms-is-accepted.md) | fixed |
+| [A source of equal length erased the position of the one that it replaced](equal-length-erases-a-dropped-source.md) | fixed |
 | [An edited job took over the old job's state](edited-job-takes-the-old-job-s-state.md) | fixed |
 | [While a `--retract` was pending, a resume could change the batches of trained steps](pending-retraction-hides-the-history.md) | fixed |
 | [A failed `--from-save` of the newest checkpoint lifted the bars on bad machines](failed-going-back-to-the-newest-lifts-bars.md) | fixed |
@@ -516,6 +519,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [`---` at the top of a YAML file refused a resume](yaml-marker-refuses-a-resume.md) | fixed |
+| [Flat tokens in a file named .npy were refused](flat-tokens-named-npy.md) | fixed |
+| [The advice to fork a fork skipped examples a second time](advice-to-fork-keeps-spent-flags.md) | fixed |
 | [No run could start in a full store](full-store-refuses-every-start.md) | fixed |
 | [The workers of one host together filled `TMPDIR`](copies-of-all-workers-fill-tmpdir.md) | fixed |
 | [A sound run with a compiled float from `random` is refused at a resume](compiled-random-float-needs-a-fork.md) | **open** |
