@@ -40,3 +40,16 @@ def test_a_copy_gives_way_if_other_workers_fill_the_disk_meanwhile(monkeypatch: 
     monkeypatch.setattr(spill, "free_bytes", lambda: next(answers, 0))
     monkeypatch.setattr(spill, "disk_is_memory", lambda: False)
     assert EarlierState(1200)._store([torch.ones(1 << 20)], 4 << 20, spare_memory=0) is None
+
+
+def test_the_last_copy_does_not_count_against_the_room_for_the_next(monkeypatch: pytest.MonkeyPatch) -> None:
+    weight, files = nn.Parameter(torch.ones(1 << 20)), []
+    monkeypatch.setattr(spill, "free_bytes", lambda: 1 << 40 if all(file.closed for file in files) else 0)
+    monkeypatch.setattr(spill, "free", lambda *_: None)  # Its thread may run at any later time.
+    monkeypatch.setattr(spill, "disk_is_memory", lambda: False)
+    model = SimpleNamespace(layer_states={"0": LayerState("0", {"w": weight}, dict, [Trainable("w", weight)], None)})
+    earlier, digests = EarlierState(1200), {"0": model.layer_states["0"].digests()}
+    for step in (1, 2, 3):
+        earlier.renew(SimpleNamespace(state_hashes=StateHashes(step, digests), model=model), spare_memory=0)
+        assert earlier.copy
+        files.append(earlier.copy.data)

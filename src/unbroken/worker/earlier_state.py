@@ -6,12 +6,13 @@ result, only these copies hold a step that a stop can save. No update gets the f
 
 from collections.abc import Iterator
 from functools import cached_property
-from typing import Any, NamedTuple
+from typing import IO, Any, NamedTuple
 
 import torch
 
 from unbroken.checkpoint import spill
 from unbroken.checkpoint.shards import join, stored_bytes
+from unbroken.checkpoint.store.base import Data
 from unbroken.comm.messages import StateHashes
 from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.state import State, storable
@@ -50,9 +51,11 @@ class EarlierState:
 
     def renew(self, replica: Replica, spare_memory: int) -> None:
         """Call it before each update. Training goes on without a copy if neither the disk nor the memory has room."""
-        self.drop()
         if not (held := replica.state_hashes).step:
+            self.drop()
             return
+        last_file = self.copy.data if self.copy and not isinstance(self.copy.data, Data) else None
+        self.copy = None
         places: dict[str, dict[str, Place]] = {name: {} for name in held.digests}
         tensors, size = [], 0
         for name in held.digests:
@@ -62,15 +65,19 @@ class EarlierState:
                     places[name][key] = Place(tensor.dtype, tensor.shape, slice(size, size + tensor.nbytes))
                     tensors.append(tensor)
                     size += tensor.nbytes
-        if (data := self._store(tensors, size, spare_memory)) is not None:
+        if (data := self._store(tensors, size, spare_memory, last_file)) is not None:
             self.copy = Copy(held, data, places)
+        if last_file and not last_file.closed:
+            spill.free(last_file)
 
     def drop(self) -> None:
         copy, self.copy = self.copy, None
         if copy:
             spill.free(copy.data)
 
-    def _store(self, tensors: list[torch.Tensor], size: int, spare_memory: int) -> spill.Payload | None:
+    def _store(
+        self, tensors: list[torch.Tensor], size: int, spare_memory: int, last_file: IO[bytes] | None = None
+    ) -> spill.Payload | None:
         """The shards of a checkpoint may need as much room again, in either place."""
         fits_in_memory = size < spill.MIN_BYTES or 2 * size <= spare_memory
 
@@ -80,6 +87,8 @@ class EarlierState:
 
         def parts_if_they_fit() -> Iterator[Any]:
             """Even the question for room may hang. A tensor that is not contiguous needs a temporary."""
+            if last_file:
+                last_file.close()
             check_room(left := size)
             for data in map(stored_bytes, tensors):
                 for start in range(0, len(data), _PIECE_BYTES):
