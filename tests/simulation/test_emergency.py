@@ -21,6 +21,7 @@ from unbroken.coordinator.effects import Send
 from unbroken.observe.history_checks import check_no_rollback
 from unbroken.plan.layout import LayoutConfig
 from unbroken.worker.earlier_state import EarlierState
+from unbroken.worker.loading import LayoutLoader
 
 pytestmark = pytest.mark.parametrize("seed", JITTERS)
 
@@ -184,6 +185,20 @@ def test_without_room_on_the_disk_spare_memory_holds_that_step(seed: int, monkey
     monkeypatch.setattr("unbroken.checkpoint.spill.MIN_BYTES", 0)
     monkeypatch.setattr("unbroken.checkpoint.spill.free_bytes", lambda: 0)
     test_an_update_that_does_not_end_leaves_an_earlier_step_to_save(seed, 1, "lives")
+
+
+def test_a_copy_in_memory_makes_way_for_a_new_layout(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("unbroken.worker.earlier_state._SMALL_BYTES", 0)
+    monkeypatch.setattr("unbroken.checkpoint.spill.free_bytes", lambda: 0)
+    script, load, copies = _training(seed, (1, 1), 1), LayoutLoader.run, []
+    stays, leaves = script.run.workers.values()
+    earlier = stays.trainer.earlier_state
+    assert earlier.copy
+    monkeypatch.setattr(LayoutLoader, "run", lambda *given: copies.append(earlier.copy) or load(*given))
+    script.declare("kill_worker")
+    leaves.kill()
+    script.until(lambda: copies)
+    assert copies == [None]
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/long-update-without-room-in-tmpdir.md")

@@ -70,6 +70,17 @@ class EarlierState:
         if last_file and not last_file.closed:
             spill.free(last_file)
 
+    @property
+    def memory(self) -> int:
+        """The bytes of spare memory that the copy takes for lack of a disk."""
+        size = len(self.copy.data) if self.copy and isinstance(self.copy.data, Data) else 0
+        return size if size >= _SMALL_BYTES else 0
+
+    def release_memory(self) -> None:
+        """Call it before loading other layers, which may need all of it."""
+        if self.memory:
+            self.drop()
+
     def drop(self) -> None:
         copy, self.copy = self.copy, None
         if copy:

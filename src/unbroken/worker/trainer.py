@@ -1,8 +1,8 @@
 """The training thread: it runs the tasks that protocol.py derives from the coordinator's commands, one at a time."""
 
 from collections import deque
-from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
-from contextlib import nullcontext, suppress
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import dataclass
 
 from unbroken.checkpoint.held_shards import groups_of
@@ -170,12 +170,24 @@ class Trainer:
             return
         with self.trace("save") if self.writer.reads_the_state else nullcontext():
             self.writer.stop_copying()
-        self.earlier_state.renew(self.replica, self.stage.spare_memory if self.stage else 0)
-        with suppress(StopIteration):
+        with self._with_earlier_state(), suppress(StopIteration):
             step.send(decision)
         number, intervals = decision.result.step, self.trace.take()
         if number in self.settings.trace:
             self.writer.record_trace(StepTrace(number, self.transport.me, self._stage_index, intervals))
+
+    @contextmanager
+    def _with_earlier_state(self) -> Iterator[None]:
+        """Copies the state. The update's log and its spot check get only the spare memory that the copy leaves."""
+        stage, spare = self.stage, self.stage.spare_memory if self.stage else 0
+        self.earlier_state.renew(self.replica, spare - self.replica.update_log.size)
+        if stage:
+            stage.spare_memory = spare - self.earlier_state.memory
+        try:
+            yield
+        finally:
+            if stage:
+                stage.spare_memory = spare
 
     def _evaluate_only(self, stage: StageRuntime, task: Compute) -> m.Vote:
         """The evaluation after the last step. Earlier ones are part of the following step."""
@@ -203,7 +215,7 @@ class Trainer:
             able = tuple(worker for worker in group.workers if worker not in task.cannot_write)
             writers |= dict.fromkeys(group.layer_states, able)
         memory = 0 if self._learner_generation == task.seq.generation else stage.spare_memory - replica.update_log.size
-        self._save(task, writers, memory)
+        self._save(task, writers, max(memory - self.earlier_state.memory, 0))
         if len(stage.layout.replica_groups[stage.index]) == 1:  # Nobody can outvote it, and a stop has no next step.
             self.spot_checks.settle_updates(kept=True)
         if task.copy_first:  # Otherwise the next vote does that, and the coordinator checks the shards' hashes.
@@ -245,6 +257,7 @@ class Trainer:
         if held.step == command.step:
             senders = (transfer.sender for transfer in command.transfers)
             replica.report_update(command.addresses, {*command.layout.workers, *senders})
+        self.earlier_state.release_memory()
         loader = LayoutLoader(command, replica, transport, self.settings.memory)
         if held.step != command.step or held.digests.keys() != set(replica.profile.layer_states(loader.layers)):
             self.writer.stop_copying()
@@ -285,6 +298,7 @@ class Trainer:
             self._leave_stage()
             self._prepared = None
             self.spot_checks.settle_updates(kept=False)
+            self.earlier_state.release_memory()
             become_learner(command, self.replica, self.transport)
         else:
             advance_learner(command, self.replica, self.transport)
