@@ -156,6 +156,19 @@ def test_a_run_that_has_lost_its_whole_ledger_can_go_on(files: Files, went_back:
     assert_whole(files)
 
 
+@pytest.mark.parametrize(("retract", "trained"), [(True, 30), (False, 60)])
+def test_steps_stay_retracted_although_the_ledger_has_lost_that(files: Files, retract: bool, trained: int) -> None:
+    kept = {path: files.data[path] for path in files.list("ledger")}
+    assert obeys(files, 20, retract=retract)
+    train(files, 21, 30)
+    for path in files.list("ledger"):
+        files.delete(path)
+    files.data.update(kept)
+    assert InputCheck(files, 30, pytest.fail).trained == _last_step(files, SimpleNamespace(first_step=0))[0] == trained
+    assert obeys(files, 30, timeline=1)
+    assert max(logs.read_recorded_results(files, 0, pytest.fail).steps) == trained
+
+
 def test_version_0_3_0_can_decode_no_file_of_the_ledger(files: Files) -> None:
     """It then tells its user to upgrade. It would ignore any field that it does not know."""
 

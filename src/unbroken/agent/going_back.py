@@ -16,7 +16,7 @@ from unbroken.checkpoint.ledger import Ledger, LedgerState, older_hosts
 from unbroken.checkpoint.ledger import changes as c
 from unbroken.checkpoint.ledger.state import apply
 from unbroken.checkpoint.records import in_doubt
-from unbroken.checkpoint.records.logs import coordinators, starts_of_timelines_after
+from unbroken.checkpoint.records.logs import coordinators, lost_retractions, starts_of_timelines_after
 from unbroken.checkpoint.records.run import read_run
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import LAST_TIMELINE, timeline_of
@@ -95,7 +95,8 @@ def _recovering(store: Store, state: LedgerState, start: Started, flags: FromSav
         return _going_back(store, state, start, flags)
     if any(save.timeline > state.timeline for save in saves) and flags.step != forgotten.latest_step(saves):
         raise forgotten.refusal(state, saves)  # The flag may be a scheduler's, which a lost entry had spent.
-    changes: list[c.Change] = [c.Recover(saves, starts_of_timelines_after(store, state))]
+    starts = starts_of_timelines_after(store, state)
+    changes: list[c.Change] = [c.Recover(saves, tuple(starts.values()), lost_retractions(store, starts))]
     used = max([state.timeline, *(save.timeline for save in saves), *map(timeline_of, coordinators(store))])
     while (after := reduce(apply, changes, state)).timeline <= used:
         changes += _going_back(store, after, start, flags)

@@ -10,9 +10,8 @@ from itertools import chain, repeat
 from msgspec.structs import replace
 
 from unbroken.agent.preflight_runner.batch_reader import BatchReader, Unreadable
-from unbroken.checkpoint import ledger
 from unbroken.checkpoint.records import fingerprints, pins
-from unbroken.checkpoint.records.logs import read_backwards, read_recorded_results
+from unbroken.checkpoint.records.logs import read_backwards, read_recorded_results, state_for_checks
 from unbroken.checkpoint.records.run import read_run, read_status
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Refused
@@ -40,7 +39,7 @@ class InputCheck:
         """The history has only the steps after this one."""
         self._job = run.job if run else None
         self.fork_start = ForkStart(run.order.offset, sources=run.order.sources) if run else ForkStart()
-        self._state = ledger.read(self.store, with_history=True).before_pending_retractions
+        self._state = state_for_checks(self.store)
         self._start = max(self._first, self._state.newest_step) if self.from_save is None else self.from_save
         recorded = read_recorded_results(self.store, self._start, self._damaged, self._state).steps
         self._recomputed = [recorded[step] for step in sorted(recorded) if step > self._start]

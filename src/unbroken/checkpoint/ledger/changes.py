@@ -115,6 +115,8 @@ class Recover(_Change, frozen=True, tag="recover"):
     saves: tuple[Save, ...]
     goings_back: tuple[int, ...] = ()
     """The steps at which the lost timelines began. A `--from-save` of such a step stays spent."""
+    retractions: tuple[tuple[int, int], ...] = ()
+    """For those that left no later checkpoint: their first generation, and the first step that they gave up."""
 
 
 class GoBack(_Change, frozen=True, tag="go back"):

@@ -128,7 +128,7 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
     courses: tuple[c.NewCourse, ...] = ()
     old_retractions: tuple[Retraction, ...] = ()
     old_goings_back: tuple[int, ...] = ()
-    """What versions without timelines retracted, and the steps that they went back to."""
+    """What lost entries or versions without timelines retracted, and the steps that those versions went back to."""
     lost_goings_back: tuple[int, ...] = ()
     """As `Recover.goings_back`."""
 
@@ -323,6 +323,7 @@ def _withdraw_keep(state: LedgerState) -> LedgerState:
 def _recover(state: LedgerState, change: c.Recover) -> LedgerState:
     state = _split_at(state, state.newest_step, (replace(save, is_permanent=True) for save in change.saves))
     highest = max([state.highest_save, *(save.step for save in change.saves)])
+    state = replace(state, old_retractions=(*state.old_retractions, *(Retraction(*one) for one in change.retractions)))
     return replace(state, highest_save=highest, lost_goings_back=(*state.lost_goings_back, *change.goings_back))
 
 

@@ -13,7 +13,7 @@ from unbroken.checkpoint.ledger import older_hosts
 from unbroken.checkpoint.ledger.changes import End
 from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records import checked_json, fingerprints, pins
-from unbroken.checkpoint.records.logs import read_recorded_results
+from unbroken.checkpoint.records.logs import read_recorded_results, state_for_checks
 from unbroken.checkpoint.records.model_record import record_definitions, record_model
 from unbroken.checkpoint.records.texts import TextPin, count_texts, has_trained, texts_path
 from unbroken.checkpoint.store import Owner, Store, open_store
@@ -144,7 +144,7 @@ def _differences_so_far(store: Store, run: RunRecord, preflight: PreflightResult
 
 def _last_step(store: Store, run: RunRecord) -> tuple[int, int]:
     """The last that is saved or recorded, and the running hash of its rates, or 0."""
-    state = ledger.read(store, with_history=True).before_pending_retractions
+    state = state_for_checks(store)
     saved = max(run.first_step, state.newest_step)
     recorded = read_recorded_results(store, saved, lambda _: None, state).steps
     last = max([saved, *recorded])
