@@ -9,6 +9,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [With room for twice its stage in `TMPDIR`, a worker still skipped every other copy](last-copy-takes-the-room-of-the-next.md) | fixed |
+| [A run whose ledger had lost a `--retract` could refuse every job](lost-retraction-refuses-every-job.md) | fixed |
 | [A copy whose history was newer than its ledger resumed from an older step in silence](history-ahead-of-the-ledger.md) | fixed |
 | [A backup of a live run lost its newest checkpoints at its first start](copy-loses-its-newest-checkpoints.md) | fixed |
 | [A spent `--retract` was obeyed again after the ledger had lost its end](lost-entry-renews-a-retract.md) | fixed |
@@ -519,6 +521,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A copy in spare memory took a worker past `--memory` at a hand-over](copy-in-memory-exceeds-the-limit.md) | fixed |
 | [`---` at the top of a YAML file refused a resume](yaml-marker-refuses-a-resume.md) | fixed |
 | [Flat tokens in a file named .npy were refused](flat-tokens-named-npy.md) | fixed |
 | [The advice to fork a fork skipped examples a second time](advice-to-fork-keeps-spent-flags.md) | fixed |
