@@ -11,7 +11,7 @@ from unbroken.data.data_paths import DataPaths, is_of_a_run
 from unbroken.data.modules import is_call_for_the_job
 from unbroken.step_number import is_in_a_step
 
-_OF_THE_HOST = r"/etc/|/usr/(local/)?(lib|lib64|share)/|.*-packages/|.*/\.(cache|local)/"
+OF_THE_HOST = re.compile(r"/etc/|/usr/(local/)?(lib|lib64|share)/|.*-packages/|.*/\.(cache|local)/")
 """A library that plots or logs for a layer reads its fonts, its settings and its caches there."""
 _SIGNAL_BYTES = 16 << 10
 
@@ -32,7 +32,7 @@ class PassFiles:
         if not is_in_a_step() or self._is_loading() or not (found := audit.path_in(event, arguments)):
             return
         path, is_written = found
-        if self._paths.may_be_data(path) and not re.match(_OF_THE_HOST, path) and is_call_for_the_job():
+        if self._paths.may_be_data(path) and not OF_THE_HOST.match(path) and is_call_for_the_job():
             is_written = is_written or bool(arguments[2] & os.O_RDWR) or path in self._written
             self._opened[path] = is_written or self._opened.get(path, False)
 

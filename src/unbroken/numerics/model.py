@@ -87,6 +87,8 @@ class Model:
         """`JobProfile.sparse_dims`. Set it before building a layer whose gradients will be summed."""
         self.evaluated_at: dict[int, int] = {}
         """The layers whose latest call was an evaluation, with the step that it evaluated."""
+        self.put_in_eval_mode: dict[int, int] = {}
+        """By layer: how many modules an override of `train` has put in eval mode."""
         self.step_readers: Collection[int] = ()
         """`JobProfile.step_readers`."""
         self.check_pass: Callable[[Model, FinishedPass], None] | None = None
@@ -198,6 +200,9 @@ class Model:
         if not isinstance(module, nn.Module):
             raise Refused(f"The builder of layer {index} returned {type(module).__name__}, not an nn.Module.")
         name = layer_name(index, type(module).__name__)
+        if any(type(one).train is not nn.Module.train and one.training for one in module.modules()):
+            with self.calls(f"{BUILDING} layer {index}", "at set-up", "train", index):
+                self.put_in_eval_mode[index] = _begin_training(module)
         for tensor in (*module.parameters(), *module.buffers()):
             if nn.parameter.is_lazy(tensor) or tensor.is_meta:
                 raise Refused(f"{name} has weights with no value yet. Give a lazy module its sizes.")
@@ -309,6 +314,15 @@ def empty_model(job: Job, announce: Callable[[str], None] | None = None) -> Mode
     """A model that holds no layer yet. `announce` is as in `Calls`."""
     device = default_device()
     return Model(job, Calls(job.seed, device, announce), device)
+
+
+def _begin_training(layer: nn.Module) -> int:
+    """Calls `train`, as a plain loop does. What the builder has left in eval mode stays so. See `put_in_eval_mode`."""
+    in_eval_mode = [module for module in layer.modules() if not module.training]
+    layer.train(True)
+    for module in in_eval_mode:
+        module.training = False
+    return sum(not module.training for module in layer.modules()) - len(in_eval_mode)
 
 
 def _buffers(module: nn.Module, index: int) -> State:

@@ -122,6 +122,14 @@ class _Copy:
                 f"that checkpoint is of another model: {changed} has other code or settings there. If you have changed "
                 "it on purpose, add --changed-layers.",
             )
+        has_same_draws = parent.run.job.order.seed == self.preflight.job.order.seed
+        buffer = next(recipe.changed_buffers(parent.definitions, self.preflight.definitions), None)
+        if buffer and has_same_draws and not parent.flag.changed_layers:
+            raise refusal(
+                parent.flag,
+                f"the buffer {buffer} is built with other values there, and the saved one would replace yours. To go "
+                "on with the saved one, add --changed-layers. For yours, begin a new run from an export.",
+            )
         if parent.flag.weights_only:
             return
         for obstacle in recipe.other_state(parent.run.job, self.preflight.job):

@@ -45,7 +45,8 @@ class Adapters:
         self.skeleton = self._wrapped.get_base_model()
         """The model with its adapters."""
         pairs = enumerate(zip(skeleton.get_submodule(blocks), self.skeleton.get_submodule(blocks), strict=True))
-        self._adapted_blocks = {i: old for i, (old, new) in pairs if old.state_dict().keys() != new.state_dict().keys()}
+        self._adapted_blocks = {i: old for i, (old, new) in pairs if any("base_layer." in n for n in new.state_dict())}
+        """Those that have a target. One of `modules_to_save` is none."""
 
     def add_to(self, model: Any) -> None:
         """Adds the adapters to a `hollow_copy` of the model, and freezes the model's own weights."""

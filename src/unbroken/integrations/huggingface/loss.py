@@ -10,11 +10,13 @@ from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
 
 from unbroken.errors import Refused
+from unbroken.torch_private import tree_map_only
 
 Output = Tensor | tuple[Tensor, Tensor]
 """The logits, alone or with the term that the model adds to its mean loss."""
 
 _IGNORED = -100
+_MOST_LOGITS = 1 << 24
 _FEWEST_TARGETS, _SHARE = 16, 0.9
 """A mistake must show in this many targets, and in this share of those in which it can show at all."""
 _UNSHIFTED = (
@@ -72,7 +74,11 @@ def _cross_entropy(output: Output, target: Tensor, was_shifted: bool) -> tuple[T
 
 
 def check_labels(
-    loss: Callable[[Any, Any], Any], batches: Iterable[tuple[Tensor, Any]], adds_loss: bool, is_unchanged: bool
+    loss: Callable[[Any, Any], Any],
+    batches: Iterable[tuple[Tensor, Any]],
+    adds_loss: bool,
+    is_unchanged: bool,
+    vocabulary: int,
 ) -> None:
     """Refuses labels that are shifted never or twice. Reads more `batches` of tokens and targets only if in doubt.
 
@@ -81,9 +87,13 @@ def check_labels(
     wrong = telling = 0
     was_shifted: bool | None = False
     for tokens, labels in batches:
-        if (seen := _targets_by_position(loss, tokens, labels, adds_loss)) is None:
+        seen = _targets_by_position(loss, tokens, labels, adds_loss)
+        if seen is None and is_unchanged:
+            seen = _targets_by_gradient(loss, tokens, labels, adds_loss, vocabulary)
+        if seen is None:
             return
         targets, was_shifted = seen
+        tokens = tokens[: len(targets)]
         following = shifted(tokens)
         mistaken = shifted(following) if was_shifted else tokens
         # Where a token is repeated, the right target and the mistaken one are the same.
@@ -96,6 +106,23 @@ def check_labels(
             return
     if wrong >= _FEWEST_TARGETS:
         raise Refused(_SHIFTED_TWICE if was_shifted else _UNSHIFTED)
+
+
+def _targets_by_gradient(
+    loss: Any, tokens: Tensor, labels: Any, adds_loss: bool, vocabulary: int
+) -> tuple[Tensor, None] | None:
+    """For a loss that calls no cross-entropy: a position's target is the logit that the loss would raise most.
+
+    Of large logits it takes only the first example's.
+    """
+    with suppress(Exception), torch.enable_grad():
+        if tokens.numel() * vocabulary > _MOST_LOGITS:
+            tokens, labels = tokens[:1], tree_map_only(Tensor, lambda tensor: tensor[:1], labels)
+        logits = torch.zeros(*tokens.shape, vocabulary, requires_grad=True)
+        total = loss((logits, torch.zeros(())) if adds_loss else logits, labels)[0]
+        lowest = torch.autograd.grad(total, logits)[0].min(-1)
+        return lowest.indices.masked_fill(~(lowest.values < 0), _IGNORED), None
+    return None
 
 
 def _targets_by_position(loss: Any, tokens: Tensor, labels: Any, adds_loss: bool) -> tuple[Tensor, bool | None] | None:

@@ -28,8 +28,12 @@ from unbroken.preflight.profiling.passes import (
 )
 from unbroken.preflight.profiling.signatures import keeps_second_input, layer_signature, types_of
 from unbroken.preflight.texts.collect import LateTexts, collect_late
-from unbroken.preflight.texts.pass_inputs import PassInputs, files_of_later_steps, noting_pass_inputs
-from unbroken.preflight.texts.variables import noting_variables
+from unbroken.preflight.texts.pass_inputs import (
+    PassInputs,
+    files_of_later_steps,
+    noting_builder_inputs,
+    noting_pass_inputs,
+)
 from unbroken.step_number import times_asked
 
 
@@ -89,7 +93,7 @@ def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[st
     """Takes an empty model, and the signatures of the `earlier` layers. Also returns the layer's outputs."""
     model.is_planning = not plan_of(model.job).whole_model
     modules = set(sys.modules)
-    with noting_reads() as read, noting_variables() as of_builder:
+    with noting_reads() as read, noting_builder_inputs(model, index) as of_builder:
         build_layer(model, index)
     signature, states = layer_signature(model, index, inputs[0]), model.layer_states.values()
     definition = define(model, index)
@@ -100,7 +104,8 @@ def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[st
         began, asked = time.process_time(), times_asked()
         first, losses, activation_bytes = forward_first_micro_batch(model, index, inputs[0])
         forward_seconds = time.process_time() - began
-    passes = passes._replace(variables=dict.fromkeys(of_builder, False) | passes.variables)
+    passes = passes._replace(variables=of_builder.variables | passes.variables)
+    passes.constants.update(of_builder.constants)
     if keeps_second_input(signature, earlier) and types_of(first) == types_of(inputs[0]):
         second = inputs[1]
     else:

@@ -42,7 +42,7 @@ class Collected(NamedTuple):
     words: set[str]
     """The strings in the code and the arguments. Any variable of the environment that the job reads is among them."""
     leaves_memory_unset: bool
-    """Whether the code may make a tensor without filling it, which would then differ each time."""
+    """Whether the code may leave a tensor unfilled that is no weight. It would then differ each time."""
 
     def inputs(self, passes: PassInputs, loaded: Iterable[str], environment: Mapping[str, str]) -> Inputs:
         """The job has looked up these variables as it was `loaded`, in a process that began with this `environment`."""
@@ -78,7 +78,9 @@ def collect(job: Job, file: JobFile, imported: Iterable[str], read: Collection[s
     texts, sources = _of_files(modules, files_of_settings(job, read))
     texts = arguments | texts | library_texts(libraries | _BEHIND_CAUSAL_LM.intersection(sys.modules))
     nodes = [node for module in modules.values() for node in ast.walk(module.tree)]
-    called = {called_name(node) for node in nodes if isinstance(node, ast.Call)}
+    calls = [node for node in nodes if isinstance(node, ast.Call)]
+    for_weights = {inner for call in calls if called_name(call) == "Parameter" for inner in ast.walk(call)}
+    called = {called_name(call) for call in calls if call not in for_weights}
     words = {node.value for node in nodes if isinstance(node, ast.Constant) and isinstance(node.value, str)}
     return Collected(texts, sources, words.union(split_settings(file.arguments).values()), bool(called & _UNFILLED))
 

@@ -16,10 +16,12 @@ from torch.utils.dlpack import from_dlpack
 
 from unbroken.data.accesses import FileAccesses
 from unbroken.data.audit import listening, path_in
-from unbroken.data.data_paths import DataPaths
+from unbroken.data.data_paths import DataPaths, is_of_a_run
 from unbroken.data.hashing import hash_block, regular_status
+from unbroken.data.job_reads import SETTINGS_SUFFIXES, files_of_settings
 from unbroken.data.modules import is_call_for_the_job
 from unbroken.data.names import printable
+from unbroken.data.pass_files import OF_THE_HOST
 from unbroken.data.pins import BLOCK_BYTES
 from unbroken.device.host import tensor_digest
 from unbroken.errors import JobFailed, Refused
@@ -74,6 +76,19 @@ def noting_pass_inputs(model: Model, index: int) -> Iterator[PassInputs]:
     found.variables.update(passes.variables | found.variables)
     for hashed, path in passes.hashed_files(model):
         found.constants.setdefault(f"a file that layer {index} reads", {})[hashed] = printable(path.name)
+
+
+@contextmanager
+def noting_builder_inputs(model: Model, index: int) -> Iterator[PassInputs]:
+    """Goes around the building of a layer. Small files of settings are left out, since they are pinned as texts."""
+    found = PassInputs({}, {}, {}, {})
+    with _watching(model, ()) as builder:
+        yield found
+    found.variables.update(dict.fromkeys(builder.variables, False))
+    for hashed, path in builder.hashed_files(model):
+        is_text = path.name.endswith(SETTINGS_SUFFIXES) and files_of_settings(model.job, [str(path)])
+        if not (is_text or OF_THE_HOST.match(str(path)) or is_of_a_run(str(path))):
+            found.constants.setdefault(f"a file that layer {index}'s builder reads", {})[hashed] = printable(path.name)
 
 
 def files_of_later_steps(model: Model, index: int, forward_at: Callable[[int], object]) -> Constants:
