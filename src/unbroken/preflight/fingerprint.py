@@ -31,6 +31,8 @@ EXECUTION_DEFAULTS = {"precision": "32", "activation_checkpointing": "False", "c
 """Fields of `Job` that are among the `settings`, with their values in a run that began before they existed."""
 NESTED_MIXTURE, HELD_OUT_MIXTURE = "a Mixture within the Mixture", "the held-out Mixture"
 """They are among the `settings` of a job that has one."""
+OWN_MODES = "a `train()` that puts modules in eval mode"
+"""A key of `JobIdentity.settings`. Earlier versions never called it."""
 _OLDER_MIXTURES = dict.fromkeys((NESTED_MIXTURE, HELD_OUT_MIXTURE), "read by an earlier version's faulty order")
 
 FORMAT = 3
@@ -161,7 +163,8 @@ def job_differences(run: JobIdentity, here: JobIdentity, trained: float = math.i
     if (step := first_step_of_another_size(run.order, here.order)) and step <= trained:
         was, now = (len(job.order.positions_of(step)) for job in (run, here))
         yield f"global_batch{f'({step - 1})' * (step > 1)} is {was} in the run and {now} here"
-    for name, was, now in _unequal(EXECUTION_DEFAULTS | _OLDER_MIXTURES | run.settings, here.settings):
+    unrecorded = EXECUTION_DEFAULTS | _OLDER_MIXTURES | {OWN_MODES: "not called"}
+    for name, was, now in _unequal(unrecorded | run.settings, here.settings):
         has_more_groups = "lr_scheduler" in name and 0 < _scheduled_groups(was) < _scheduled_groups(now)
         yield f"{name} is {was} in the run and {now} here{_BY_POSITION if has_more_groups else ''}"
     if run.held_out != here.held_out:

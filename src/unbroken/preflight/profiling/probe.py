@@ -34,7 +34,7 @@ from unbroken.preflight.checks.optimizer_settings import (
     parameter_specs,
 )
 from unbroken.preflight.checks.sketches import outputs_digest
-from unbroken.preflight.fingerprint import Definition
+from unbroken.preflight.fingerprint import OWN_MODES, Definition
 from unbroken.preflight.profile import Cost, LayerProfile
 from unbroken.preflight.profiling.passes import (
     Activations,
@@ -165,8 +165,8 @@ def _probe(
     states = list(model.layer_states.values())
     optimizer, parameters = describe_optimizer(states), parameter_specs(model, index)
     numbers = {f"`{label}` for layer {index}": value for label, value in own_numbers(states).items()}
-    if count := model.put_in_eval_mode.get(index):  # Earlier versions left those in training mode.
-        numbers[f"the number of modules that `train()` puts in eval mode in layer {index}"] = str(count)
+    if model.put_in_eval_mode.get(index):
+        numbers[OWN_MODES] = "called"
     initial, digest_after_update = _fingerprint(model)
     before = checks.state_hashes(model) if any(state.has_own_optimizer for state in states) else initial
     rates = {group: rate for state in states for group, rate in initial_rates(state).items()}
