@@ -25,9 +25,13 @@ class Layer(torch.nn.Module):
         self.register_buffer("angles", base ** -torch.arange(4.0))
         self.register_buffer("table", load_file(HERE / "table.safetensors")["table"], persistent=False)
         self.numbers = json.loads((HERE / "numbers.json").read_text())
+        self.dropout = torch.nn.Dropout()
+
+    def train(self, mode=True):
+        super().train(mode).dropout.eval()
 
     def forward(self, ids):
-        return self.weight * self.angles * (self.table[ids] + self.numbers[int(ids)])
+        return self.dropout(self.weight) * self.angles * (self.table[ids] + self.numbers[int(ids)])
 
 def job(base=2, steps=4):
     return unbroken.Job(

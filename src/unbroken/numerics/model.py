@@ -200,9 +200,7 @@ class Model:
         if not isinstance(module, nn.Module):
             raise Refused(f"The builder of layer {index} returned {type(module).__name__}, not an nn.Module.")
         name = layer_name(index, type(module).__name__)
-        if any(type(one).train is not nn.Module.train and one.training for one in module.modules()):
-            with self.calls(f"{BUILDING} layer {index}", "at set-up", "train", index):
-                self.put_in_eval_mode[index] = _begin_training(module)
+        self._begin_training(module, index)
         for tensor in (*module.parameters(), *module.buffers()):
             if nn.parameter.is_lazy(tensor) or tensor.is_meta:
                 raise Refused(f"{name} has weights with no value yet. Give a lazy module its sizes.")
@@ -213,6 +211,17 @@ class Model:
             if parameter.requires_grad:
                 parameter.data = parameter.data.clone()
         return module.to(self.device.torch_device)
+
+    def _begin_training(self, layer: nn.Module, index: int) -> None:
+        """Calls any override of `train`, as a plain loop does. What the builder has left in eval mode stays so."""
+        if all(type(module).train is nn.Module.train or not module.training for module in layer.modules()):
+            return
+        in_eval_mode = [module for module in layer.modules() if not module.training]
+        with self.calls(f"{BUILDING} layer {index}", "at set-up", "train", index):
+            layer.train(True)
+        for module in in_eval_mode:
+            module.training = False
+        self.put_in_eval_mode[index] = sum(not module.training for module in layer.modules()) - len(in_eval_mode)
 
     def _initial_module(self, index: int, at_start: bool) -> nn.Module:
         """With the weights of --weights-only. They precede the optimizer, which may copy them."""
@@ -314,15 +323,6 @@ def empty_model(job: Job, announce: Callable[[str], None] | None = None) -> Mode
     """A model that holds no layer yet. `announce` is as in `Calls`."""
     device = default_device()
     return Model(job, Calls(job.seed, device, announce), device)
-
-
-def _begin_training(layer: nn.Module) -> int:
-    """Calls `train`, as a plain loop does. What the builder has left in eval mode stays so. See `put_in_eval_mode`."""
-    in_eval_mode = [module for module in layer.modules() if not module.training]
-    layer.train(True)
-    for module in in_eval_mode:
-        module.training = False
-    return sum(not module.training for module in layer.modules()) - len(in_eval_mode)
 
 
 def _buffers(module: nn.Module, index: int) -> State:

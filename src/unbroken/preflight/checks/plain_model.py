@@ -32,6 +32,7 @@ class PlainModel(Model):
     def _call_builder(self, index: int) -> nn.Module:
         with self.calls(f"{BUILDING} layer {index}", "at set-up", "build", index):
             module = self.job.layers[index]().to(self.device.torch_device)
+        self._begin_training(module, index)
         for parameter in (p for p in module.parameters() if p.requires_grad):
             parameter.data = parameter.data.clone()  # It will be changed, and its memory may be mapped from a file.
         return module
