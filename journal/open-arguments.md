@@ -25,7 +25,7 @@ These are the cases that the project admitted at e10640cc. Three more are fixed:
 | Data from a server, a written cache or C (the same entry) | Now pinned by a second read with a fixed seed, for up to a million examples. |
 | A fork of a run of 0.2 cannot compare code | Stands. The code was never recorded. |
 | The upgrade drops what etcd remembered | [Fixed.](bugs/upgrade-drops-etcd-s-memory.md) |
-| [The check of shifted labels](bugs/labels-of-wrapped-and-denoising-models.md) | Fixed for a wrapped first layer. **Does not stand** for a loss without `cross_entropy`: `log_softmax` with `nll_loss` or `gather` is the same loss. **Left:** take each position's target from the loss's gradient with respect to the logits. |
+| [The check of shifted labels](bugs/labels-of-wrapped-and-denoising-models.md) | Fixed for a wrapped first layer, and now by the loss's gradient for a loss without `cross_entropy`. |
 | [A copy that is synced both ways](bugs/synced-copy-joins-the-original.md) | Stands. |
 | [A restore after one of a stage's two machines is lost in an update](bugs/tie-dies-with-all-who-knew.md) | Stands. Without it, an update with no witness would count. |
 

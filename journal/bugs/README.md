@@ -190,6 +190,11 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An added metric hid an edit of the loss](added-metric-hides-an-edited-loss.md) | fixed |
 | [An evaluation sees a flag that the next step sets for good](evaluation-sees-a-lasting-flag.md) | open |
 | [A changed variable passed if the job held it as a table, a text or a long float](variable-behind-a-table.md) | fixed |
+| [A layer's own `train()` was never called](override-of-train-never-acts.md) | fixed |
+| [`Parameter(torch.empty(...))` turned off the pins of all constant tensors](empty-weight-unpins-all-constants.md) | fixed |
+| [A large file that a builder reads was not pinned](file-of-a-builder-is-not-pinned.md) | fixed |
+| [A fork ignored a setting that lives only in a buffer](fork-drops-a-setting-in-a-buffer.md) | fixed |
+| [LoRA on some blocks crashed if it saved a module of the others](saved-module-in-a-block-without-targets.md) | fixed |
 | [The check of labels skipped a wrapped first layer, and refused a denoising loss](labels-of-wrapped-and-denoising-models.md) | fixed |
 | [More `steps` changed a loss that read them from a configuration object](steps-behind-a-configuration.md) | fixed |
 | [A stored run went on with other bits after four fixes](fixes-change-a-stored-run-s-bits.md) | fixed |
