@@ -331,6 +331,7 @@ class Coordinator:
         worker, membership = report.peer.id, self.membership
         was_live, was_suspected = worker in membership.live, worker in membership.suspected
         heard_before = membership.last_heard(worker)
+        was_lost_earlier = worker in membership.sightings.gone and membership.liveness.of(worker) is Liveness.UNKNOWN
         if self._resign_for_rival(report.seq.generation):
             return
         self.side.hear_of(report.seq.generation)
@@ -345,7 +346,7 @@ class Coordinator:
             if was_live:
                 self.recovery.stalls.hear(worker, heard_before)
             else:
-                self.rendezvous.arrived(report)
+                self.rendezvous.arrived(report, was_lost_earlier)
             if was_suspected and worker not in membership.suspected and self.round.is_quiesce:
                 # The others have not moved on yet, so the worker keeps its place and its finished passes.
                 self.round.add({worker}.intersection(self.balancer.layout.workers if self.balancer.layout else ()))

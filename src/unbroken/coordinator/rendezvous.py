@@ -51,7 +51,7 @@ class Rendezvous:
         """When a former worker of the run last arrived. Only that suggests that more of them are about to."""
         self._in_a_hurry = doubt_seconds(config.deadline) < config.vacancy < config.deadline
         """The previous coordinator fell silent, so its workers' deadline is running. They may also just be slow."""
-        self._frozen_seconds = 0.0
+        self._frozen_seconds = self._last_expected_return = 0.0
         self._has_sightings = self._finished = False
         self._has_open_paths = config.has_open_paths
         self._starting = self._crowd = 0
@@ -66,15 +66,19 @@ class Rendezvous:
         """So many hosts have begun their start, and have yet to join those that have `arrived`."""
         self._starting, self._crowd = hosts, max(self._crowd, hosts + arrived)
 
-    def arrived(self, report: Report) -> None:
+    def arrived(self, report: Report, was_lost_earlier: bool) -> None:
+        """A worker that was evicted before this term had a fault of its own, so its return announces nobody else's."""
         self._last_arrival = self._membership.now
         if report.seq.generation:
             self.last_return = self._membership.now
+            if not was_lost_earlier:
+                self._last_expected_return = self.last_return
 
     def was_frozen(self, seconds: float) -> None:
         """Extends every wait, since no worker could arrive while the coordinator was frozen."""
         self._last_arrival += seconds
         self.last_return += seconds
+        self._last_expected_return += seconds
         self._frozen_seconds += seconds
 
     # The previous coordinator's workers.
@@ -103,7 +107,7 @@ class Rendezvous:
         membership = self._membership
         if not membership.attention.may_judge(membership.elapsed):
             return set()
-        waited_for = () if self._workers_are_arriving else membership.awaited
+        waited_for = () if self._is_recent(self._last_expected_return) else membership.awaited
         overdue = {worker for worker in waited_for if membership.elapsed > self._due(worker)}
         return overdue.union(filter(self._is_last_moment, membership.awaited))
 
@@ -117,12 +121,12 @@ class Rendezvous:
     def may_be_arriving(self, evicted: str) -> bool:
         """Whether a withheld eviction must wait. When a cut heals, hosts come over one by one."""
         if self._membership.liveness.of(evicted) is Liveness.GIVEN_UP:
-            return self.last_return > 0 and self._workers_are_arriving
+            return self.last_return > 0 and self._is_recent(self.last_return)
         return self._membership.is_returning(evicted)
 
-    @property
-    def _workers_are_arriving(self) -> bool:
-        return self._membership.now - self.last_return < DISCOVERY_SECONDS and not self._membership.is_large_run
+    def _is_recent(self, arrival: float) -> bool:
+        """Whether more workers may be about to follow."""
+        return self._membership.now - arrival < DISCOVERY_SECONDS and not self._membership.is_large_run
 
     def _due(self, worker: str) -> float:
         membership, deadline, is_large = self._membership, self._config.deadline, self._membership.is_large_run
