@@ -1652,3 +1652,8 @@ With seed 1006 of the storm, a host was killed before its worker was in any layo
 | There, the slow store takes 1 s as well as 2 s. `test_troubled_stores.py` demands "stopped" in every case | Stricter. |
 | `test_earlier_state.py` is rewritten | It tested the interval. It now demands that no frozen weight is copied, and that the copy gives the live state's shards. |
 | `test_a_manifest_that_never_got_its_entry_stops_no_start` records its step in the history | Every writer does so before a manifest. Without the step, the store is [a copy that lacks files](bugs/copy-loses-its-newest-checkpoints.md), which a new test covers. |
+
+## An eviction that crosses a one-way cut in `chaos`
+
+With seed 1005, a coordinator evicted a worker after 0.8 deadlines, just after its own incoming packets were cut. The history has that event. But `chaos` ignored an event for good if it read the cut-off host's copy first, and so reported a late eviction.
+Such an eviction now counts if another host shows it while the cut lasts, as it always did when that host was read first. A false one is judged likewise. `tests/chaos/test_driver.py` has both orders.

@@ -43,6 +43,7 @@ class Driver:
         self.observed = Observations(faults=injector.log)
         self._fleet, self._injector, self._deadline, self._show = fleet, injector, deadline, show
         self._seen: set[bytes] = set()  # Every host prints every event, so duplicates are dropped.
+        self._isolated: dict[bytes, InjectedFault] = {}  # What a cut-off coordinator has decided, with its cut.
         self._warnings: set[str] = set()
         self._layout: events.LaidOut | None = None
         self._paused: events.Paused | None = None
@@ -112,7 +113,9 @@ class Driver:
             if isinstance(event, events.Evicted):
                 self.observed.isolated_evictions.append(event)
             if cut.coordinator and event.time > cut.time:
-                self._seen.add(line)  # Decided by an isolated coordinator, so ignore it after the cut heals too.
+                self._isolated[line] = cut
+            return
+        if (cut := self._isolated.get(line)) and not self._has_crossed(event, cut):
             return
         if line in self._seen or (isinstance(event, events.Started) and self._started):
             return
@@ -120,6 +123,10 @@ class Driver:
         self.observed.run_events.append(event)
         if self._track(host, event):
             self._show(event)
+
+    def _has_crossed(self, event: events.Event, cut: InjectedFault) -> bool:
+        """Whether another host shows this eviction while the cut lasts, as it can if that is one-way."""
+        return isinstance(event, events.Evicted) and self._injector.isolation(cut.hosts[0]) == cut
 
     def _track(self, host: int, event: events.Event) -> bool:
         """Updates the run's state. Returns whether the event should be shown."""
