@@ -543,6 +543,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [After two hangs that ended by themselves, a third in the same call is noticed late](third-hang-is-noticed-late.md) | **cannot be fixed** |
 | [A coordinator that was behind with its messages delayed a stop by two deadlines](backlog-delays-a-stop.md) | fixed |
 | [A dead worker's eviction was shown twice after a failover](newer-layout-redates-an-eviction.md) | fixed |
+| [A host that wakes as the run ends can report a dismissed worker as evicted](late-winner-evicts-a-dismissed-worker.md) | **open** |
+| [Hosts that woke one by one put off another's eviction](waking-hosts-put-off-an-eviction.md) | fixed |
 | [A dead worker's eviction was shown twice after two failovers](awaited-worker-is-redated.md) | fixed |
 | [A host that came back from a cut delayed the evictions of others](returning-host-delays-evictions.md) | fixed |
 | [Evictions waited for an etcd that was waiting for a core](private-etcd-waits-for-a-core.md) | fixed |
