@@ -31,6 +31,7 @@ from unbroken.agent.preflight_runner import batch_reader, data_check, recorded_i
 from unbroken.agent.preflight_runner.batch_reader import BatchReader
 from unbroken.agent.preflight_runner.data_check import DataCheck, LoadedJob
 from unbroken.agent.preflight_runner.recorded_inputs import InputCheck
+from unbroken.checkpoint.ledger import LedgerState
 from unbroken.checkpoint.records import pins
 from unbroken.checkpoint.records.fingerprints import HashList
 from unbroken.checkpoint.store import Store, open_store
@@ -324,7 +325,7 @@ class SlowRun:
             patch.setattr(data_check, name, limit)
         self.resume()
         train(store, self._job, trained)
-        patch.setattr(recorded_inputs, "saved_steps", lambda _: [trained])
+        patch.setattr(LedgerState, "newest_step", trained)
 
     def resume(self) -> list[str]:
         self.now = 0.0

@@ -1,5 +1,6 @@
 """A fixed sample of `make simulate`, and the proof that its checks can fail."""
 
+import multiprocessing
 import os
 import random
 import subprocess
@@ -100,10 +101,11 @@ def test_the_invariants_hold_in_a_sample_that_reaches_the_required_paths(
     seeds: range, required: tuple[str, ...]
 ) -> None:
     paths = Counter[str]()
-    for seed in seeds:
-        result = simulate(seed)
-        assert not result.check, str(result)
-        paths += result.paths
+    # In one process, the largest sample needs most of a test's time even on an idle machine.
+    with multiprocessing.get_context("spawn").Pool(4) as pool:
+        for result in pool.imap(simulate, seeds):
+            assert not result.check, str(result)
+            paths += result.paths
     assert [path for path in required if not paths[path]] == []
 
 
