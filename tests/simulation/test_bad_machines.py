@@ -5,6 +5,7 @@ from unittest.mock import Mock
 import pytest
 
 from tests.simulation.arithmetic import Shape
+from tests.simulation.run import simulate
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.test_disputes import spoil
 from tests.simulation.test_witnesses import before_step_9
@@ -119,6 +120,11 @@ def test_so_it_does_if_a_second_of_three_machines_goes_bad(first_spoils: str, se
     assert not script.run.is_over()
     script.run.add_host(1)
     script.finish()
+
+
+def test_two_hosts_with_wrong_sums_end_no_sound_job() -> None:
+    result = simulate(47000000119)
+    assert not (result.check or result.paths["nothing showed which host was wrong"]), str(result)
 
 
 def test_a_worker_that_was_outvoted_a_step_earlier_does_not_turn_a_tie_of_machines_against_the_job() -> None:

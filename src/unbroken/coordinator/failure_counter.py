@@ -107,8 +107,9 @@ class FailureCounter:
         return sum(len(sides) > 1 for sides in machines.values()) >= limit or len(machines) >= _ANY_HOST
 
     def ties_are_endless(self) -> bool:
-        """So they are for a job that gives each machine its own result."""
-        return attempts(fault for fault in self._blame.claims() if fault.status == m.OPEN) >= _ANY_HOST
+        """So they are for a job that gives each machine its own update."""
+        claims = self._blame.claims()
+        return attempts(f for f, claim in claims.items() if (f.status, claim.of) == (m.OPEN, "update")) >= _ANY_HOST
 
     def keeps_being_refused(self, latest: m.Fault) -> bool:
         """Whether workers have refused too many decisions on one step."""

@@ -126,12 +126,13 @@ class _Dispute:
         wrong = Counter(m.slot_of(fault.worker) for fault in self.claims if fault.status == m.OPEN)
         return {slot for slot, count in wrong.items() if count > 2}
 
-    def was_repeated(self) -> bool:
-        """Whether some value has come in two attempts, or has been confirmed."""
+    def clears_the_job(self) -> bool:
+        """Whether some value has come in two attempts, or has been confirmed. No code of the job's computes a sum."""
         had: dict[str, list[m.Fault]] = defaultdict(list)
         for fault, claim in self.claims.items():
             had[claim.value].append(fault)
-        return self.right is not None or any(attempts(faults) > 1 for faults in had.values())
+        was_repeated = any(attempts(faults) > 1 for faults in had.values())
+        return was_repeated or self.right is not None or self.about.of == "sum"
 
     def _count(self, parties: Set[str]) -> int:
         """How many of these are known to be different. Hosts on one machine are if they have run at the same time."""
@@ -211,10 +212,10 @@ class Ties:
         return max((len(one.parties(self._live)) for one in self._disputes if one.right is None), default=2) < 2
 
     def point_to_machines(self) -> bool:
-        """Whether machines differ about results that some machine repeats. A job that is not deterministic has none."""
-        tried = [one for one in self._disputes if one.was_repeated() or attempts(one.claims) > 1]
+        """Whether machines differ in a way that a job which is not deterministic cannot explain."""
+        tried = [one for one in self._disputes if one.clears_the_job() or attempts(one.claims) > 1]
         tried = [one for one in tried if one.party is m.machine_of or one.right is None]  # Not a lone outvoted worker.
-        return bool(tried) and all(one.party is m.machine_of and one.was_repeated() for one in tried)
+        return bool(tried) and all(one.party is m.machine_of and one.clears_the_job() for one in tried)
 
     def lack_a_third_machine(self) -> bool:
         """Whether the only two machines are in dispute, and a third is likely to settle that.
