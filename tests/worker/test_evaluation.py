@@ -170,13 +170,20 @@ LASTING_FLAG = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("is_cleared", [True, pytest.param(False, marks=LASTING_FLAG)])
-def test_an_evaluation_lacks_a_flag_that_the_next_step_sets(is_cleared: bool) -> None:
+@pytest.mark.parametrize("owner", ["layer", pytest.param("loss", marks=LASTING_FLAG)])
+def test_an_evaluation_lacks_a_flag_that_the_next_step_sets_for_good(tmp_path: Path, owner: str) -> None:
+    job = JOBS / "gated.py", "--json", *sets(owner=owner)
+    run = unbroken("run", *job, "--dir", tmp_path / "run", "--workers", 1, "--deadline", 60)
+    expected = scores(unbroken("reference", *job, "--dir", tmp_path / "reference").events)
+    assert scores(run.events) == expected and set(expected) == {0, 2, 4, 6, 8}
+
+
+def test_an_evaluation_lacks_a_flag_that_the_next_step_sets() -> None:
     class Gate(nn.Linear):
         is_hard = False
 
         def forward(self, x: torch.Tensor) -> torch.Tensor:
-            if self.training and (is_cleared or current_step() > 4):
+            if self.training:
                 self.is_hard = current_step() > 4
             return super().forward(x) * (10 if self.is_hard else 1)
 

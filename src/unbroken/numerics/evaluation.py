@@ -3,7 +3,7 @@
 The seeds leave out the step, so every evaluation sees the same examples and the same random draws.
 """
 
-from collections.abc import Iterator, Sequence, Set
+from collections.abc import Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager, nullcontext, suppress
 from typing import Any
 
@@ -22,6 +22,7 @@ from unbroken.numerics.relations import UNRELATED, RelatedInputs, split_relation
 from unbroken.numerics.samples import Sampler
 from unbroken.numerics.step_result import Losses
 from unbroken.numerics.tensors import Tensors, dense
+from unbroken.numerics.twins import plain_values
 from unbroken.step_number import at_step
 from unbroken.torch_private import tree_leaves, tree_map_only
 
@@ -35,6 +36,10 @@ class Evaluation:
         """By micro-batch."""
         self.batch_hashes: set[tuple[int, int]] = set()
         """The micro-batch and the hash of each load."""
+        self.twins: Mapping[nn.Module, nn.Module | None] = {}
+        """For the layers that have trained the next step already, their twins from before that."""
+        self._stand_ins: dict[int, nn.Module] = {}
+        """For each layer that reads the step, itself, or its twin if the next step has left other values in it."""
         self._model, self._step, self._sampler = model, step, sampler
         if sampler:
             sampler.batch_hashes = self.batch_hashes
@@ -60,8 +65,14 @@ class Evaluation:
         name, module, guard = model.name(index), model.layers[index], self._guards[index]
         inputs, relations = split_relations(inputs) if guard else (inputs, UNRELATED)
         arguments: Sequence[Any] = [t if t is None else t.clone() for t in inputs]
-        if index in model.step_readers and model.evaluated_at.get(index) != self._step:
+        if index in model.step_readers and index not in self._stand_ins:
             self._return_to_step(index, micro_batch, arguments, where)
+            self._stand_ins[index], twin = module, self.twins.get(module)
+            if twin is not None and plain_values(twin) != plain_values(module):
+                self._stand_ins[index] = twin
+                with self._standing_in(index):
+                    self._return_to_step(index, micro_batch, arguments, where)
+                module.zero_grad()  # The twin may call the layer's own modules, through a closure.
             batch = self._load(micro_batch) if index in (0, last) else batch  # No load may come before its pass.
         elif model.evaluated_at.get(index, self._step) != self._step:
             # A layer may cache its weights until its next training pass, and a worker may have had none since it
@@ -71,7 +82,9 @@ class Evaluation:
         if batch and index == 0:
             arguments, relations = batch.inputs, batch.relations
         watch = Watch(RelatedInputs(arguments, relations), inputs) if guard and relations else None
-        with model.calls(f"the forward pass of {name}", where, "evaluate", index, micro_batch), eval_mode(module):
+        call = model.calls(f"the forward pass of {name}", where, "evaluate", index, micro_batch)
+        twin_mode = eval_mode(used) if (used := self._stand_ins.get(index, module)) is not module else nullcontext()
+        with call, eval_mode(module), twin_mode, self._standing_in(index):
             output = model.forward(index)(*arguments)
         if batch and index == last:
             with model.calls("the loss", where, "held-out loss", micro_batch), torch.no_grad():
@@ -89,6 +102,15 @@ class Evaluation:
             guard.check(watch, outputs, where)
         passed = guard.with_relations(outputs, watch) if guard else outputs
         return tuple(t if t is None else dense(t) for t in passed)
+
+    @contextmanager
+    def _standing_in(self, index: int) -> Iterator[None]:
+        layers = self._model.layers
+        layer, layers[index] = layers[index], self._stand_ins.get(index, layers[index])
+        try:
+            yield
+        finally:
+            layers[index] = layer
 
     def _return_to_step(self, index: int, micro_batch: int, arguments: Sequence[Any], where: str) -> None:
         """Brings back what training sets from `current_step()`. This process may have trained the next step, or none.
