@@ -1657,3 +1657,8 @@ With seed 1006 of the storm, a host was killed before its worker was in any layo
 
 With seed 1005, a coordinator evicted a worker after 0.8 deadlines, just after its own incoming packets were cut. The history has that event. But `chaos` ignored an event for good if it read the cut-off host's copy first, and so reported a late eviction.
 Such an eviction now counts if another host shows it while the cut lasts, as it always did when that host was read first. A false one is judged likewise. `tests/chaos/test_driver.py` has both orders.
+
+## For the lasting flag
+
+The expected failure in `test_an_evaluation_lacks_a_flag_that_the_next_step_sets` called a layer by hand, and so could not see a fix in the worker.
+`test_an_evaluation_lacks_a_flag_that_the_next_step_sets_for_good` replaces it. It compares a real run's evaluations with the reference's, and fails without the fix.

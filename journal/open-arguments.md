@@ -15,9 +15,9 @@ These are the cases that the project admitted at e10640cc. Three more are fixed:
 | [A first host without its mount](bugs/late-mount-and-an-emptied-etcd.md) | Stands. Both proposed rules refuse sound clusters. |
 | [Everything that knew of a checkpoint is lost](what-remains.md#proofs) | Stands. |
 | [A late finding, after a full store or among many lost hosts](bugs/full-store-drops-the-reserve.md) | Stands for a store that is too small. Fixed among many lost hosts, where the default now keeps a fifth. |
-| [A rare miscalculation](bugs/sampling-misses-rare-faults.md) | Stands for any sampling. `--checks all` closes it, and is off only for its cost. The entry says both that nothing is left to try, and that a replica for all of a disputed side's layers is. |
-| A host that goes wrong in every step, and leaves within 32 (the same entry) | **Does not stand.** The proof takes it as given that no other host has had a sample. **Left:** check one of each host's samples on another machine in every step, before the vote. |
-| A stage with no room for a witness (the same entry) | An argument from cost. **Left:** repeat each of its updates elsewhere, a layer at a time, where one in 32 is repeated now. |
+| [A rare miscalculation](bugs/sampling-misses-rare-faults.md) | Stands for any sampling. `--checks all` closes it, and is off only for its cost. |
+| A host that goes wrong in every step, and leaves within 32 (the same entry) | [Fixed](bugs/wrong-host-leaves-before-its-check.md). A fault in only some layers is still sampled. |
+| A stage with no room for a witness (the same entry) | [Fixed](bugs/updates-without-a-witness-were-sampled.md), except for a machine's last two updates. **Left:** let a hand-over and the run's end wait for those checks. |
 | [A bar is forgotten](bugs/bar-for-wrong-results-is-forgotten.md) | Fixed for a machine. A bar of one host ends with its process, with **no attempt and no proof**. **Left:** pass it on to the next host that starts on that machine. |
 | [A finding is lost in a stop without the store](bugs/finding-lost-in-a-stop-without-the-store.md) | Stands. Nothing that was written survives. |
 | [A layer acts on the clock](bugs/layer-reads-the-clock.md), or [on a count](bugs/count-that-no-trial-reaches.md) | Both stand. |
@@ -67,7 +67,7 @@ These are the cases that the project admitted at e10640cc. Three more are fixed:
 | `capacity` ignores a folder with only a manifest | Restored once the run has saved as far, which bounds them. |
 | `no_room_for_witnesses` | All ten tests were run with witnesses. Three now run both ways. In the other seven no check fails, but the scenario does not come about: the witness holds the state, so there is no restore, repair or last holder to wait for, or it saves the reported step, which a test of its own covers. |
 | `explains` | Unchanged, and rightly so. It needs a host that really miscalculates. |
-| Two wrong hosts have no failing test | Restored by scripts in `test_bad_machines.py`. **Still to do:** `may_blame_the_job` still lets a random run end if it has two wrong hosts, or too few sound ones. Seed 47000000119 needed that, of 200 that were run: two hosts' wrong sums end a sound job. |
+| Two wrong hosts have no failing test | Restored by scripts in `test_bad_machines.py`. **Still to do:** `may_blame_the_job` no longer excuses wrong sums, but still wrong updates on two hosts, or with too few sound ones. [Seed 47000000263](bugs/two-wrong-hosts-end-a-sound-job.md) needs that, of 400 that were run. |
 | The bound on a safe checkpoint's age takes five checkpoints | Restored, if the store has room: the default keeps a fifth when it is needed. |
 | The audits excuse a restore after a lost witness | Cannot be restored while that restore stays. |
 | A hand-over's memory limit follows `plan` | Restored: a test fails if that limit passes 1,030 MiB. It is 1,014 now, and was 1,000 in the audit that found the bug. |

@@ -223,6 +223,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [`TokenShards` took hidden files on S3, and left out shards behind broken links](pattern-gives-other-shards.md) | fixed |
 | [A fork with other weights repeated or passed over a source's examples](fork-repeats-a-source-s-examples.md) | fixed |
 | [A `Mixture` that was nested, wrapped or held out never reached some examples](nested-mixture-leaves-out-examples.md) | fixed |
+| [A host that was wrong in every step escaped by leaving within 32](wrong-host-leaves-before-its-check.md) | fixed |
+| [A stage with no room for a witness had one update in 32 checked](updates-without-a-witness-were-sampled.md) | fixed |
 | [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | **open** |
 | [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | cannot be fixed |
 | [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | cannot be fixed |
@@ -409,7 +411,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | bug | status |
 |---|---|
 | [A job whose `optimizer` led to `sys.modules` never started](optimizer-that-uses-sys-hangs-the-start.md) | fixed |
-| [Two hosts with wrong sums can end a sound job](two-wrong-hosts-end-a-sound-job.md) | **open** |
+| [Two hosts with wrong results can end a sound job](two-wrong-hosts-end-a-sound-job.md) | **open** |
 | [A host aborted after its run had finished](host-aborts-as-it-exits.md) | fixed |
 | [The ledger and the notes took floats that are not finite](ledger-takes-an-infinite-float.md) | fixed |
 | [Expired keys for the data's S3 server hung the run](expired-keys-count-as-an-outage.md) | fixed |

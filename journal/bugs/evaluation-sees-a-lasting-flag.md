@@ -8,8 +8,12 @@ Severity: wrong answer. Status: open.
 
 **Cause.** A worker evaluates a step after the passes of the next one. A training pass at the evaluated step restores only what that step assigns.
 
-**Fix.** None yet. Not tried: save the layer's plain attributes before the next step's passes, and put them back for the evaluation.
+**Fix.** For a layer's own attributes. Before the next step's passes, a worker copies each layer that reads the step, except for its weights. If the layer still has other plain values than this twin after the training pass, the twin is evaluated.
+Putting the old values back was rejected: a flag that guards a layer's one-time set-up would make that run twice.
 
-**Cost.** None.
+It stays open for a flag in the loss, in a global or in an object that is no module, and with `compile=True`, where twins might use up the compiled variants.
+Left to try: evaluate before the passes, with the training pass that a resumed worker needs.
 
-**Test.** `tests/worker/test_evaluation.py::test_an_evaluation_lacks_a_flag_that_the_next_step_sets`, which is expected to fail for a flag that no step clears.
+**Cost.** For such a layer, a copy of its caches in each evaluation, and at most one more pass.
+
+**Test.** `tests/worker/test_evaluation.py::test_an_evaluation_lacks_a_flag_that_the_next_step_sets_for_good`, which is expected to fail for the loss.

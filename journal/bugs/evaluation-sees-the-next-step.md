@@ -11,7 +11,7 @@ Severity: wrong answer. Status: fixed.
 **Fix.** The preflight notes which layers' passes call `current_step()`, with the load and the loss at the two ends. Before an evaluation, each of those gets a training pass at the evaluated step, whose results are discarded.
 The first layer repeats that step's last micro-batch. The others use held-out inputs, since training ones would need another round through the pipeline.
 Evaluating before the passes would not help a worker that has just resumed, or a spot check. aa7f3071 gave every layer of every job a pass over held-out examples. The audit then saw a step train on examples out of turn, so it was undone.
-A flag that a step sets, and that no earlier step clears, is not brought back.
+A flag that a step sets, and that no earlier step clears, is [another bug](evaluation-sees-a-lasting-flag.md).
 
 **Cost.** For such layers, one more pass in each evaluation, and three loads at either end. An older run's later evaluations are those of its reference.
 

@@ -2,7 +2,7 @@
 
 Severity: wrong answer. Status: open.
 
-**How it showed.** A machine that miscalculates one micro-batch is found only by chance. So is a wrong update in a stage that is on one machine. A host that dies while its checker is late takes its open checks with it. A rare fault may have begun before the checkpoint that a finding names.
+**How it showed.** A machine that miscalculates one micro-batch is found only by chance. A host that dies while its checker is late takes its open checks with it. A rare fault may have begun before the checkpoint that a finding names.
 
 **Found by.** Not recorded.
 
@@ -17,16 +17,12 @@ A vote now [waits for its host's checks](host-dies-with-its-open-checks.md), unl
 
 For each case that remains, take a run with one wrong result that was never computed a second time. The job's code is a black box, so there is a sound job that gives just that result for that input.
 Every process gets the same values in both runs. The sound one must finish, so the faulty one does. That covers a micro-batch that is not sampled, and a check for which no host has the memory or the time.
-It covers a stage for which no other machine has room too: all its updates could be checked only by sending that stage's whole state and gradients away in each step. Refusing such a run would refuse any model that needs all of its machines.
 
-A host that is always wrong agrees with its own checker, so it would still escape by leaving within 32 steps, before another host gets a sample. The run that it leaves looks just like one that a sound host has left.
-To be safe, every loss of a host would have to undo those steps, against the promise that none is lost while a replica lives.
-
-**Left to try.** Checking one sample on another machine in every step, and the replica below.
+Two cases that this argument once claimed are fixed: [a host that is always wrong and soon leaves](wrong-host-leaves-before-its-check.md), and [a stage with no room for a witness](updates-without-a-witness-were-sampled.md).
 
 **Test.** `tests/preflight/test_recompute.py::test_one_wrong_micro_batch_is_found_whichever_it_is`, expected to fail.
-In each, a side of a dispute computes the disputed result rightly, and so is cleared. In that same step it gets another layer's result wrong, which it holds alone and nobody has disputed.
-Left to try: giving a side a replica for all of its layers in that step. The rule was the same at 11de66a.
+
+A side of a dispute could once be cleared by one right result, and get another layer wrong in the same step. That needs no further replica: whatever a claimant computes alone in the disputed step now counts only if another party has computed the same (`coordinator/ties.py`).
 
 **Cost.** None.
 

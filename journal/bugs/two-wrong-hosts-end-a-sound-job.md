@@ -1,13 +1,16 @@
-# Two hosts with wrong sums can end a sound job
+# Two hosts with wrong results can end a sound job
 
 Severity: crash or hang. Status: open.
 
-**How it showed.** Seed 47000000119 exits 1 and blames the job. The simulation's check excuses that.
+**How it showed.** Seed 47000000119 had wrong sums on two machines, exited 1 and blamed the job. The simulation's check excused that. Seed 47000000263 does the same with wrong updates.
 
-**Found by.** An independent reader of the tests.
+**Found by.** An independent reader of the tests, and the simulation with a narrower excuse.
 
 **Cause.** Wrong results on several hosts look like a job that is not deterministic.
 
-**Fix.** None yet. Left to try: pause, as for updates that keep differing.
+**Fix.** For sums. No code of the job's computes one, so machines that differ about a sum pause the run until another joins. The simulation now excuses only wrong updates.
+An excuse only for updates that never repeat failed 1 of 400 seeds, the second above. Left to try: blame the job only once one machine has contradicted itself.
 
-**Test.** `tests/simulation/test_open_seeds.py::test_two_hosts_with_wrong_sums_end_no_sound_job` is expected to fail.
+**Cost.** None.
+
+**Test.** `tests/simulation/test_bad_machines.py::test_two_hosts_with_wrong_sums_end_no_sound_job`. For updates, `tests/simulation/test_open_seeds.py::test_two_hosts_with_wrong_updates_end_no_sound_job` is expected to fail.

@@ -58,8 +58,8 @@ class TieSchedule(FaultSchedule):
         return any(f": {host} computed steps" in doubt.message for host in self._defects)
 
     def may_blame_the_job(self) -> bool:
-        """Updates that never repeat look like a faulty job's, unless only one host is wrong and two are sound."""
-        if not any(defect.of == "update" and not defect.mistake for defect in self._defects.values()):
+        """Wrong updates may look like a faulty job's, unless only one host is wrong and two are sound."""
+        if not any(defect.of == "update" for defect in self._defects.values()):
             return False
         sound = [host for host in self._run.hosts if host.alive and host.name not in self._defects]
         too_few = len(sound) < 2 or sum(host.size for host in sound) < self._run.scenario.layout_config.stages
