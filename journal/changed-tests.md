@@ -1622,7 +1622,8 @@ Neither happens now, since the burst waits in the kernel. Its successor keeps th
 ## A file that no step had read
 
 `test_a_file_that_only_one_step_reads_is_refused` was expected to fail, and is replaced. It edited the file after step 2, before step 5 first read it, so the run had the bits of the reference on the new file.
-`test_a_file_that_is_edited_before_any_step_reads_it_counts_as_edited` shows that. `tests/data/test_late_reads.py` edits such a file between two reads, and demands the refusal. No independent reader has checked this yet.
+`test_a_file_that_is_edited_before_any_step_reads_it_counts_as_edited` shows that. `tests/data/test_late_reads.py` edits such a file between two reads, and demands the refusal.
+Two new cases became expected failures when parts of their fixes were taken back: `RareBranch`, and a served example that asks for the step. No independent reader has checked this yet.
 
 ## The checks of evictions, restored
 

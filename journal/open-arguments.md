@@ -21,8 +21,8 @@ These are the cases that the project admitted at e10640cc. Three more are fixed:
 | [A bar is forgotten](bugs/bar-for-wrong-results-is-forgotten.md) | Fixed for a machine. A bar of one host ends with its process, with **no attempt and no proof**. **Left:** pass it on to the next host that starts on that machine. |
 | [A finding is lost in a stop without the store](bugs/finding-lost-in-a-stop-without-the-store.md) | Stands. Nothing that was written survives. |
 | [A layer acts on the clock](bugs/layer-reads-the-clock.md), or [on a count](bugs/count-that-no-trial-reaches.md) | Both stand. |
-| [A file that only some steps read](bugs/file-of-a-later-pass-is-not-pinned.md) | Now pinned when a pass first reads it. A short text that is edited during the run still passes, since a sound job may be steered by one. |
-| Data from a server, a written cache or C (the same entry) | Now pinned by a second read with a fixed seed, for up to a million examples. |
+| [A file that only some steps read](bugs/file-of-a-later-pass-is-not-pinned.md) | Now pinned when a pass first reads it. A short text that is edited during the run still passes, since a sound job may be steered by one. **Left:** reads in C, caches, and files that have moved. |
+| Data from a server, a written cache or C (the same entry) | Now pinned by a second read with a fixed seed, for up to a million examples. Pinning those that ask for the step was tried, and stopped a sound job. |
 | A fork of a run of 0.2 cannot compare code | Stands. The code was never recorded. |
 | The upgrade drops what etcd remembered | [Fixed.](bugs/upgrade-drops-etcd-s-memory.md) |
 | [The check of shifted labels](bugs/labels-of-wrapped-and-denoising-models.md) | Fixed for a wrapped first layer, and now by the loss's gradient for a loss without `cross_entropy`. |

@@ -162,7 +162,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A failed `--from-save` of the newest checkpoint lifted the bars on bad machines](failed-going-back-to-the-newest-lifts-bars.md) | fixed |
 | [`--set version=1.10` passed 1.1](set-turns-text-into-a-number.md) | fixed |
 | [The event of a skipped step had the loss 0](skipped-step-has-the-loss-zero.md) | fixed |
-| [An auxiliary loss that only a rare input injects is not refused](gradient-that-a-rare-input-adds.md) | fixed |
+| [An auxiliary loss that only a rare input injects is not refused](gradient-that-a-rare-input-adds.md) | **open** |
 | [A filtered held-out `Mixture` evaluated other examples](filtered-mixture-evaluates-other-examples.md) | fixed |
 | [A start whose data check was killed made a later fork swap two sources](brief-data-check-forgets-the-sources.md) | fixed |
 | [An evaluation sees values that the next step has left](evaluation-sees-the-next-step.md) | fixed |

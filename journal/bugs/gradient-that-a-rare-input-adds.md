@@ -1,6 +1,6 @@
 # An auxiliary loss that only a rare input injects is not refused
 
-Severity: wrong answer. Status: fixed.
+Severity: wrong answer. Status: open.
 
 **How it showed.** The added gradient is divided by the step's count, unlike in a plain loop.
 
@@ -8,9 +8,12 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** Those trials followed the step's number, and not the data.
 
-**Fix.** Every pass that registers a hook or applies an autograd function is tried before its step counts. One trial stands for all of a layer's like passes if that code has no sum in it,
-and adds nothing even with the weight 0 (`preflight/checks/additions.py`). That spares straight-through estimators, and hooks that scale, clip or print. Passes are alike if they have the same functions and as many hooks.
+**Fix.** In part. The first pass with other autograd functions, or another number of hooks, is tried before its step counts. A layer whose injected loss had the weight 0 is tried in every pass.
+Code that is part of every pass, and decides within the backward pass to add something, is still missed. So is code within a reentrant checkpoint or a module's backward hook.
 
-**Cost.** A layer whose hook or `backward` has a sum is computed twice for each micro-batch, or three times if the hook changes the gradient. PyTorch's, transformers' and peft's own functions do not count.
+**What was tried.** A trial of every pass whose hook or `backward` has a sum in its code (4cebbc5b). An independent tester found that three layers with a hand-written Swish then took 3.4 s of CPU for 1.2 s,
+and with a normalising hook 4.7 s. It still missed a `backward` that returns ones or None by a flag, and those two other forms. So it was taken back.
 
-**Test.** In `tests/preflight/test_ordinary_jobs.py`: `test_a_gradient_that_only_a_rare_input_adds_is_refused`, `test_a_rare_gradient_is_refused_in_any_micro_batch` and `test_a_pass_whose_backward_code_has_no_sum_is_tried_only_once`
+**Cost.** Each worker repeats one pass of each such kind, once or twice.
+
+**Test.** In `tests/preflight/test_ordinary_jobs.py`: `test_a_gradient_that_only_a_rare_input_adds_is_refused`, `test_a_rare_gradient_is_refused_in_any_micro_batch` and `test_a_pass_with_its_own_derivative_is_tried_only_once`. The second's case `RareBranch` is expected to fail.

@@ -1,6 +1,6 @@
 """No step counts on an edit of a file that only a few passes read, or of an example on a server."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -57,20 +57,36 @@ def test_a_short_text_that_is_edited_during_the_run_stops_it(tmp_path: Path) -> 
     assert "table (which" in run_with_an_edit(tmp_path, partial(table.write_text, "2"), 2).errors
 
 
-@pytest.mark.parametrize(("mixed", "name"), [(False, "example 7 "), (True, "example 1 of source 2 ")])
-def test_an_edited_example_on_a_server_stops_the_run(mixed: bool, name: str, tmp_path: Path) -> None:
+@pytest.fixture
+def served(tmp_path: Path) -> Iterator[dict[str, str]]:
+    """The job's variables, for examples from a server."""
     for file in ("table", *range(8)):
         (tmp_path / str(file)).write_text("1")
-    (edited := tmp_path / "edited").write_text("2")
     with ThreadingHTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=tmp_path)) as server:
         REAL_SYSTEM.start("server", server.serve_forever)
-        try:
-            variables = {"TOP": str(tmp_path), "SERVER": f"http://127.0.0.1:{server.server_port}"}
-            right = unbroken("reference", JOB, "--dir", tmp_path / "alone", "--json", *sets(mixed=mixed), env=variables)
-            run = run_with_an_edit(tmp_path, partial(edited.rename, tmp_path / "7"), 2, *sets(mixed=mixed), **variables)
-        finally:
-            server.shutdown()
+        yield {"TOP": str(tmp_path), "SERVER": f"http://127.0.0.1:{server.server_port}"}
+        server.shutdown()
+
+
+def test_a_pin_needs_no_lone_example_and_no_file_of_a_past_step(served: dict[str, str], tmp_path: Path) -> None:
+    (file := tmp_path / "warm-up").write_text("1")
+    assert max(run_with_an_edit(tmp_path, file.unlink, 0, *sets(paired=True), WARM_UP=str(file), **served).bits()) == 12
+
+
+@pytest.mark.parametrize(("mixed", "name"), [(False, "example 7 "), (True, "example 1 of source 2 ")])
+def test_an_edited_example_on_a_server_stops_the_run(
+    mixed: bool, name: str, served: dict[str, str], tmp_path: Path
+) -> None:
+    (edited := tmp_path / "edited").write_text("2")
+    right = unbroken("reference", JOB, "--dir", tmp_path / "alone", "--json", *sets(mixed=mixed), env=served)
+    run = run_with_an_edit(tmp_path, partial(edited.rename, tmp_path / "7"), 2, *sets(mixed=mixed), **served)
     assert f"{name}does not have" in run.errors and run.bits().items() <= right.bits().items()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/file-of-a-later-pass-is-not-pinned.md")
+def test_an_edited_example_that_asks_for_the_step_stops_the_run(served: dict[str, str], tmp_path: Path) -> None:
+    (edited := tmp_path / "edited").write_text("2")
+    assert "example 0 does" in run_with_an_edit(tmp_path, partial(edited.rename, tmp_path / "0"), 2, **served).errors
 
 
 def test_token_shards_on_s3_need_no_second_load(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

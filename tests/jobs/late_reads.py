@@ -23,6 +23,8 @@ class Shifted(nn.Linear):
             time.sleep(0.01)
         if current_step() in (5, 11):
             x = x + (top / "table").read_bytes()[0] / 100
+            torch.save(x, latest := top / f"{os.getpid()}.pt")
+            latest.read_bytes()
         if (top / "verbose").exists():
             print((top / "verbose").read_text())
         return super().forward(x)
@@ -40,16 +42,25 @@ class Served:
         if server := os.environ.get("SERVER"):
             with build_opener(ProxyHandler({})).open(f"{server}/{self.first + index}") as answer:
                 value = float(answer.read())
-        return value * torch.rand(2) / current_step(), torch.ones(2)
+        if index == 0 and current_step() <= 4 and (warm_up := os.environ.get("WARM_UP")):
+            value += float(Path(warm_up).read_text())
+        return value * torch.rand(2) / (1 if index else current_step()), torch.ones(2)
 
 
-def job(mixed: bool = False) -> Job:
+def in_pairs(examples: list[object]) -> object:
+    while len(examples) < 2:  # As a search for another example would.
+        time.sleep(0.01)
+    return torch.utils.data.default_collate(examples)
+
+
+def job(mixed: bool = False, paired: bool = False) -> Job:
     return Job(
         layers=[lambda: Shifted(2, 2)],
         dataset=Mixture([Served(4), Mixture([Served(2, 4), Served(2, 6)], (1, 1))], (1, 1)) if mixed else Served(8),
         loss=lambda output, target: ((output - target).square().sum(), len(target)),
         optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=0.01),
         global_batch=2,
-        micro_batch=1,
+        micro_batch=1 + paired,
+        collate=in_pairs if paired else None,
         steps=12,
     )

@@ -167,21 +167,24 @@ def test_a_gradient_that_only_a_rare_input_adds_is_refused(tmp_path: Path) -> No
     assert "adds a gradient" in unbroken("reference", JOBS / "rare_gradient.py", "--dir", tmp_path, status=2).errors
 
 
-@pytest.mark.parametrize("layer", ["RareFunction", "RareWeight", "RareBranch"])
+ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/gradient-that-a-rare-input-adds.md")
+
+
+@pytest.mark.parametrize("layer", ["RareFunction", "RareWeight", pytest.param("RareBranch", marks=ALIKE)])
 def test_a_rare_gradient_is_refused_in_any_micro_batch(layer: str, tmp_path: Path) -> None:
     words = JOBS / "rare_gradient.py", "--dir", tmp_path, "--json", *sets(layer=layer, micro_batch=1)
     ended = unbroken("reference", *words, status=2)
     assert "adds a gradient" in ended.errors and ended.all("step")[-1]["step"] == 199
 
 
-def test_a_pass_whose_backward_code_has_no_sum_is_tried_only_once() -> None:
+def test_a_pass_with_its_own_derivative_is_tried_only_once() -> None:
     class Rounded(torch.autograd.Function):
         forward = staticmethod(lambda _, x: x.round())
         backward = staticmethod(lambda _, gradient: gradient.clamp(-1, 1))
 
     def quantise(_: nn.Module, __: object, output: Tensor) -> Tensor:
         calls.append(current_step())
-        output.register_hook(lambda gradient: gradient / 2)
+        output.register_hook(lambda gradient: gradient / (gradient.norm() + 1))
         return Rounded.apply(output)
 
     calls: list[int] = []

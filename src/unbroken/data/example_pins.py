@@ -1,6 +1,6 @@
 """Hashes single examples, for a data set that reads from a server or a cache, where no file can be pinned.
 
-An example's random draws and `current_step()` differ in each epoch. So it is loaded once more, always in the same way.
+An example's random draws differ in each epoch. So it is loaded once more, always with the same seed.
 """
 
 from collections.abc import Iterator
@@ -10,20 +10,20 @@ from unbroken.data.mixture import Mixture
 from unbroken.data.pins import example_key
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics import new_memory
-from unbroken.numerics.batches import collate
+from unbroken.numerics.batch_hashes import example_digest
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.digests import keyed
 from unbroken.numerics.model import Model
 from unbroken.numerics.names import DATA_SET
 from unbroken.numerics.reading import Reading
-from unbroken.step_number import at_step
+from unbroken.step_number import at_step, times_asked
 
 _MOST_EXAMPLES = 1_000_000
 """Of a larger data set, a fixed sample of about this size is pinned. That takes 250 MB in the coordinator."""
 
 
 def example_hashes(model: Model, order: DataOrder, step: int, micro_batch: int) -> Iterator[tuple[str, int]]:
-    """Each with the key of its pin. An example that cannot be loaded or collated in this way has none."""
+    """Each with the key of its pin. An example that raises has none, nor has one that asks for `current_step()`."""
     dataset = model.job.dataset
     reading, is_mixture = Reading(dataset, order.sources), isinstance(dataset, Mixture)
     size = len(dataset) if is_mixture else order.size
@@ -34,9 +34,11 @@ def example_hashes(model: Model, order: DataOrder, step: int, micro_batch: int) 
             indices[example_key(within, source)] = index
     if not indices:
         return
-    with at_step(1), model.loading(), new_memory.filled_with(0):
+    with at_step(step), model.loading(), new_memory.filled_with(0):
         for key, index in indices.items():
             with suppress(JobFailed, Refused):
+                asked = times_asked()
                 with model.calls(DATA_SET, "", "pin"):
                     example = reading.example(index)
-                yield key, collate(model, [example], [index], "", "pin").hash
+                if times_asked() == asked:
+                    yield key, keyed(example_digest(example))

@@ -37,8 +37,8 @@ class PassFiles:
             self._opened[path] = is_written or self._opened.get(path, False)
 
 
-def is_a_signal(path: str, status: os.stat_result, host_began: float) -> bool:
-    """Whether it is a short text that was written while this host ran, as to turn a layer's printing on."""
-    if status.st_size > _SIGNAL_BYTES or status.st_ctime < host_began:
+def may_be_a_signal(path: str, status: os.stat_result) -> bool:
+    """Whether it is a short text, such as one that turns a layer's printing on."""
+    if status.st_size > _SIGNAL_BYTES:
         return False
     return "".join(Path(path).read_bytes().decode("utf-8-sig", "surrogateescape").split()).isprintable()

@@ -10,7 +10,7 @@ from unbroken.data import hashing, mappings
 from unbroken.data.data_paths import DataPaths
 from unbroken.data.finder import FileFinder, Used
 from unbroken.data.names import FileNames, printable, translation
-from unbroken.data.pass_files import PassFiles, is_a_signal
+from unbroken.data.pass_files import PassFiles, may_be_a_signal
 from unbroken.data.pins import (
     ABSENT,
     BLOCK_BYTES,
@@ -211,9 +211,12 @@ class DataWatch:
 
     def _pin_for_passes(self, path: str, key: str) -> Found:
         with suppress(FileNotFoundError, PermissionError):  # The job may do without the file.
-            if (status := hashing.regular_status(path)) and is_a_signal(path, status, self.plan.began):
+            if not (status := hashing.regular_status(path)):
+                return
+            # The job may have written a new file in C, as `torch.save` does.
+            if status.st_ctime >= self.plan.began and (key not in self._of_run or may_be_a_signal(path, status)):
                 yield key, WRITTEN
-            elif status:
+            else:
                 yield from self._pins_of_file(path, status, key, None)
 
     def _name_of(self, path: str) -> str:

@@ -55,7 +55,7 @@ def load_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> B
         for position in order.positions(step, micro_batch):
             indices.append(index := order.example(position))
             examples.append(_load(model, dataset, index, DATA_SET, when, "example", position))
-        return collate(model, examples, indices, when, step, micro_batch)
+        return _collate(model, examples, indices, when, step, micro_batch)
 
 
 def load_held_out(model: Model, micro_batch: int, when: str) -> Batch:
@@ -63,7 +63,7 @@ def load_held_out(model: Model, micro_batch: int, when: str) -> Batch:
     indices = list(range(micro_batch * size, min((micro_batch + 1) * size, model.held_out_size)))
     with at_step(HELD_OUT_STEP), model.loading(), _memory(model):
         examples = [_load(model, dataset, index, HELD_OUT_SET, when, "held-out example", index) for index in indices]
-        return collate(model, examples, indices, when, "held-out", micro_batch)
+        return _collate(model, examples, indices, when, "held-out", micro_batch)
 
 
 def _memory(model: Model) -> AbstractContextManager[None]:
@@ -88,7 +88,7 @@ def _load(model: Model, dataset: Reading, index: int, name: str, when: str, *key
     return keep_trying(load, is_awaited, warn=model.on_data_away)
 
 
-def collate(model: Model, examples: Any, indices: list[int], when: str, *key: int | str) -> Batch:
+def _collate(model: Model, examples: Any, indices: list[int], when: str, *key: int | str) -> Batch:
     with model.calls(COLLATE, f"{when}, on examples {indices}", "collate", *key):
         collated = (model.job.collate or default_collate)(examples)
     if isinstance(collated, Mapping) and "labels" in collated:  # As transformers' collators give.

@@ -1,7 +1,7 @@
 """Repeats the checks for injected gradients and for hooks that are not linear within the steps, before their votes.
 
 The preflight tries only some steps and one input. A job that calls `current_step()` may do such a thing in any other
-step, and a hook or an autograd function for any other input.
+step, and a hook or an autograd function for any other input. So each new kind of pass is tried once.
 """
 
 from collections.abc import Callable
@@ -16,7 +16,6 @@ from unbroken.errors import JobFailed
 from unbroken.numerics import split_backward
 from unbroken.numerics.model import Model
 from unbroken.numerics.tensors import FinishedPass
-from unbroken.preflight.checks.additions import may_add
 from unbroken.preflight.checks.backward import custom_nodes, refuse_injected, trial_forward, wrapping_hooks
 from unbroken.preflight.checks.hooks import refuse_unless_linear
 from unbroken.preflight.checks.single_graph import copies
@@ -38,24 +37,23 @@ def check_pass(model: Model, done: FinishedPass) -> None:
     has_sampled = done.is_sample and any(is_reader or one.__name__ != "CompiledFunction" for one in classes)
     named = model.layers[done.layer].named_parameters(prefix=str(done.layer)) if is_reader else ()
     hooked = {name: parameter for name, parameter in named if parameter.requires_grad and has_hook(parameter)}
-    acting, hooks = _acting_hooks(model, done, hooked) if hooked or done.hooks else (set(), [])
+    acting = _acting_hooks(model, done, hooked) if hooked or done.hooks else set()
     trial = partial(refuse_injected, model, done.layer, done.inputs, done.step, (done.step, done.micro_batch))
     has_idle_loss = (functions or has_sampled or "" in acting) and trial()
     for name in sorted(acting - {""}):
         refuse_unless_linear(model, done.layer, name, hooked[name], [done.step])
-    if has_idle_loss or any(map(may_add, [*hooks, *(one.backward for one in functions)])):
+    if has_idle_loss:
         model.cleared_passes.discard(kind)
     else:
         model.cleared_passes.add(kind)
 
 
-def _acting_hooks(model: Model, done: FinishedPass, hooked: dict[str, Any]) -> tuple[set[str], list[object]]:
+def _acting_hooks(model: Model, done: FinishedPass, hooked: dict[str, Any]) -> set[str]:
     """Repeats the pass. Returns the parameters whose hooks may change a gradient by the step, and "" for activations.
 
     The others only look. They must not get the made-up gradients of a trial, which would end in the job's logs.
-    Also returns all hooks on activations.
     """
-    acting, hooks = set[str](), list[object]()
+    acting: set[str] = set()
 
     def watched(hook: Callable[[Any], Any], tensor: Any, name: str = "") -> Any:
         def gradient() -> Any:
@@ -74,7 +72,7 @@ def _acting_hooks(model: Model, done: FinishedPass, hooked: dict[str, Any]) -> t
         asked = times_asked()  # The data set's questions do not count.
         for name, parameter in hooked.items():
             stack.enter_context(wrapping_gradient_hooks(parameter, partial(watched, name=name)))
-        with wrapping_hooks(watched) as hooks:
+        with wrapping_hooks(watched):
             outputs = forward()
         gradients = done.gradients or [None if loss is None else torch.ones_like(loss) for loss in outputs]
         pairs = zip(outputs, gradients, strict=False)
@@ -83,4 +81,4 @@ def _acting_hooks(model: Model, done: FinishedPass, hooked: dict[str, Any]) -> t
         with model.calls(f"the backward pass of {model.name(done.layer)}", f"at step {done.step}", *key):
             split_backward.backward([t for t, _ in roots], [g for _, g in roots])
     model.layers[done.layer].zero_grad()
-    return acting if times_asked() > asked else acting & {""}, hooks
+    return acting if times_asked() > asked else acting & {""}
