@@ -67,7 +67,7 @@ class DataWatch:
         """What this process has hashed, with the stamps of its own copy."""
         self._unconfirmed: Pins = {}
         """The data set may cache what it has read, so a pin is reported until a step with it has been decided."""
-        self._examples: Pins = {}
+        self._examples: list[Callable[[], Iterable[tuple[str, int]]]] = []
         """Since the last `report`."""
         self._loading_since: float | None = None
         self._changed_meanwhile = False
@@ -86,9 +86,9 @@ class DataWatch:
         self._loading_since = self._loading_since or time.time()
         return self._finder.loading() if self._finder else nullcontext()
 
-    def add_examples(self, hashes: Iterable[tuple[str, int]]) -> None:
-        """Takes the result of `example_hashes`."""
-        self._examples.update((key, Pin(hashed, 0)) for key, hashed in hashes)
+    def add_examples(self, hashes: Callable[[], Iterable[tuple[str, int]]]) -> None:
+        """Takes `example_hashes` for `report` to call. Only a read after the real load sees each edit before it."""
+        self._examples.append(hashes)
 
     def ignore_other_files(self) -> None:
         """Call it after layers have been built. The files that they have mapped or opened are no data."""
@@ -103,7 +103,8 @@ class DataWatch:
         self._changed_meanwhile = False
         for key in filter(is_of_an_example, disputed):  # It may have been one bad read, which is not repeated here.
             self._unconfirmed.pop(key, None)
-        self._unconfirmed.update(self._examples)
+        for hashes in self._examples:
+            self._unconfirmed.update((key, Pin(hashed, 0)) for key, hashed in hashes())
         self._examples.clear()
         self._unconfirmed.update(self.pins_of(self.take_used()))
         if self._changed_meanwhile:

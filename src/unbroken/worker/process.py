@@ -117,7 +117,7 @@ def work(
     model.rates, model.rates_file = preflight.rates, rates_file
     model.loading, model.loads_into_zeros = data.loading, data.plan.loads_into_zeros
     if data.plan.pins_examples:
-        model.before_load = lambda *micro_batch: data.add_examples(example_hashes(model, *micro_batch))
+        model.before_load = lambda *micro_batch: data.add_examples(partial(example_hashes, model, *micro_batch))
     data.each_block = partial(model.calls, DATA_FILES, "in a step", "pins")
     model.sparse_dims, model.order = profile.sparse_dims, profile.order
     model.held_out_size = profile.held_out.size if profile.held_out else 0
