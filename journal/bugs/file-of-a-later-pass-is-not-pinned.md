@@ -26,6 +26,7 @@ Severity: wrong answer. Status: open.
 **What was tried.** The first version (9e05289a) loaded each example as of step 1, collated it alone, and pinned files that were made during the run. An independent tester broke three sound jobs with it:
 one had deleted the data of its warm-up, one searched its batch for a second example, and one copied a file that it had written with `torch.save`.
 The second load also came before the real one, and a test's edit fell between the two. It now follows the step's passes, so only an edit within the step of an example's first use is missed.
+That test also had a spot check blame a worker for the edit. A checker now compares the pins of its examples first.
 
 **Cost.** Each start makes up to 2 log2(steps) more forward passes for each kind of layer that calls `current_step()`. Loads from a server or a cache are doubled.
 

@@ -89,6 +89,14 @@ def test_an_edited_example_that_asks_for_the_step_stops_the_run(served: dict[str
     assert "example 0 does" in run_with_an_edit(tmp_path, partial(edited.rename, tmp_path / "0"), 2, **served).errors
 
 
+def test_a_spot_check_that_is_first_to_get_an_edited_example_blames_no_worker(
+    served: dict[str, str], tmp_path: Path
+) -> None:
+    (tmp_path / "edit at a spot check").write_text("2")
+    ended = unbroken(*line(tmp_path), "--workers", 1, "--checks", "all", env=served, status=2)
+    assert "example 7 does not have" in ended.errors
+
+
 def test_token_shards_on_s3_need_no_second_load(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     with S3Server(tmp_path / "s3") as s3:
         s3.use(monkeypatch)

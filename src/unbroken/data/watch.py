@@ -116,14 +116,16 @@ class DataWatch:
         return DataUsed(dict(self._unconfirmed), min(changed_keys(self._of_run, self._unconfirmed), default=""))
 
     def pins_for_samples(self) -> Pins:
-        """The data files of the last `report`. If one has changed meanwhile, the passes may have had other contents."""
+        """The data's, of the last `report`. If a file has changed meanwhile, passes may have had other contents."""
         keys = (key for key in self._unconfirmed if not (key.endswith(OF_PASSES) or is_of_an_example(key)))
-        return {key: _UNKNOWN if self._changed_meanwhile else self._unconfirmed[key] for key in keys}
+        files = {key: _UNKNOWN if self._changed_meanwhile else self._unconfirmed[key] for key in keys}
+        examples = filter(is_of_an_example, self._unconfirmed)
+        return files | {key: self._of_run.get(key, self._unconfirmed[key]) for key in examples}
 
     def has_had(self, pins: Pins, since: float) -> bool:
         """Whether this host's copies have had these contents ever since that Unix time."""
         self._loading_since, self._changed_meanwhile = since, False
-        keys = [key for key in pins if not is_written(key, pins)]
+        keys = [key for key in pins if not (is_written(key, pins) or is_of_an_example(key))]
         found = dict.fromkeys(keys, ABSENT) | dict(self.pins_of_keys(keys))
         return not changed_keys(pins, found) and not self._changed_meanwhile
 

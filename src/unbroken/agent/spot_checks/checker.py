@@ -181,7 +181,9 @@ def _check(
             raised[sample.subject], began = True, time.time()
             try:
                 if difference := recomputer.difference(sample, tensors):
-                    if isinstance(sample, PassSample) and not data.has_had(sample.files, since=began):
+                    if isinstance(sample, PassSample) and (
+                        not data.has_had(sample.files, since=began) or recomputer.has_other_examples(sample)
+                    ):
                         raise CorruptSample  # No machine is to blame, and the pins stop any step that uses the edit.
                     if trusts_votes and isinstance(sample, PassSample) and recomputer.shows_in_the_votes(sample):
                         raise CorruptSample

@@ -7,6 +7,8 @@ import time
 from collections.abc import Collection
 from functools import partial
 
+from unbroken.data.example_pins import example_hashes
+from unbroken.data.pins import is_of_an_example
 from unbroken.errors import UnbrokenError
 from unbroken.numerics import new_memory
 from unbroken.numerics.accumulator import Bucket
@@ -71,6 +73,13 @@ class Recomputer:
         self._evaluated_shapes = ShapeHistory()
         self._depend_on_shapes: set[int] = set()
         """The compiled layers whose evaluations cannot be checked."""
+
+    def has_other_examples(self, sample: PassSample) -> bool:
+        """Whether a server or a cache now gives an example of the sample with other contents than are pinned."""
+        if sample.held_out or not any(map(is_of_an_example, sample.files)):
+            return False
+        found = dict(example_hashes(self._model, self._model.order, sample.step, sample.micro_batch))
+        return any(found.get(key, pin.contents) != pin.contents for key, pin in sample.files.items())
 
     def difference(self, sample: Sample, tensors: Named) -> str:
         """Says what differs from the worker's results. Empty if nothing does."""
