@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.harness import JOBS, Command, sets, unbroken
-from tests.support.servers import S3Server
+from tests.support.servers import S3Server, eventually
 from unbroken.checkpoint.store import open_store
 from unbroken.comm.system import REAL_SYSTEM
 from unbroken.data import TokenShards
@@ -92,9 +92,9 @@ def test_an_edited_example_that_asks_for_the_step_stops_the_run(served: dict[str
 def test_a_spot_check_that_is_first_to_get_an_edited_example_blames_no_worker(
     served: dict[str, str], tmp_path: Path
 ) -> None:
-    (tmp_path / "edit at a spot check").write_text("2")
-    ended = unbroken(*line(tmp_path), "--workers", 1, "--checks", "all", env=served, status=2)
-    assert "example 7 does not have" in ended.errors
+    (edit := tmp_path / "edit at a spot check").write_text("2")
+    wait = partial(eventually, lambda: not edit.exists(), "a checker's load")
+    assert "the copy of example" in run_with_an_edit(tmp_path, wait, 2, "--workers", 1, **served).errors
 
 
 def test_token_shards_on_s3_need_no_second_load(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
