@@ -160,3 +160,18 @@ def test_a_worker_gets_no_new_deadline_if_it_stalls_again_before_its_network_thr
     worker.thaw()
     worker.freeze()
     script.until(script.evicted, within=0.5 * DEADLINE)
+
+
+def test_a_vacancy_in_which_nobody_watched_does_not_use_up_a_worker_s_deadline(seed: int) -> None:
+    script = Script(scenario((1,) * 12, Shape(4, False, 12), LayoutConfig(1, 1), steps=200), seed)
+    script.until_event(events.Saved)
+    script.declare("kill_host", "etcd_away", "kill_coordinator")
+    hosts = script.run.hosts
+    late = next(host for host in hosts[1:] if not host.watcher.is_appointed)
+    for host in hosts:
+        script.world.after((0.95 if host is late else 0.85) * DEADLINE, None, script.cut(["etcd"], [host.name]))
+    for host in (watchers := [host for host in hosts if host.watcher.is_appointed]):
+        host.kill(quietly=True)
+    script.leader.kill()
+    script.wait(1.5 * DEADLINE)
+    assert script.evicted() == {f"{host.name}-0-0" for host in watchers}

@@ -54,6 +54,8 @@ class Rendezvous:
         self._frozen_seconds = self._last_expected_return = 0.0
         self._has_sightings = self._finished = False
         self._has_open_paths = config.has_open_paths
+        self._suspects: set[str] = set()
+        """The silent workers that the previous coordinator went on without. Any other may just have had no watcher."""
         self._starting = self._crowd = 0
         """How many hosts are still starting, and the most that were ever starting or had arrived."""
 
@@ -94,8 +96,9 @@ class Rendezvous:
         """Takes the previous coordinator's latest known layout. It stands in for a table while no host has one."""
         # If only newcomers had reported so far, the wait for the workers that hold the state may have ended early.
         self._gathering |= first_quiesce
+        self._suspects = set(absent)
         if not (self._has_sightings or self._finished):
-            self._membership.wait_for([*layout.workers, *absent], seen_at=-self._config.vacancy)
+            self._membership.wait_for([*layout.workers, *self._suspects], seen_at=-self._config.vacancy)
 
     def found_finished(self) -> None:
         """The run has ended, so the previous coordinator may have dismissed its workers."""
@@ -109,10 +112,10 @@ class Rendezvous:
             return set()
         waited_for = () if self._is_recent(self._last_expected_return) else membership.awaited
         overdue = {worker for worker in waited_for if membership.elapsed > self._due(worker)}
-        return overdue.union(filter(self._is_last_moment, membership.awaited))
+        return overdue.union(filter(self._is_last_moment, membership.awaited.keys() & self._suspects))
 
     def _is_last_moment(self, worker: str) -> bool:
-        """No wait for a worker to find this coordinator outlasts the deadline, if others missed it for most of that."""
+        """No wait outlasts the deadline of a worker that the last coordinator had missed, while it saw others."""
         membership, deadline = self._membership, self._config.deadline
         began = membership.deadline_began(worker)
         was_missed = membership.watched_at - began > _MOST_OF_A_DEADLINE * deadline
