@@ -17,6 +17,7 @@ from unbroken.step_number import HELD_OUT_STEP, at_step
 
 SAMPLING_SECONDS = 0.25
 _SAMPLES, _HELD_OUT_SAMPLES = 512, 32
+_RELOADS = 16
 
 
 def sample_examples(model: Model) -> Iterator[tuple[int, str]]:
@@ -48,6 +49,20 @@ def first_batch_hashes(model: Model) -> dict[str, int]:
             hashes |= part_hashes(inputs, f"{prefix}input") | part_hashes(batch.target, f"{prefix}target")
     model.loads_into_zeros = usual
     return hashes
+
+
+def inexact_layer(model: Model, index: int, reason: str) -> Refused:
+    """For a layer whose passes differed. The first and the last load their batch anew for each, which may be why."""
+    first = first_batch_hashes(model) if index in (0, len(model.job.layers) - 1) else {}
+    for _ in range(_RELOADS if first else 0):
+        for part, hashed in first_batch_hashes(model).items():
+            if first.get(part, hashed) != hashed:
+                return Refused(
+                    f"`collate` or the data set cannot be made exact: loaded again, a micro-batch had another {part}, "
+                    f"and {model.name(index)} gave different results. Keep no state between calls, and draw from the "
+                    "global generators of torch, numpy or random, which are seeded for every call."
+                )
+    return Refused(f"{model.name(index)} cannot be made exact: {reason}")
 
 
 def check_examples(model: Model, examples: Mapping[int, str]) -> None:

@@ -9,11 +9,12 @@ from contextlib import suppress
 import torch
 from torch import Tensor
 
-from unbroken.errors import JobFailed, Refused
+from unbroken.errors import JobFailed
 from unbroken.numerics.batches import data_order, load_batch
 from unbroken.numerics.evaluation import eval_mode
 from unbroken.numerics.model import Model
 from unbroken.numerics.tensors import Tensors
+from unbroken.preflight.checks.dataset import inexact_layer
 from unbroken.preflight.checks.sketches import outputs_digest
 from unbroken.preflight.profiling.passes import LayerRunner, build_layer
 from unbroken.step_number import at_step
@@ -23,7 +24,7 @@ from unbroken.torch_private import tree_leaves, tree_map_only
 def check_evaluation(model: Model, index: int, inputs: Tensors, second_inputs: Tensors) -> None:
     def refuse_unless(equal: bool, reason: str) -> None:
         if not equal:
-            raise Refused(f"{model.name(index)} cannot be made exact: {reason}")
+            raise inexact_layer(model, index, reason)
 
     with suppress(JobFailed):  # The layer need not cope with training inputs in eval mode.
         _rebuild(model, index)

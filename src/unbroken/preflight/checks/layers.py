@@ -18,6 +18,7 @@ from unbroken.numerics.outputs import checked_loss, checked_metrics
 from unbroken.numerics.process_settings import modes, process_settings
 from unbroken.numerics.state import EXTRA, State, hashing
 from unbroken.numerics.tensors import Tensors
+from unbroken.preflight.checks.dataset import inexact_layer
 from unbroken.preflight.profiling.passes import build_layer, forward_second_micro_batch
 from unbroken.step_number import at_step
 from unbroken.torch_private import tracks_statistics, tree_leaves, tree_map_only
@@ -83,10 +84,12 @@ def check_state_unchanged(model: Model, index: int, initial: dict[str, str]) -> 
 def check_repeatable(model: Model, index: int, *hashes_by_input: set[str]) -> None:
     """Each set has the hashes of the layer's results from several runs on one input."""
     if any(len(hashes) > 1 for hashes in hashes_by_input):
-        raise Refused(
-            f"{model.name(index)} cannot be made exact: run twice on the same input, it gave different results. "
+        raise inexact_layer(
+            model,
+            index,
+            "run twice on the same input, it gave different results. "
             "It, or the data set or loss next to it, keeps state between calls or has random numbers of its own. "
-            "Draw from the global generators of torch, numpy or random, which are seeded for every call."
+            "Draw from the global generators of torch, numpy or random, which are seeded for every call.",
         )
 
 
