@@ -528,6 +528,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A `collate` with its own generator was refused with a false cause](own-generator-in-collate-blames-a-layer.md) | fixed |
 | [A copy in spare memory took a worker past `--memory` at a hand-over](copy-in-memory-exceeds-the-limit.md) | fixed |
 | [`---` at the top of a YAML file refused a resume](yaml-marker-refuses-a-resume.md) | fixed |
 | [Flat tokens in a file named .npy were refused](flat-tokens-named-npy.md) | fixed |

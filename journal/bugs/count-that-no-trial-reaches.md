@@ -17,6 +17,9 @@ The run can notice it only by computing the very pass again with another count, 
 The same holds for a layer that passes on a value, or acts on an alias, only on a rare input, except that those checks are always sampled.
 An independent reader has checked this argument. The preflight prints a warning that names every number which a pass changes.
 
+A `collate` whose own generator changes only some batches can pass the layers' trials too: one of the 12 cases of `tests/preflight/test_unsteady_batches.py` does, and is expected to fail.
+We tried collating the same examples 64 times into zeroed memory. That also refused sound jobs with small uninitialised padding: 22 of 60 with `numpy.empty`, and 10 of 60 with `torch.empty`.
+
 **Test.** The cases "a count" of `tests/preflight/test_hidden_state.py::test_each_is_refused_with_the_layer_and_the_reason`, with their sound twins. `test_a_layer_that_acts_on_a_hash_of_its_count_is_refused` is expected to fail.
 
 **Cost.** Up to 48 more passes in the preflight, for each count in a tensor or array. A layer that grows a set or a dictionary takes one more process.
