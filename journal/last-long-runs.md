@@ -63,3 +63,17 @@ and [the simulation's needless evictions](bugs/seeds-with-wrong-evictions.md).
 [Three of its checks were narrowed](changed-tests.md#a-reading-of-the-last-changes) afterwards, and may flag more.
 
 `make storm-scale` and all of `make fuzz` have not run on this code.
+
+## `make storm`, at 28b91a1f
+
+**19 of its 26 runs passed,** with 4,017 faults on 10 busy cores, two or three runs at a time. No process grew beyond its limits. All seven failures were about evictions.
+Only those seeds, and 1002 and 1003, ran again after the fixes.
+
+| seed | cause | afterwards |
+|---|---|---|
+| 0 | [Waking hosts](bugs/waking-hosts-put-off-an-eviction.md) | passed at d6bd9c75 |
+| 1 | [A returning host's doubt](bugs/returning-host-delays-evictions.md) | passed at d6bd9c75 |
+| 8 | [A worker that no survivor knew of](bugs/worker-is-lost-with-all-who-knew-of-it.md), which is still open | failed at d6bd9c75, with no fix |
+| 9 | As for seed 0 | passed at d6bd9c75 |
+| 1005 | [No watchers](bugs/dead-relays-leave-no-watchers.md), and [a repeat](bugs/awaited-worker-is-redated.md) | failed at 3cd5f260, for a race in `chaos` and [an open bug](bugs/late-winner-evicts-a-dismissed-worker.md); passed at d6bd9c75 |
+| 1006, 1007 | [A starved etcd](bugs/private-etcd-waits-for-a-core.md). In 1006, `chaos` also took a dead worker for a healthy one. | passed at 3cd5f260 |

@@ -35,7 +35,7 @@ These are the cases that the project admitted at e10640cc. Three more are fixed:
 |---|---|
 | [pairs-look-like-wider-tokens](bugs/pairs-look-like-wider-tokens.md) | The bytes can be the same, but the check reads only the first 1,024, and knows nothing of the job. **Left:** accept the stated type if the wider one does not fit the size or a later block, or gives ids beyond the model's embedding. |
 | [killer-that-acts-as-a-memory-limit](bugs/killer-that-acts-as-a-memory-limit.md) | Stands. The two look alike, and pausing would break the promise that a lasting fault of the job ends the run with status 1. The entry has the argument. |
-| [first-load-of-the-job-hangs](bugs/first-load-of-the-job-hangs.md) | Fixed for an idle load that has written nothing. To repeat any other could leave a half-written cache, and so turn a reported hang into wrong data. |
+| [first-load-of-the-job-hangs](bugs/first-load-of-the-job-hangs.md) | Stands after an attempt: to begin an idle load again hung a sound job, whose lock stayed behind. |
 | [generation-beyond-a-double](bugs/generation-beyond-a-double.md) | Stands. The number is exact and documented, and a string would break readers that compare it. |
 | [room-for-four-is-not-always-enough](bugs/room-for-four-is-not-always-enough.md) | Stands for refused deletes, for a late upload to a directory, and for a partition, where two attempts failed. **Left:** the placeholders with `If-Match` on S3. |
 | [evictions-need-etcd-in-a-failover](bugs/evictions-need-etcd-in-a-failover.md) | Stands: the event is late, or names workers that train. The coordinator gets the same inputs when a cut parts it from the others and etcd, and they lack the store. A passing test forbids the event there. [The proof's row](bugs/late-or-false-evictions.md) depends on that rival's lack of the store. |

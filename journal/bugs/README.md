@@ -452,7 +452,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A host that missed the run's failure stayed paused for ever, and hid the failure](host-misses-the-failure.md) | fixed |
 | [A host that was cut off from all others could keep the run paused for ever](cut-off-host-outlasts-the-others.md) | fixed |
 | [A host that woke after --from-save made the run fail with "the checkpoint is damaged"](old-host-fails-the-run-after-from-save.md) | fixed |
-| [A host waited in silence if its first load of the job hung](first-load-of-the-job-hangs.md) | fixed |
+| [A host waited in silence if its first load of the job hung](first-load-of-the-job-hangs.md) | **open** |
 | [A host whose terminal had closed exited as if its job had failed](closed-terminal-changes-the-status.md) | fixed |
 | [A job that failed to load only in the workers left the run paused for ever](failed-loads-pause-for-ever.md) | fixed |
 | [A job that mapped one of its functions over spawned processes hung every command](spawned-pool-hangs.md) | fixed |

@@ -23,7 +23,6 @@ import pytest
 from tests.support.fault_trial import DEADLINE, JOB, Trial, boss, evicted_in_time, evictions, pids, settled
 from tests.support.harness import PATIENCE
 from tests.support.servers import eventually
-from tests.worker.test_full_workers import WITH_BALLAST
 from unbroken.comm.timings import FIRST_CALL
 from unbroken.numerics.names import BETWEEN_CALLS
 from unbroken.worker.spot_checks import _Copy
@@ -155,28 +154,20 @@ def test_a_host_says_where_its_first_load_of_the_job_hangs_until_a_signal_ends_i
     eventually(lambda: not Path(f"/proc/{loader}").exists(), "the end of the process that hangs")
 
 
-_FIRST_LOADS = {
-    "hangs once": ("if loads == 1: time.sleep(10**6)", True),
-    "hangs once with the GIL": ("if loads == 1: ctypes.PyDLL(None).pause()", True),
-    "then outlasts the first limit": ("time.sleep(10**6 if loads == 1 else 3)", True),
-    "waits with a cache half written": ("(file := cache.open('wb')).write(bytes(1 << 20)); time.sleep(3)", False),
-}
-
-
-@pytest.mark.parametrize(("load", "is_repeated"), _FIRST_LOADS.values(), ids=_FIRST_LOADS)
-def test_an_idle_first_load_begins_again_unless_it_has_written(tmp_path: Path, load: str, is_repeated: bool) -> None:
-    """A file in memory counts the loads, since one on a disk would be such a write."""
-    with open(os.memfd_create("loads")) as counter:
-        (job := tmp_path / "job.py").write_text(
-            f"import ctypes, os, pathlib, time\ncache = pathlib.Path({str(tmp_path / 'cache')!r})\n"
-            f"counter = '/proc/{os.getpid()}/fd/{counter.fileno()}'\n"
-            f"os.truncate(counter, loads := os.path.getsize(counter) + 1)\n{load}\n{WITH_BALLAST}"
-        )
-        play = "from unbroken.agent import fork_client; fork_client._IDLE_LOAD_SECONDS = 0.5\n"
-        play += "from unbroken.cli.main import main; raise SystemExit(main())"
-        words = [sys.executable, "-c", play, "plan", job]
-        done = subprocess.run(words, capture_output=True, text=True, timeout=PATIENCE, check=True)
-    assert ("a new process tries again" in done.stderr) == is_repeated
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/first-load-of-the-job-hangs.md")
+def test_a_first_load_that_hangs_is_begun_again(tmp_path: Path) -> None:
+    """Twenty explanations stand for over an hour."""
+    (job := tmp_path / "job.py").write_text("import time\ntime.sleep(10**6)\n")
+    play = "from unbroken.agent import fork_client; fork_client._EXPLAIN_SECONDS = fork_client._LONGEST_SILENCE = 0.1\n"
+    words = [sys.executable, "-c", f"{play}from unbroken.cli.main import main; main()", "run", job]
+    words += ["--dir", tmp_path / "run", "--json"]
+    with (errors := tmp_path / "errors").open("w") as file, subprocess.Popen(words, stderr=file) as host:
+        try:
+            eventually(lambda: errors.read_text().count("is still loading") >= 20, "twenty explanations")
+        finally:
+            host.terminate()
+    if len(set(re.findall(r"process (\d+) is still", errors.read_text()))) == 1:
+        pytest.fail("the host never gave up on its first process")
 
 
 def test_nobody_waits_for_a_host_whose_main_process_is_frozen(tmp_path: Path) -> None:

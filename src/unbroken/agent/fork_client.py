@@ -19,10 +19,9 @@ from typing import Generic, Literal, TypeVar, cast
 import msgspec
 import psutil
 
-from unbroken.agent.first_load import FirstLoad
 from unbroken.agent.job_processes import STARTED_BY, kill_with_descendants
 from unbroken.agent.linux import die_with_parent, read_whole
-from unbroken.agent.whereabouts import explain_wait, is_noting
+from unbroken.agent.whereabouts import explain_wait
 from unbroken.comm.settings import Credentials, InitFrom, Settings
 from unbroken.comm.system import STOP_SIGNALS
 from unbroken.coordinator.election import Candidacy
@@ -37,7 +36,6 @@ T = TypeVar("T")
 
 _FORK_TIMEOUT = 10.0  # Seconds. A warmed-up fork server that takes longer is assumed frozen, and replaced.
 _EXPLAIN_SECONDS, _LONGEST_SILENCE = 30.0, 300.0  # When `run` first says what it waits for, and how often at least.
-_IDLE_LOAD_SECONDS = 300.0  # A first load that is idle for so long may hang. Each restart doubles it.
 _POLL_SECONDS = 0.01
 _SLOW_LOAD_SECONDS = 0.5  # A job that takes this long to load is loaded early.
 EARLY_IMPORTS = "UNBROKEN_EARLY_IMPORTS"
@@ -280,13 +278,13 @@ class ForkClient:
                 self._start()
         raise UnbrokenError("Could not start a process. Is PyTorch installed, and is there memory left?")
 
-    def run(self, role: PreflightRole | InitFromRole | DataCheckRole, restarts: int = 0) -> bytes:
-        """Runs a process to its end, and returns the answer that it wrote. A first load that hangs begins again."""
+    def run(self, role: PreflightRole | InitFromRole | DataCheckRole) -> bytes:
+        """Runs a process to its end, and returns the answer that it wrote."""
         for _, early in self._early if isinstance(role, DataCheckRole) else ():
             early.wait_for_a_message(self._early_due - time.monotonic())
         with open(os.memfd_create("unbroken-answer"), "rb") as answer, open(os.memfd_create("unbroken-place")) as place:
             child, began = self.start(role, answer.fileno(), place.fileno()), time.monotonic()
-            due, load = _EXPLAIN_SECONDS, FirstLoad(child.pid, _IDLE_LOAD_SECONDS * 2**restarts)
+            due = _EXPLAIN_SECONDS
             while child.poll() is None:
                 time.sleep(_POLL_SECONDS)
                 if seconds := child.listen():
@@ -294,12 +292,6 @@ class ForkClient:
                 if (waited := time.monotonic() - began) > due:
                     explain_wait(place.fileno(), child.pid, waited)
                     due = waited + min(waited, _LONGEST_SILENCE)
-                if isinstance(role, PreflightRole) and is_noting(place.fileno()) and load.may_be_repeated(waited):
-                    explain_wait(place.fileno(), child.pid, waited, begins_again=True)
-                    load.kill_helpers()
-                    child.kill()
-                    child.wait()
-                    return self.run(role, restarts + 1)
             return read_whole(answer.fileno())
 
     def close(self) -> None:

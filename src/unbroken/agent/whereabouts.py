@@ -53,19 +53,12 @@ def noting_whereabouts(descriptor: int, activity: str) -> Iterator[None]:
             os.ftruncate(descriptor, 0)
 
 
-def is_noting(descriptor: int) -> bool:
-    return os.fstat(descriptor).st_size > 0
-
-
-def explain_wait(descriptor: int, pid: int, seconds: float, begins_again: bool = False) -> None:
+def explain_wait(descriptor: int, pid: int, seconds: float) -> None:
     """Prints nothing unless the process is within `noting_whereabouts`. No event may come before `started`."""
     activity, _, places = read_whole(descriptor).decode(errors="replace").partition("\n")
     if activity:
         text = f"This host has not started: after {seconds:.0f} s, process {pid} is still {activity}. "
-        if begins_again:
-            text += "It has long been idle, so a new process tries again, with twice the time."
-        else:
-            text += "If it hangs, stop the host with Ctrl-C or SIGTERM."
+        text += "If it hangs, stop the host with Ctrl-C or SIGTERM."
         with suppress(OSError):
             print(f"{text} It was last seen in:\n{places}" if places else text, file=sys.stderr, flush=True)
 
