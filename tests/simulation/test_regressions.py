@@ -315,6 +315,11 @@ def test_a_seed_with_many_quick_faults_has_only_the_evictions_that_are_owed(seed
     assert not (result := simulate(seed)).check, str(result)
 
 
+@pytest.mark.parametrize("seed", [245, 2215, 6000000824, 8000000202])
+def test_a_seed_with_a_fault_in_a_failover_has_no_late_or_false_eviction(seed: int) -> None:
+    assert not (result := simulate(seed)).check, str(result)
+
+
 @pytest.mark.parametrize(
     "seed",
     [

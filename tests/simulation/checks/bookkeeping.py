@@ -1,6 +1,6 @@
 """Holds a coordinator's own lists to the deadline, since a suspicion and a repeated eviction have no event.
 
-This is the only check of evictions that reads a coordinator's state. It only adds violations: no other check asks it.
+Like relayed/checks.py, it reads a coordinator's state. It only adds violations: no other check asks it.
 """
 
 from collections.abc import Collection

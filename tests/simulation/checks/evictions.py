@@ -1,6 +1,6 @@
 """Checks that one coordinator evicts unresponsive workers within the deadline, and evicts no healthy ones.
 
-It goes by the faults, the messages and the events, and reads nothing of the coordinator's state.
+It goes by the faults, the messages and the events. Only its check of witnesses reads the coordinator's state.
 Time here is the true time for which the coordinator ran, whatever its own clock says.
 """
 
