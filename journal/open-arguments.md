@@ -18,7 +18,7 @@ These are the cases that the project admitted at e10640cc. Three more are fixed:
 | [A rare miscalculation](bugs/sampling-misses-rare-faults.md) | Stands for any sampling. `--checks all` closes it, and is off only for its cost. |
 | A host that goes wrong in every step, and leaves within 32 (the same entry) | [Fixed](bugs/wrong-host-leaves-before-its-check.md). A fault in only some layers is still sampled. |
 | A stage with no room for a witness (the same entry) | [Fixed](bugs/updates-without-a-witness-were-sampled.md), except for a machine's last two updates. **Left:** let a hand-over and the run's end wait for those checks. |
-| [A bar is forgotten](bugs/bar-for-wrong-results-is-forgotten.md) | Fixed for a machine. A bar of one host ends with its process, with **no attempt and no proof**. **Left:** pass it on to the next host that starts on that machine. |
+| [A bar is forgotten](bugs/bar-for-wrong-results-is-forgotten.md) | Fixed for a machine. [A bar of one host](bugs/bar-of-a-host-ends-with-its-process.md) ends with its process. Passing it on worked in one case of three. **Left:** keep the hosts beside it in the ledger. |
 | [A finding is lost in a stop without the store](bugs/finding-lost-in-a-stop-without-the-store.md) | Stands. Nothing that was written survives. |
 | [A layer acts on the clock](bugs/layer-reads-the-clock.md), or [on a count](bugs/count-that-no-trial-reaches.md) | Both stand. |
 | [A file that only some steps read](bugs/file-of-a-later-pass-is-not-pinned.md) | Now pinned when a pass first reads it. A short text that is edited during the run still passes, since a sound job may be steered by one. **Left:** reads in C, caches, and files that have moved. |

@@ -202,6 +202,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A fork resumed although another run had replaced its parent](fork-of-a-replaced-parent-resumes.md) | fixed |
 | [A fork with --weights-only lost the weights that `optimizer` initialises](fork-loses-weights-that-optimizer-initialises.md) | fixed |
 | [A list made from a `Mixture` lacked some examples](listed-mixture-leaves-out-examples.md) | fixed |
+| [One host's bar for wrong results ends when that host is restarted](bar-of-a-host-ends-with-its-process.md) | **open** |
 | [A machine that was barred for wrong results is trusted again after 100 steps](bar-for-wrong-results-is-forgotten.md) | fixed |
 | [A module's conversion on loading spoiled an export](export-is-converted-as-it-is-loaded.md) | fixed |
 | [A resume with more steps changed a schedule behind a cache or in a hook](more-steps-change-a-cached-schedule.md) | fixed |

@@ -9,7 +9,7 @@ Severity: wrong answer. Status: fixed.
 **Cause.** Such a bar was forgotten like one for an exception.
 
 **Fix.** It lasts until a `--from-save`. The machine still returns after its back-off, but only beside another.
-A bar of one host or worker, on a machine whose other hosts went on, still ends with that host's process.
+A bar of one host or worker, on a machine whose other hosts went on, is [another bug](bar-of-a-host-ends-with-its-process.md).
 
 **Test.** `tests/simulation/test_bad_machines.py::test_a_barred_machine_does_not_train_alone_however_long_it_has_been_right`
 

@@ -62,6 +62,36 @@ def test_a_barred_machine_does_not_train_alone_however_long_it_has_been_right(
     script.finish()
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/bar-of-a-host-ends-with-its-process.md"
+)
+@pytest.mark.parametrize("also_lost", ["nothing", "the coordinator", "all hosts"])
+def test_a_barred_host_does_not_train_alone_under_a_new_name(also_lost: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    script = Script(scenario((0,), _SHAPE, LayoutConfig(1, 1), cadence=Cadence(5), steps=150), 0)
+    script.declare("miscompute", "kill_host", "kill_coordinator")
+    for _ in range(3):
+        script.run.add_host(1, machine="h0")
+    bad, *sound = script.run.hosts[1:]
+    script.until_event(events.Saved)
+    script.until(lambda: len(script.dp_groups()[0]) == 3)
+    spoil(script, lambda worker, _: m.host_of(worker) == bad.name, monkeypatch)
+    script.until(lambda: script.leader.machine.recovery.blame.on_doubted_hosts(script.run.workers))
+    script.until_event(events.Stepped, step=script.events(events.Stepped)[-1].step + 2)
+    for host in [bad, *sound] if also_lost == "all hosts" else [bad]:
+        host.kill()
+    if also_lost != "nothing":
+        script.leader.kill()
+    script.run.add_host(1, machine="h0")
+    script.until(lambda: any(worker.host == script.run.hosts[-1].name for worker in script.dp_groups()[0]))
+    for host in (host for host in sound if host.alive):
+        host.kill()
+    script.wait(3 * DEADLINE)
+    if not script.leader.machine.commit.paused:
+        pytest.fail("The restarted host trains alone.")
+    script.run.add_host(1, machine="h0")
+    script.finish()
+
+
 def with_wrong_machines(
     machines: int, stages: int, bad: tuple[int, ...], is_steady: bool, monkeypatch: pytest.MonkeyPatch, seed: int = 0
 ) -> Script:
