@@ -1623,7 +1623,7 @@ Neither happens now, since the burst waits in the kernel. Its successor keeps th
 
 `test_a_file_that_only_one_step_reads_is_refused` was expected to fail, and is replaced. It edited the file after step 2, before step 5 first read it, so the run had the bits of the reference on the new file.
 `test_a_file_that_is_edited_before_any_step_reads_it_counts_as_edited` shows that. `tests/data/test_late_reads.py` edits such a file between two reads, and demands the refusal.
-Two new cases became expected failures when parts of their fixes were taken back: `RareBranch`, and a served example that asks for the step. No independent reader has checked this yet.
+Two new cases became expected failures when parts of their fixes were taken back: `RareBranch`, and a served example that asks for the step.
 
 ## The checks of evictions, restored
 
@@ -1632,7 +1632,7 @@ Two new cases became expected failures when parts of their fixes were taken back
 | `PromiseCheck.published` holds a copy to a third of a deadline | The limit of 11de66a. It also covers a rival's verdicts, and workers that "did not report". |
 | `PromiseCheck.passed_on` and `_takes_part` are deleted | Both were excuses. No copy settles a later fault, and a worker that is back is owed an event however long ago it was heard. `test_a_copy_of_an_earlier_eviction_does_not_settle_a_later_fault` now emits the copy, where it called `passed_on`. |
 | A host counts as knowing a worker only if it has had a coordinator since that worker's return from an eviction | At e10640cc it had to have the worker in its table as present, which is the same. `passed_on` had hidden the difference in one script. |
-| `checks/evictions.py` reads nothing of the coordinator's state | It demands an event for a running worker that is silent, deaf or hung. Its assertions about the coordinator's lists moved unchanged to `checks/bookkeeping.py`, since a suspicion and a repeated eviction have no event. No other check asks that one. |
+| `checks/evictions.py` reads the coordinator's state only to check witnesses | It demands an event for a running worker that is silent, deaf or hung. Its assertions about the coordinator's lists moved unchanged to `checks/bookkeeping.py`, since a suspicion and a repeated eviction have no event. No other check asks that one. |
 | The simulated host sees a worker run only if its network thread has | As a real host does: see [seed 2215](bugs/eviction-just-after-the-deadline.md). It matters only if a worker wakes and freezes in one instant. No check changed for it. |
 | Seeds 2215, 6000000824 and 245 leave `test_open_seeds.py`, and the firewall's case in `test_resets.py` must pass | All pass, and each cause has a script. |
 | Three tests with `no_room_for_witnesses` also run with witnesses | Stricter. |
@@ -1663,3 +1663,39 @@ Such an eviction now counts if another host shows it while the cut lasts, as it 
 
 The expected failure in `test_an_evaluation_lacks_a_flag_that_the_next_step_sets` called a layer by hand, and so could not see a fix in the worker.
 `test_an_evaluation_lacks_a_flag_that_the_next_step_sets_for_good` replaces it. It compares a real run's evaluations with the reference's, and fails without the fix.
+
+## From 90fbcdf6
+
+By an independent reader, who wrote none of it, and who also checked the sections since "From c2050e42". No benchmark changed.
+
+### The restored checks of evictions
+
+They are **as strict as at e10640cc, and in one case still weaker than at 11de66a**. Run beside them on 311 seeds, the `promise.py` of e10640cc demanded no eviction that the new one did not, and neither failed.
+They go by the faults, the events and the delivered messages, and by whom a host follows and whether a worker is leaving. `bookkeeping.py`, `relayed/checks.py` and the check of witnesses still read a coordinator's state, but excuse nothing in the other checks.
+
+| change | judgement |
+|---|---|
+| A copy is held to a third of a deadline | The limit of 11de66a, counted at the original's time. On the code of 28b91a1f it fails seeds 245 and 8000000202 (run). |
+| `passed_on` and `_takes_part` are deleted, and a running worker needs an event | Stricter. The assertions in `bookkeeping.py` kept their limits. |
+| A worker's return renews which hosts can know of it | Looser than at 28b91a1f, and as strict as at e10640cc in those runs. |
+| `unreported` sets no limit if etcd and most hosts are lost at once | **Weaker than at 11de66a,** which allowed half a deadline. It demands a warning, and [the bug](bugs/evictions-need-etcd-in-a-failover.md) is open. |
+| The simulated host goes by a worker's network thread | Right: so does `WorkerProcesses.silences`. This, and no change of the product, is the fix for seed 2215. |
+| Seeds 245, 2215 and 6000000824 are no longer expected to fail | As strict. All pass (run), and each cause has a script. |
+
+### The other changes
+
+| change | judgement |
+|---|---|
+| `test_aborted_uploads.py` replaces the search for one planted bug (c2050e42) | As strict for that bug: the same check must catch it, by its message and with every jitter, and the script must pass without it (run). But the script calls `abandon` itself, so nothing shows any more that random faults reach this path. |
+| Up to 28b91a1f: the callback in three tests of compiled layers, and stalls that hosts see | As strict, and stricter: the two lost cases are back. The rest only adds tests. |
+| The samples of `test_simulation.py` run in four processes | As strict. Seeds, checks, paths and simulated times are the same. |
+| `test_emergency.py` demands step 4, where it demanded nothing or step 3 | Stricter. The lists are exact, so step 5 is still forbidden. |
+| `test_earlier_state.py`, `test_floods.py`, Emu3's export and `test_troubled_stores.py` | Stricter. |
+| A file that is edited before any step reads it | Rightly replaced. The old test demanded the refusal of an exact run. An edit between two reads has its own test. |
+| A manifest without an entry has its step in the history, and `test_start.py` patches `newest_step` | As strict. Each follows the product, with the same assertions. |
+| `chaos` knows a dead learner, and an eviction that crosses a cut | As strict. Both events are judged for lateness. |
+| Expected failures that must now pass, and scripts that also run with witnesses | Stricter. |
+| The files in `jobs/`, `test_large_runs.py` and the simulation's stand-ins | As strict. The old cases are unchanged. |
+| The lasting flag is tried in a real run | As strict. It demands the reference's evaluations exactly, and what is still open has a strict expected failure. |
+| Seed 47000000119 must pass, and `may_blame_the_job` excuses no wrong sum | Stricter. Another seed shows what is still open. |
+| `RareBranch`, a served example that asks for the step, and a first load that hangs are expected to fail | Their fixes were undone, and the bugs are listed. 28b91a1f had neither those fixes nor these tests. |
