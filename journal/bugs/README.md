@@ -154,6 +154,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A source repeats examples if one fork transforms it and the next does not](removed-transform-repeats-examples.md) | **open** |
 | [An edited metric could take a term out of the loss](metric-changes-the-terms.md) | fixed |
 | [A contrastive or random mean beside a count was accepted](mean-of-unsteady-terms-is-accepted.md) | fixed |
 | [A source of equal length erased the position of the one that it replaced](equal-length-erases-a-dropped-source.md) | fixed |
@@ -224,8 +225,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [`TokenShards` took hidden files on S3, and left out shards behind broken links](pattern-gives-other-shards.md) | fixed |
 | [A fork with other weights repeated or passed over a source's examples](fork-repeats-a-source-s-examples.md) | fixed |
 | [A `Mixture` that was nested, wrapped or held out never reached some examples](nested-mixture-leaves-out-examples.md) | fixed |
-| [A host that was wrong in every step escaped by leaving within 32](wrong-host-leaves-before-its-check.md) | fixed |
-| [A stage with no room for a witness had one update in 32 checked](updates-without-a-witness-were-sampled.md) | fixed |
+| [A host that is wrong in every step escapes by leaving within 32](wrong-host-leaves-before-its-check.md) | **open** |
+| [A stage with no room for a witness has one update in 32 checked](updates-without-a-witness-were-sampled.md) | **open** |
 | [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | **open** |
 | [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | cannot be fixed |
 | [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | cannot be fixed |

@@ -18,7 +18,7 @@ A vote now [waits for its host's checks](host-dies-with-its-open-checks.md), unl
 For each case that remains, take a run with one wrong result that was never computed a second time. The job's code is a black box, so there is a sound job that gives just that result for that input.
 Every process gets the same values in both runs. The sound one must finish, so the faulty one does. That covers a micro-batch that is not sampled, and a check for which no host has the memory or the time.
 
-Two cases that this argument once claimed are fixed: [a host that is always wrong and soon leaves](wrong-host-leaves-before-its-check.md), and [a stage with no room for a witness](updates-without-a-witness-were-sampled.md).
+This argument does not cover two open cases: [a host that is always wrong and soon leaves](wrong-host-leaves-before-its-check.md), and [a stage with no room for a witness](updates-without-a-witness-were-sampled.md).
 
 **Test.** `tests/preflight/test_recompute.py::test_one_wrong_micro_batch_is_found_whichever_it_is`, expected to fail.
 

@@ -1,6 +1,6 @@
-# A stage with no room for a witness had one update in 32 checked
+# A stage with no room for a witness has one update in 32 checked
 
-Severity: wrong answer. Status: fixed.
+Severity: wrong answer. Status: open.
 
 **How it showed.** A machine held a stage alone, and no other had the memory to be its witness. It got one update wrong, and the run finished with wrong bits.
 
@@ -8,13 +8,15 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** Another machine repeated each layer state's update once in 32 steps.
 
-**Fix.** It repeats all of them. Before an update, the worker copies the state and the summed gradients: to memory as far as that is spare, and otherwise to `TMPDIR`.
+**Fix.** None. The attempt below, 3c3ac273 with 0260fd54, was undone after an independent tester had tried it. With no fault at all, workers reached 964 MiB under `--memory 870MiB`, against 769, which a hard limit would kill. At 100 Mbit/s a step took 17.4 s, against 0.77. Left to try: map and send one piece at a time.
+
+It repeats all of them. Before an update, the worker copies the state and the summed gradients: to memory as far as that is spare, and otherwise to `TMPDIR`.
 The other machine gets one copy at a time while the next step is computed, and that step's vote waits for the answers. Replicas on one machine share the work, and send it a step later, once their hashes have agreed.
 
 No vote follows the last update before the run ends or the machine leaves, so the checks of that one, or with replicas of the last two, may be cut short.
 Without room for the copies, or without an answer for 20 s, the host warns, and fewer updates are checked.
 
-**Cost.** With Adam, such a stage sends 16 bytes a parameter in each step, and the other machine builds each layer anew for each update.
+**Cost.** Of the attempt. With Adam, such a stage sends 16 bytes a parameter in each step, and the other machine builds each layer anew for each update.
 With [the larger job here](wrong-host-leaves-before-its-check.md) and no witnesses, on the same loaded computer, a step's processor time rose from 794, 705 and 798 ms to 1,083, 1,151 and 1,233.
 Its wall time rose from 1,135, 1,050 and 893 ms to 1,394, 1,378 and 1,093. A slow network would add much more.
 

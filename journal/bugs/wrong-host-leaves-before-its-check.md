@@ -1,6 +1,6 @@
-# A host that was wrong in every step escaped by leaving within 32
+# A host that is wrong in every step escapes by leaving within 32
 
-Severity: wrong answer. Status: fixed.
+Severity: wrong answer. Status: open.
 
 **How it showed.** A host's workers and its checker made the same mistake in every pass. Its steps counted until another host next got a sample, and for good if it left before that.
 
@@ -8,14 +8,16 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** Another host got each layer once in 32 steps, and no vote waited for its answer.
 
-**Fix.** Each worker sends another host one layer in every step, and votes once that host has answered. The layers take turns, so a fault in one of n layers can still last n - 1 steps.
+**Fix.** None. The attempt below, 3c3ac273 with 0260fd54, was undone after an independent tester had tried it. With one of three machines slow, every vote waited for it: 36 steps in 40 s, against 223. Left to try: send no sample to a host that the balancer has found slow.
+
+Each worker sends another host one layer in every step, and votes once that host has answered. The layers take turns, so a fault in one of n layers can still last n - 1 steps.
 Three things had to change with it:
 
 - A worker that had voted read its peers' messages only 40 times in a deadline. It now reads them at once.
 - A check on another host would have stopped the run for a stale copy of the data, or for a NaN. The coordinator's retry needs fewer machines to handle those, so they are left to it.
 - A sample goes first to a neighbour on another machine, whose link is watched, and to at most four hosts.
 
-**Cost.** In a run of several hosts, one more pass of one layer for each worker and step, and that layer's weights on the network.
+**Cost.** Of the attempt. In a run of several hosts, one more pass of one layer for each worker and step, and that layer's weights on the network.
 These are milliseconds a step for six MLP blocks and 16 micro-batches, on two machines with one stage each. Both were host names on one heavily loaded computer, so the figures are rough, and leave out a real network. The versions ran in turns.
 
 | job | measure | before | after |

@@ -186,6 +186,26 @@ def test_a_fork_tells_sources_of_one_length_apart() -> None:
     assert_whole_epochs(trained_on(parent) + trained_on(fork, 2), [a.numbers, b.numbers, c.numbers])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/removed-transform-repeats-examples.md")
+def test_a_source_goes_on_after_a_transform_has_come_and_gone() -> None:
+    class Shifted:
+        def __init__(self, inner: Numbers) -> None:
+            self.inner = inner
+
+        def __len__(self) -> int:
+            return len(self.inner)
+
+        def __getitem__(self, index: int) -> tuple:
+            return tuple(part + 40 for part in self.inner[index])
+
+    a, b = Numbers(range(40)), Numbers(range(40, 80))
+    parent = counting(Mixture([a, b], (1, 1)), steps=2)
+    first = forked(parent, counting(Mixture([a, Shifted(b)], (1, 1)), steps=4), 2)
+    second = forked(first, counting(Mixture([a, b], (1, 1)), steps=20), 4)
+    between = [number - 40 * (number >= 80) for number in trained_on(first, 2)]
+    assert_whole_epochs(trained_on(parent) + between + trained_on(second, 4), [a.numbers, b.numbers])
+
+
 @pytest.mark.parametrize("keeps_the_other", [False, True])
 def test_a_source_goes_on_after_another_of_its_length_has_replaced_it(keeps_the_other: bool) -> None:
     a, b, c = (Numbers(range(start, start + 40)) for start in (0, 40, 80))

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from unbroken.numerics.data_order import DataOrder, HeldOut
 from unbroken.numerics.samples import Sampler
 from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
-from unbroken.worker.sampling import checking_peers, evaluation_sampler, step_sampler
+from unbroken.worker.sampling import evaluation_sampler, step_sampler
 from unbroken.worker.spot_checks import SpotChecks
 
 LAYERS = range(3)
@@ -43,20 +43,6 @@ def test_a_worker_samples_each_layer_in_every_step_however_costly_that_is(cost: 
     for step in range(1, 101):
         chosen = checks.sampler(step, LAYERS, Mock()).chosen
         assert list(chosen) == list(LAYERS) and set(chosen.values()) <= set(range(micro_batches))
-
-
-def test_in_a_run_of_several_hosts_another_gets_a_layer_in_every_step() -> None:
-    sent = [set(step_sampler(PROFILE, "w", step, LAYERS, in_every_step=True).remote) for step in range(1, 100)]
-    assert all(len(layers) == 1 for layers in sent)
-    assert all(set().union(*sent[start : start + 3]) == set(LAYERS) for start in range(90))
-
-
-def test_two_other_machines_are_asked_first_and_of_those_a_neighbour() -> None:
-    layout = Mock(workers=[f"{machine}-{host}-{slot}-0" for machine in "abc" for host in "xy" for slot in (0, 1)])
-    for step in range(0, 320, 32):
-        peers = checking_peers("a-x-0-0", ["a-x-1-0", "a-y-0-0", "c-x-1-0", "c-y-1-0"], layout, step)
-        assert peers[0] in ("c-x-1-0", "c-y-1-0") and peers[1].startswith("b")
-        assert len({peer[:3] for peer in peers} - {"a-x"}) == len(peers)
 
 
 def test_another_host_gets_one_evaluation_in_each_period() -> None:

@@ -23,7 +23,8 @@ class SpotCheck(msgspec.Struct, frozen=True, tag=True):
     """The worker that computed the samples."""
     checked_by: str = ""
     """For a check on another host, the worker there that has passed it on."""
-    checks_all: bool = False
+    is_awaited: bool = False
+    """Whether the step waits for the answer, as with `--checks all`."""
 
     @property
     def due(self) -> int:

@@ -132,10 +132,9 @@ class Transport:
         self.right_of_way = threading.Lock()
         """Held by the network thread while it has work. No new dial or handshake then gets ahead of its heartbeat."""
         self._wake_fd, self._asleep, self._epoll = os.eventfd(0), False, select.epoll()
-        self.arrivals = [source.fileno() for source in (self._connections.arrivals, self._shared) if source is not None]
-        """File descriptors that are readable while a message waits for `receive` or `wait`."""
-        for source in (self._wake_fd, *self.arrivals):
-            self._epoll.register(source, select.EPOLLIN)
+        for source in (self._wake_fd, self._connections.arrivals, self._shared):
+            if source is not None:
+                self._epoll.register(source, select.EPOLLIN)
         self._now = 0.0
         self._heartbeat_began = self._heartbeat_sent = math.inf
         """When the network thread began its latest heartbeat, and the latest that it has finished."""

@@ -41,8 +41,6 @@ class Evaluation:
         self._stand_ins: dict[int, nn.Module] = {}
         """For each layer that reads the step, itself, or its twin if the next step has left other values in it."""
         self._model, self._step, self._sampler = model, step, sampler
-        if sampler:
-            sampler.batch_hashes = self.batch_hashes
         self._guards = {index: guard_of(model, index) for index in model.layers}
 
     def forward(self, layers: range, micro_batch: int, inputs: Tensors = ()) -> Tensors:

@@ -39,8 +39,6 @@ class PassSample(msgspec.Struct, frozen=True, tag=True):
     """For a layer that loads the batch, those of the step's data files. A checker with other data proves nothing."""
     roundings: dict[str, Rounding] = {}
     """By parameter, what its gradient added to the worker's integer sum."""
-    batch_hashes: tuple[int, ...] = ()
-    """For a layer that loads the batch, those of the worker's loads of it."""
 
     @property
     def subject(self) -> str:
@@ -132,8 +130,6 @@ class Sampler:
         self.chosen, self.remote, self._rank = chosen, remote, rank
         self.on_recording: Callable[[int], None] = lambda layer: None
         """Called with the layer as each recording begins."""
-        self.batch_hashes: Collection[tuple[int, int]] = ()
-        """Once the passes are done, the micro-batch and the hash of each load."""
 
     def begin(self, layer: int, micro_batch: int) -> Recording | None:
         """A new recording if this forward pass is to be recorded."""

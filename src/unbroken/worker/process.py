@@ -123,8 +123,7 @@ def work(
     model.held_out_size = profile.held_out.size if profile.held_out else 0
     store = open_registered(settings.directory, credentials.run)
     writer = Writer(store, name, lambda writing: inbox.post(partial(protocol.wrote, writing)), deadline)
-    quiet_inbox = Inbox()
-    spot_checks = SpotChecks(profile, transport, agent, quiet_inbox.post)
+    spot_checks = SpotChecks(profile, transport, agent, inbox.post)
     reader = CheckpointReader(store, deadline)
     trainer = Trainer(settings, Replica(model, profile, Numerics()), transport, backend, reader, writer, spot_checks)
     trainer.data = data
@@ -135,7 +134,7 @@ def work(
     run = emergency.Run(credentials.run, credentials.launch, frozenset(profile.layer_states()), profile.aliases)
     saver = EmergencyWriter(store, run, trainer, training.access, found_decision)
     parts = network, agent, CallWatchdog(watchdog), timer, store, saver
-    thread = _NetworkThread(trainer, protocol, inbox, quiet_inbox, training, *parts)
+    thread = _NetworkThread(trainer, protocol, inbox, training, *parts)
     signal.signal(signal.SIGTERM, do_nothing)  # The job may have set another handler.
     signal.signal(_GIVE_UP_LOAD, training.give_up_load)
     signal.set_wakeup_fd(thread.signal_pipe)  # Python's handlers run on the training thread, which may be busy.
@@ -153,7 +152,6 @@ class _TrainingThread:
         """Runs before each call into the user's code with the call's name, and after it with an empty name."""
         self._transport, self._watchdog, self._timer = transport, watchdog, timer
         self._generation, self._is_announcing = 0, False
-        self.awaits_decision = False
 
     def add(self, tasks: list[Task]) -> None:
         for task in tasks:
@@ -166,7 +164,7 @@ class _TrainingThread:
                 task = self.tasks.get(timeout=min(trainer.settings.deadline / _IDLE_WAKE_UPS, 1.0))
             except queue.Empty:
                 continue
-            self._generation, self.awaits_decision = task.seq.generation, False
+            self._generation = task.seq.generation
             self._enter("")
             self._watchdog.step = trainer.replica.state_hashes.step
             if isinstance(task, Apply):
@@ -177,7 +175,6 @@ class _TrainingThread:
                     self._await_turn_to_load(task.command.crowding)
             with self.access.running(task):
                 outcome = trainer.perform(task)
-            self.awaits_decision = outcome.vote is not None
             inbox.post(partial(protocol.finished, task, outcome))
 
     def _await_turn_to_load(self, crowding: int) -> None:
@@ -228,7 +225,6 @@ class _NetworkThread:
         trainer: Trainer,
         protocol: WorkerProtocol,
         inbox: Inbox,
-        quiet_inbox: Inbox,
         training: _TrainingThread,
         network: Network,
         agent: socket.socket,
@@ -237,12 +233,11 @@ class _NetworkThread:
         store: Store,
         emergency_writer: EmergencyWriter,
     ) -> None:
-        """What is posted to `quiet_inbox` is not worth a report to the coordinator."""
         self._emergency, self._expedite = emergency_writer, trainer.expedite
         self._store, self._requests = store, ReadThreads()
         self._transport, self._backend = trainer.transport, trainer.backend
         self._writer, self._spot_checks = trainer.writer, trainer.spot_checks
-        self._protocol, self._inbox, self._quiet_inbox, self._training = protocol, inbox, quiet_inbox, training
+        self._protocol, self._inbox, self._training = protocol, inbox, training
         self._agent, self._watchdog, self._timer = agent, watchdog, timer
         self._deadline = trainer.settings.deadline
         self._courier = Courier(self._transport, self._deadline, self._writer.lend)
@@ -253,7 +248,7 @@ class _NetworkThread:
         self._reported_health: object = None
         self._poller = zmq.Poller()
         self._coordinator = CoordinatorConnection(self._transport.me, network, self._poller, self._deadline)
-        for source in (inbox.bell, quiet_inbox.bell, self._signals, agent.fileno()):
+        for source in (inbox.bell, self._signals, agent.fileno()):
             self._poller.register(source, zmq.POLLIN)
 
     def run(self) -> NoReturn:
@@ -262,8 +257,6 @@ class _NetworkThread:
             is_late = self._timer.in_long_call or self._stall_timer.is_suspicious
             tick = self._shortest_timeout / (_TICKS_IN_LONG_CALL if is_late else _TICKS)
             wake = min(clock.next_beat(tick), self._heartbeat_due, self._ping_due)
-            for source in self._transport.arrivals:  # A peer that has yet to vote may be waiting for a spot check.
-                self._poller.register(source, zmq.POLLIN if self._training.awaits_decision else 0)
             ready = dict(self._poller.poll(math.ceil(1000 * clock.seconds_until(wake))))
             with self._transport.right_of_way:
                 self._tick(ready, clock.read())
@@ -274,7 +267,7 @@ class _NetworkThread:
         transport.receive(now)
         unreachable, silences = transport.unreachable(), transport.silences()
         has_news = self._handle_local_events(ready) | self._handle_commands(now)
-        health = unreachable, transport.reached(), self._hung_call(now), transport.lost_from, self._spot_checks.finding
+        health = unreachable, transport.reached(), self._hung_call(now), transport.lost_from
         self._collect_problems()
         self._emergency.tend(self._protocol, now - coordinator.last_heard)
         self._watchdog.obstacle = self._emergency.obstacle
@@ -293,9 +286,8 @@ class _NetworkThread:
 
     def _handle_local_events(self, ready: dict[object, int]) -> bool:
         """Handles other threads' posts, SIGTERM and the agent's messages. Returns whether a report is due."""
-        for inbox in (self._quiet_inbox, self._inbox):
-            if inbox.bell in ready:
-                inbox.run()
+        if self._inbox.bell in ready:
+            self._inbox.run()
         if self._signals in ready and signal.SIGTERM in os.read(self._signals, 64):
             self._protocol.leaving = True
         if self._agent.fileno() in ready:
@@ -306,7 +298,7 @@ class _NetworkThread:
                 self._spot_checks.take_answer(message)
                 if not message.difference:
                     del ready[self._agent.fileno()]  # A spot check that passed is not worth a report.
-        return any(source in ready for source in (self._inbox.bell, self._signals, self._agent.fileno()))
+        return any(isinstance(source, int) for source in ready)
 
     def _handle_commands(self, now: float) -> bool:
         """Returns whether a command needed no task, and so can be answered at once."""

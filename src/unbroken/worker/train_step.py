@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from unbroken.checkpoint.records.logs import Evidence
 from unbroken.checkpoint.writer import Writer
-from unbroken.comm.messages import Decision, Vote, host_of
+from unbroken.comm.messages import Decision, Vote
 from unbroken.data.watch import DataWatch
 from unbroken.numerics import tally
 from unbroken.numerics.samples import FullSampler
@@ -39,9 +39,7 @@ def train_step(
     # Zero the gradient accumulators. After a fault, resume the interrupted attempt and keep its finished passes.
     number = replica.state_hashes.step + 1
     replica.model.device.recycle_memory(True)
-    has_other_hosts = any(host_of(worker) != host_of(stage.worker) for worker in stage.layout.workers)
-    sampler = spot_checks.sampler(number, stage.layers, replica, has_other_hosts)
-    attempt = stage.begin_step(task.seq, number, task.rescale, sampler)
+    attempt = stage.begin_step(task.seq, number, task.rescale, spot_checks.sampler(number, stage.layers, replica))
     step = attempt.step
 
     # Load the micro-batches, run the forward and backward passes, and all-reduce the gradients as integers.
@@ -58,10 +56,6 @@ def train_step(
         replica.verify()
     with trace("commit", "spot checks"):
         spot_checks.files = data.pins_for_samples()
-        if step.sampler:
-            step.sampler.batch_hashes = stats.batches
-            if not stats.finite:  # The step is then tried on another machine, which shows whose fault that is.
-                step.sampler.remote = ()
         spot_checks.submit(step, replica, task.seq.generation, stage.peers, stage.layout)
         if isinstance(full := step.sampler, FullSampler):
             confirm_all_passes(spot_checks, full, replica, task.seq.generation, stage.worker, stage.layout.workers)

@@ -58,8 +58,7 @@ def check_samples(
                 model.on_data_away = lambda _: host.sendall(encode(AwaitsData()))
                 recomputer, loading = Recomputer(model, profile, memory), _unqueued_seconds() - began
             known = set(recomputer.side_effects)
-            trusts_votes = bool(request.checked_by) and not request.checks_all
-            answer = _check(recomputer, data, file, model.device.torch_device, trusts_votes)
+            answer = _check(recomputer, data, file, model.device.torch_device)
             if recomputer.omission:
                 host.send(encode(Unchecked(recomputer.omission)))
                 recomputer.omission = ""
@@ -171,9 +170,7 @@ def _in_a_fork(compute: Callable[[], object], kind: Any) -> Any:
         return msgspec.msgpack.decode(data, type=kind) if (data := result.read()) else None
 
 
-def _check(
-    recomputer: Recomputer, data: DataWatch, file: int, device: torch.device, trusts_votes: bool = False
-) -> SpotCheckResult:
+def _check(recomputer: Recomputer, data: DataWatch, file: int, device: torch.device) -> SpotCheckResult:
     """Recomputes the samples in `file`. An error in the user's code may be transient, so it only skips a sample."""
     result, raised = SpotCheckResult(0), {}
     try:
@@ -185,8 +182,6 @@ def _check(
                         not data.has_had(sample.files, since=began) or recomputer.has_other_examples(sample)
                     ):
                         raise CorruptSample  # No machine is to blame, and the pins stop any step that uses the edit.
-                    if trusts_votes and isinstance(sample, PassSample) and recomputer.shows_in_the_votes(sample):
-                        raise CorruptSample
                     return SpotCheckResult(0, difference)
                 raised[sample.subject] = False
             except Inexact as error:

@@ -10,9 +10,7 @@ from functools import partial
 from unbroken.data.example_pins import example_hashes
 from unbroken.data.pins import is_of_an_example
 from unbroken.errors import UnbrokenError
-from unbroken.numerics import new_memory
 from unbroken.numerics.accumulator import Bucket
-from unbroken.numerics.batches import load_batch, load_held_out
 from unbroken.numerics.digests import combine
 from unbroken.numerics.evaluation import Evaluation
 from unbroken.numerics.layer_state import LayerState, ties_as_built
@@ -66,8 +64,6 @@ class Recomputer:
         """Seconds of samples that each layer may still compute before it is rebuilt."""
         self._chain_seconds = _FREE_CHAIN_SECONDS
         """The processor time that is left for chain checks."""
-        self._was_finite = True
-        """Whether this process got finite results for the last training pass that differed."""
         self._ever_built: set[int] = set()
         self._ever_evaluated: set[int] = set()
         self._evaluated_shapes = ShapeHistory()
@@ -100,22 +96,6 @@ class Recomputer:
         if not difference:
             self._check_chain(sample, tensors, sharing)
         return difference
-
-    def shows_in_the_votes(self, sample: PassSample) -> bool:
-        """Whether the cause of this sample's difference is one that the coordinator finds, and handles at less cost.
-
-        It tries a step again if hosts have loaded different batches, or if a result is not finite.
-        """
-        if not (sample.held_out or self._was_finite):
-            return True
-        if not sample.batch_hashes:
-            return False
-        with new_memory.filled_with(0):
-            if sample.held_out:
-                batch = load_held_out(self._model, sample.micro_batch, f"in the evaluation of step {sample.step}")
-            else:
-                batch = load_batch(self._model, self._profile.order, sample.step, sample.micro_batch)
-        return sample.batch_hashes != (batch.hash,)
 
     def drop_layers(self) -> None:
         self._model.keep(())
@@ -183,11 +163,7 @@ class Recomputer:
             sharing = OutputSharing(model.layers[index], outputs, step.batch_relations)
             if len(outputs) == len(gradients := tensors_of("gradient", tensors)):
                 step.backward(layers, micro_batch, gradients)
-            if difference := self._compare(sample, sampler) or self._compare_roundings(sample):
-                grads = (p.grad for p in model.layers[index].parameters() if p.grad is not None)
-                has_nan = any(t is not None and t.isnan().any() for t in outputs)  # A mask may well be infinite.
-                self._was_finite = not has_nan and all(grad.to_dense().isfinite().all() for grad in grads)
-            return difference, sharing
+            return self._compare(sample, sampler) or self._compare_roundings(sample), sharing
         finally:
             model.layers[index].zero_grad()
 
