@@ -175,7 +175,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 
 Faults:
 
-- **The open bugs** are in [the index of bugs](bugs/README.md), and among the [known issues](../README.md#known-issues).
+- **The open bugs** are in [the index of bugs](bugs/README.md), and among the [manual's limits](../docs/limits.md#open-bugs).
 - **`make rehearse`, the cluster's audit on one machine, has not passed as a whole.** It has had too few cores for its time limits, and four of its checks each misjudge one case ([one-audit-harness.md](one-audit-harness.md)).
 - **One eviction is unexplained.** In a storm on 64 hosts, a worker that may have been healthy was evicted, and we have not examined why ([cluster-64.md](cluster-64.md#notes-on-the-runs-at-582e738)).
 - **A coordinator that gets too little processor time keeps the leadership,** even when another host is idle ([relays.md](relays.md#on-a-real-network)).

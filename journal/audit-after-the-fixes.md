@@ -10,7 +10,7 @@ That recorder is now in the repository, and [`make audit`](../tests/audit/README
 | 0527615, after nearly all of them | 3301 to 3312 | 227 | 8,050 | 2,231 | 57 | 7 of 12 |
 
 Before the fixes, woken hosts undid `--from-save` or ended the run, restores were older than a reported checkpoint, and a host with an empty directory
-trained from step 0. None of that happened afterwards, and no bit or report was wrong and no checkpoint lost. The five findings are [known issues](../docs/known-issues.md):
+trained from step 0. None of that happened afterwards, and no bit or report was wrong and no checkpoint lost. The five findings are [known issues](../docs/limits.md):
 
 | seed | finding |
 |---|---|

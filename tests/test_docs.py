@@ -116,18 +116,18 @@ def test_no_command_hides_in_an_unmarked_block(page: Path) -> None:
     assert not re.search(r"^(sudo|unbroken|make|pip|python) ", "".join(blocks(page, "")), re.MULTILINE)
 
 
-def known_issues() -> str:
-    return README.read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-
-
 def test_the_readme_is_short() -> None:
-    assert len(README.read_text().replace(known_issues(), "").split()) <= 1000
+    assert len(README.read_text().split()) <= 1000
 
 
-def test_the_known_issues_are_exactly_the_open_bugs_of_the_journal() -> None:
+def test_the_page_of_limits_has_exactly_the_unfixed_bugs_of_the_journal() -> None:
     entries = [path for path in ROOT.glob("journal/bugs/*.md") if path.name != "README.md"]
-    still_open = {path.name for path in entries if re.search("Status: (open|cannot be fixed)", path.read_text())}
-    assert set(re.findall(r"journal/bugs/([\w-]+\.md)", known_issues())) == still_open
+    still_open = {path.name for path in entries if "Status: open" in path.read_text()}
+    unfixable = {path.name for path in entries if re.search("Status: (cannot be fixed|a limit)", path.read_text())}
+    limits, _, open_bugs = (ROOT / "docs/limits.md").read_text().partition("\n## Open bugs\n")
+    link = re.compile(r"journal/bugs/([\w-]+\.md)")
+    assert set(link.findall(limits + open_bugs)) == still_open | unfixable
+    assert still_open <= set(link.findall(open_bugs))
     assert [path.name for path in entries if f"({path.name})" not in (path.parent / "README.md").read_text()] == []
 
 

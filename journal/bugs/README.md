@@ -3,7 +3,7 @@
 One file for each bug: how it showed, what caused it, how it was fixed and which test shows it. Most were found by
 independent reviews of commit `fae5830`, and the others by independent attempts to break the fixes.
 
-The README lists [all open bugs](../../README.md#known-issues).
+The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 
 ## Lost work
 
@@ -225,9 +225,9 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [`TokenShards` took hidden files on S3, and left out shards behind broken links](pattern-gives-other-shards.md) | fixed |
 | [A fork with other weights repeated or passed over a source's examples](fork-repeats-a-source-s-examples.md) | fixed |
 | [A `Mixture` that was nested, wrapped or held out never reached some examples](nested-mixture-leaves-out-examples.md) | fixed |
-| [A host that is wrong in every step escapes by leaving within 32](wrong-host-leaves-before-its-check.md) | **open** |
-| [A stage with no room for a witness has one update in 32 checked](updates-without-a-witness-were-sampled.md) | **open** |
-| [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | **open** |
+| [A host that is wrong in every step escapes by leaving within 32](wrong-host-leaves-before-its-check.md) | a limit |
+| [A stage with no room for a witness has one update in 32 checked](updates-without-a-witness-were-sampled.md) | a limit |
+| [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | a limit |
 | [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | cannot be fixed |
 | [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | cannot be fixed |
 | [A layer that acts on the clock or on a changing file, rarely or only later, is not exact and may go unnoticed](layer-reads-the-clock.md) | cannot be fixed |

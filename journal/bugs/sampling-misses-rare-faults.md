@@ -1,6 +1,6 @@
 # Spot checks miss a wrong result that is not sampled, and their advice can then be wrong
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: a limit of sampling, which `--checks all` removes.
 
 **How it showed.** A machine that miscalculates one micro-batch is found only by chance. A host that dies while its checker is late takes its open checks with it. A rare fault may have begun before the checkpoint that a finding names.
 

@@ -1,6 +1,8 @@
 # A stage with no room for a witness has one update in 32 checked
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: a limit of sampling, which `--checks all` removes.
+
+No other machine computes the wrong result a second time, so [the proof for sampling](sampling-misses-rare-faults.md) covers it. Checking more by default was tried, and cost up to 95% of the speed.
 
 **How it showed.** A machine held a stage alone, and no other had the memory to be its witness. It got one update wrong, and the run finished with wrong bits.
 

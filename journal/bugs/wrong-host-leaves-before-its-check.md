@@ -1,6 +1,8 @@
 # A host that is wrong in every step escapes by leaving within 32
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: a limit of sampling, which `--checks all` removes.
+
+No other machine computes the wrong result a second time, so [the proof for sampling](sampling-misses-rare-faults.md) covers it. Checking more by default was tried, and cost up to 95% of the speed.
 
 **How it showed.** A host's workers and its checker made the same mistake in every pass. Its steps counted until another host next got a sample, and for good if it left before that.
 

@@ -1,4 +1,4 @@
-"""Scripted scenarios for bugs that are still open. Each has a line in the README's known issues.
+"""Scripted scenarios for bugs that are still open. Each has a line in docs/limits.md.
 
 Only `expect` may fail. Any other failure means that the scenario did not come about, or broke another invariant.
 """
