@@ -28,6 +28,7 @@ from unbroken.coordinator.election import Candidacy
 from unbroken.data.pins import DataPlan
 from unbroken.device.arithmetic import Arithmetic, environment
 from unbroken.errors import Refused, UnbrokenError, error_for
+from unbroken.memory_files import create_memory_file
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.preflight.fingerprint import PreflightResult, Samples
@@ -261,14 +262,14 @@ class ForkClient:
         if isinstance(role, WorkerRole) and (role.restarted or not self._has_started_workers):
             self._has_started_workers = True
             self._kill_orphans(programs_too=False)
-        with open(os.memfd_create("unbroken-role"), "wb", buffering=0) as request:
+        with open(create_memory_file("unbroken-role"), "wb", buffering=0) as request:
             request.write(msgspec.msgpack.encode(role))
             early = self._hand_to_early(role, [request.fileno(), *descriptors])
             return early or self._fork(request.fileno(), descriptors)
 
     def _fork(self, request: int, descriptors: tuple[int, ...]) -> Child:
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        last_words = os.memfd_create("unbroken-error")
+        last_words = create_memory_file("unbroken-error")
         with theirs:
             for _ in range(2):
                 if pid := self._request_fork([request, last_words, theirs.fileno(), *descriptors]):
@@ -282,7 +283,10 @@ class ForkClient:
         """Runs a process to its end, and returns the answer that it wrote."""
         for _, early in self._early if isinstance(role, DataCheckRole) else ():
             early.wait_for_a_message(self._early_due - time.monotonic())
-        with open(os.memfd_create("unbroken-answer"), "rb") as answer, open(os.memfd_create("unbroken-place")) as place:
+        with (
+            open(create_memory_file("unbroken-answer"), "rb") as answer,
+            open(create_memory_file("unbroken-place")) as place,
+        ):
             child, began = self.start(role, answer.fileno(), place.fileno()), time.monotonic()
             due = _EXPLAIN_SECONDS
             while child.poll() is None:

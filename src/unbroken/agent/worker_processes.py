@@ -18,6 +18,7 @@ from unbroken.comm.settings import Settings
 from unbroken.comm.sockets import encode
 from unbroken.comm.timings import heartbeat
 from unbroken.errors import OUT_OF_MEMORY, JobFailed, UnbrokenError
+from unbroken.memory_files import create_memory_file
 from unbroken.numerics.names import BETWEEN_CALLS
 from unbroken.worker.watchdog import Call, CallWatchdog
 
@@ -51,7 +52,7 @@ class _Slot:
     overrun: int = 0  # How many whole timeouts the worker's current call had taken at the last check.
     start_timeouts: int = 1  # How many a start may take. It doubles with each that was killed, which may just be slow.
     obstacle: str = ""  # The last `CallWatchdog.obstacle`, which outlives the worker.
-    rates_file: int = field(default_factory=lambda: os.memfd_create("unbroken-rates"))  # See numerics/own_rates.py.
+    rates_file: int = field(default_factory=lambda: create_memory_file("unbroken-rates"))  # See numerics/own_rates.py.
 
     @property
     def worker(self) -> str:

@@ -7,7 +7,6 @@ worst fill its own buffer. A message that does not fit is refused, and the calle
 """
 
 import mmap
-import os
 import select
 import socket
 import struct
@@ -19,6 +18,8 @@ from operator import attrgetter
 from typing import Any
 
 import numpy
+
+from unbroken.memory_files import create_memory_file
 
 _BUFFER_BYTES = 4 << 20
 """Only the pages that have been used take memory. A sender starts at the front whenever there is room."""
@@ -58,7 +59,7 @@ class Sender:
     """Sends to one worker of this host. Raises OSError if it cannot connect."""
 
     def __init__(self, folder: str, peer: str) -> None:
-        with ExitStack() as on_failure, open(os.memfd_create("unbroken-messages"), "wb") as file:
+        with ExitStack() as on_failure, open(create_memory_file("unbroken-messages"), "wb") as file:
             self._socket = on_failure.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET))
             self._socket.setblocking(False)
             self._socket.connect(_path(folder, peer))

@@ -5,7 +5,6 @@ As a program, this writes etcd's two files into the current folder, for the toke
 """
 
 import hashlib
-import os
 import ssl
 from datetime import datetime
 from pathlib import Path
@@ -15,6 +14,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from unbroken.comm.secret import given_token
+from unbroken.memory_files import create_memory_file
 
 SCHEME = "token://"
 KEY_FILE, CERTIFICATE_FILE = "key.pem", "certificate.pem"
@@ -38,7 +38,7 @@ def write_server_files(token: str, private_folder: Path) -> None:
 def client_context(token: str) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = False  # The key identifies the server.
-    with open(os.memfd_create("unbroken-key"), "wb", buffering=0) as file:
+    with open(create_memory_file("unbroken-key"), "wb", buffering=0) as file:
         file.writelines(_key_and_certificate(token))
         context.load_cert_chain(path := f"/proc/self/fd/{file.fileno()}")
         context.load_verify_locations(path)

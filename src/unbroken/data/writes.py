@@ -8,13 +8,14 @@ from typing import Any
 
 from unbroken.data.audit import listening, path_in
 from unbroken.data.names import printable
+from unbroken.memory_files import create_memory_file
 
 
 @contextmanager
 def noting_writes() -> Iterator[set[str]]:
     """On exit, the set gets the files that this process and its forks have written, and that are still there."""
     written = set[str]()
-    with open(os.memfd_create("unbroken-writes"), "r+b", buffering=0) as log:
+    with open(create_memory_file("unbroken-writes"), "r+b", buffering=0) as log:
         fcntl.fcntl(log, fcntl.F_SETFL, os.O_APPEND)
 
         def hook(event: str, arguments: tuple[Any, ...]) -> None:

@@ -9,6 +9,8 @@ import os
 import struct
 from typing import NamedTuple
 
+from unbroken.memory_files import create_memory_file
+
 _CALL = struct.Struct("QQd240p")
 """Written by the training thread."""
 _TICK = struct.Struct("QQQ")
@@ -43,7 +45,7 @@ class CallWatchdog:
     """One thread's view of the page. The agent creates the page, and passes its `descriptor` to the worker."""
 
     def __init__(self, descriptor: int | None = None) -> None:
-        self.descriptor = os.memfd_create("unbroken-watchdog") if descriptor is None else descriptor
+        self.descriptor = create_memory_file("unbroken-watchdog") if descriptor is None else descriptor
         os.ftruncate(self.descriptor, _SIZE)
         self._page = mmap.mmap(self.descriptor, _SIZE)
         self._written = 0

@@ -19,6 +19,7 @@ from typing import Any
 import torch
 
 from unbroken.agent.linux import deny_system_calls, map_privately
+from unbroken.memory_files import create_memory_file
 
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 _OPENING = {2: 1, 257: 2}
@@ -77,7 +78,10 @@ def _save_through_python(save: Callable[..., None], obj: object, f: Any, *more: 
 
 def _detach(descriptor: int) -> None:
     """Replaces an open file with a copy, or if it is large, makes it read-only."""
-    with open(f"/proc/self/fd/{descriptor}", "rb", buffering=0) as file, open(os.memfd_create("copy"), "r+b") as copy:
+    with (
+        open(f"/proc/self/fd/{descriptor}", "rb", buffering=0) as file,
+        open(create_memory_file("copy"), "r+b") as copy,
+    ):
         if is_small := os.fstat(descriptor).st_size <= _COPIED_BYTES:
             shutil.copyfileobj(file, copy)
         (other := copy if is_small else file).seek(os.lseek(descriptor, 0, os.SEEK_CUR))

@@ -29,6 +29,7 @@ from unbroken.data.hashing import hash_block, hash_listing
 from unbroken.data.modules import imported_code, module_files
 from unbroken.device.interface import default_device
 from unbroken.job import Job
+from unbroken.memory_files import create_memory_file
 from unbroken.numerics.digests import digest
 from unbroken.numerics.input_use import InputUses
 from unbroken.numerics.job_file import JobFile
@@ -66,7 +67,7 @@ class PassedChecks:
         self.verdict = b""
         """The one that this host has taken over or made. It begins with its key."""
         self._verdicts, self._key, self._loaded = verdicts, "", set[bytes]()
-        self._log = os.memfd_create("unbroken-paths")
+        self._log = create_memory_file("unbroken-paths")
         fcntl.fcntl(self._log, fcntl.F_SETFL, os.O_APPEND)
         self._began = time.time_ns()
 
