@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import importlib.util
+import json
 import os
 import sys
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -25,6 +26,8 @@ if TYPE_CHECKING:
     LossResult = tuple[Tensor, Number] | tuple[Tensor, Number, Mapping[str, tuple[Number, Number]]]
 
 JOB_FILE_VARIABLE = "UNBROKEN_JOB_FILE"
+EXAMPLES, PAST_STEPS = "examples", "past steps"
+"""For `Job.unpinned`."""
 Precision = Literal["32", "bf16-mixed"]
 
 
@@ -102,6 +105,16 @@ class Job:
     unpinned_files: list of paths, default ()
         Files, folders or glob patterns that the data sets read, and that may change without changing any example.
         Example: `["/scratch/cache"]`
+    unpinned: list of texts, default ()
+        What else the run takes on trust, so that a change of it is at your own risk. A refusal names the text to add.
+        `"examples"`: what the data sets get from a server, another program or a file that cannot be found.
+        `"$NAME"`: a variable of the environment. `"past steps"`: the data and the learning rates of the steps so far,
+        where a starting host cannot compare them with the run's.
+        Example: `["examples", "$LOG_LEVEL"]`
+    unchecked: list of names, default ()
+        Attributes and variables that one pass leaves for the next, such as a count, and that change no result although
+        the preflight cannot see that. Also autograd functions whose `backward` must run only once for each pass.
+        Example: `["calls"]`
     precision: `"32"` or `"bf16-mixed"`, default '32'
         With `"bf16-mixed"`, each layer and the loss run under `torch.autocast` with bfloat16. The weights, their
         gradients and the optimizer's state keep their types, which are usually float32.
@@ -140,6 +153,8 @@ class Job:
     eval_every: int | None = None
     data_files: Sequence[str | os.PathLike[str]] = ()
     unpinned_files: Sequence[str | os.PathLike[str]] = ()
+    unpinned: Sequence[str] = ()
+    unchecked: Sequence[str] = ()
     # These three are off as in PyTorch, since each can also slow a job down. Use bfloat16 for wide layers, checkpoints
     # if activations do not fit, and `compile` for long runs of few shapes. journal/recipes.md has their gains.
     precision: Precision = "32"
@@ -155,6 +170,7 @@ class Job:
         _ = self.batch_sizes  # So that a function's errors are those of loading the job.
         self._check_ties()
         self._check_paths()
+        self._check_declarations()
         _check_dataset(self.dataset, "dataset", "the data set")
         if self.is_read_by_position:
             object.__setattr__(self, "dataset", self.dataset.in_order_of_a_run(self.seed, bool(self.shuffle)))
@@ -219,6 +235,20 @@ class Job:
                 raise _invalid(f"{name} must be a list of paths, not {given!r}")
             object.__setattr__(self, name, [os.path.expanduser(path) for path in paths])
 
+    def _check_declarations(self) -> None:
+        for name in ("unpinned", "unchecked"):
+            given = getattr(self, name) or ()
+            texts = list(given) if isinstance(given, Iterable) and not isinstance(given, str) else [given]
+            if not all(isinstance(text, str) for text in texts):
+                raise _invalid(f"{name} must be a list of texts, not {given!r}")
+            object.__setattr__(self, name, texts)
+        for text in self.unpinned:
+            if text not in (EXAMPLES, PAST_STEPS) and not text.startswith("$"):
+                raise _invalid(
+                    f'unpinned has {text!r}, but takes "{EXAMPLES}", "{PAST_STEPS}" and variables such as "$NAME". '
+                    "Files go in unpinned_files"
+                )
+
     def _check_ties(self) -> None:
         def normalized(use: object) -> tuple[int, str]:
             match use:
@@ -230,6 +260,11 @@ class Job:
         uses = [use for group in self.tied for use in group]
         if repeated := [use for use in uses if uses.count(use) > 1]:
             raise _invalid(f"tied names {repeated[0]!r} twice")
+
+
+def way_on(field: str, texts: Iterable[str]) -> str:
+    """The end of a refusal that `unpinned` or `unchecked` lifts. Give it the texts that the field has already, too."""
+    return f"add `{field}={json.dumps(list(texts), ensure_ascii=False)}` to the Job. A run resumes with that line"
 
 
 def _check_dataset(dataset: Any, field: str, description: str) -> None:

@@ -32,7 +32,7 @@ class Loss:
         return (output - target).square().sum() * (10 if self.is_hard else 1), len(target)
 
 
-def job(owner: str = "layer") -> Job:
+def job(owner: str = "layer", unchecked: str = "") -> Job:
     examples = TensorDataset(*torch.randn(2, 8, 2, generator=torch.Generator().manual_seed(0)))
     return Job(
         layers=[lambda: Gate(owner == "layer")] * 2,
@@ -44,4 +44,5 @@ def job(owner: str = "layer") -> Job:
         global_batch=4,
         micro_batch=2,
         steps=8,
+        unchecked=unchecked,
     )

@@ -423,8 +423,3 @@ def test_a_real_run_knows_which_parameters_had_a_gradient_and_reports_each_updat
     assert logs[0] == logs[1] and len(logs[0]) == 18 * 6
     unbroken("replay", tmp_path / "run", "--step", 2, "--from-save", 0)
     assert len((tmp_path / "run.log").read_text().splitlines()) == 18 * 6
-
-
-def test_the_preflight_names_what_a_pass_changes(capfd: pytest.CaptureFixture[str]) -> None:
-    assert outcomes(path("subtle"), {"": {"case": "a hash of a count"}}) == {"": (0, "")}
-    assert re.search(r"Warning: each pass changes calls in layer \d", capfd.readouterr().err)

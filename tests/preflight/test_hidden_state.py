@@ -2,8 +2,6 @@
 
 import re
 import runpy
-import subprocess
-import sys
 from pathlib import Path
 
 import pytest
@@ -18,10 +16,10 @@ REASONS = {
     "an injected loss": r"layer [15] \(Layer\) .* Injects adds a gradient of its own.*tuple of outputs",
     "a hook": r"layer 1 \(Layer\) .* a hook on an activation adds a gradient of its own",
     "a value kept": r"layer 1 \(Layer\) .* if the next micro-batch's forward pass comes first.*local variable",
-    "a count": r"layer \d \(Layer\) .* each call changes (calls|CALLS|number|ticks|kept|an element of kept|"
-    "the length of a (list|set|dict|deque|text)), and when that is",
-    "a start time": r"layer 0 \(Timed\) .* began holds a time",
-    "an evaluation with running": r"layer 1 \(Layer\) .* depends on earlier training passes",
+    "a count": r"(layer \d \(Layer\)|the data set) .* `(calls|CALLS|number|ticks|kept|ring|seen)` changes from call to",
+    "a history": r"layer 1 \(Layer\) .* `(ring|seen)` changes from call to call",
+    "a start time": r"layer 0 \(Timed\) .* `began` changes from call to call",
+    "an evaluation with running": r"layer 1 \(Layer\) .* `number` changes from call to call",
     "an evaluation that carries": r"layer 1 \(Layer\) .* depends on earlier micro-batches",
     "an evaluation of longer": r"layer 1 \(Layer\) .* depend on which held-out micro-batches it saw before",
     "an evaluation that changes": r"layer 1 \(Layer\) .* trains differently after an evaluation",
@@ -55,23 +53,23 @@ def test_a_layer_that_will_act_on_the_clock_is_refused() -> None:
     assert status == 2
 
 
-@pytest.mark.xfail(reason="See journal/bugs/count-that-no-trial-reaches.md.", strict=True)
 def test_a_layer_that_acts_on_a_hash_of_its_count_is_refused() -> None:
     ((status, _),) = outcomes(path("subtle"), {"": {"case": "a hash of a count"}}).values()
     assert status == 2
 
 
-@pytest.mark.parametrize("machine", ["", "without_seccomp"])
-def test_trying_a_counter_changes_no_file_and_prints_nothing(tmp_path: Path, machine: str) -> None:
+def test_trying_a_counter_changes_no_file_and_prints_nothing(tmp_path: Path) -> None:
     (tmp_path / "snapshot").write_text("Three weeks of training.")
-    snapshots = {"case": "snapshots", "folder": str(tmp_path)} | ({"machine": machine} if machine else {})
+    snapshots = {"case": "snapshots", "folder": str(tmp_path)}
     found = outcomes(path("subtle"), {"harmless": snapshots, "acts": snapshots | {"case": "a count with a period"}})
     assert found["harmless"] == (0, "") and found["acts"][0] == 2
     assert {file.name: file.read_bytes() for file in tmp_path.iterdir()} == {"snapshot": b"Three weeks of training."}
 
 
-def test_a_layer_that_counts_may_read_back_what_it_writes(tmp_path: Path) -> None:
-    assert outcomes(path("subtle"), {"": {"case": "scratch files", "folder": str(tmp_path)}}) == {"": (0, "")}
+def test_a_layer_that_reads_back_a_file_that_its_count_names_needs_a_declaration(tmp_path: Path) -> None:
+    scratch = {"case": "scratch files", "folder": str(tmp_path)}
+    found = outcomes(path("subtle"), {"plain": scratch, "declared": scratch | {"unchecked": "calls"}})
+    assert found["declared"] == (0, "") and '`unchecked=["calls"]`' in found["plain"][1]
 
 
 @pytest.mark.parametrize(
@@ -102,28 +100,3 @@ def test_an_error_that_does_not_repeat_is_not_blamed_on_the_overlap(monkeypatch:
 def test_their_sound_twins_are_accepted() -> None:
     found = outcomes(path("subtle"), {case: {"case": case} for case in SUBTLE["ACCEPTED"]})
     assert {case: one for case, one in found.items() if one != (0, "")} == {}
-
-
-CONFINED = """
-import sys, numpy
-from unbroken.agent.preflight_runner import confinement, subprocesses
-
-confinement._COPIED_BYTES = int(sys.argv[2])
-mapped, file = numpy.memmap(sys.argv[1], "u1", "r+"), open(sys.argv[1], "r+b", 0)
-file.seek(1)
-subprocesses.limit_growth(1 << 20)
-confinement.confine()
-mapped[0] = 7
-assert file.read(1) == b"b" and list(mapped[:2]) == [7, ord("b")]
-try:
-    file.write(b"x")
-except OSError:
-    assert not confinement._COPIED_BYTES
-"""
-
-
-@pytest.mark.parametrize("copied_bytes", [0, 1 << 30])
-def test_a_trial_changes_no_file_that_the_job_has_open_or_mapped(tmp_path: Path, copied_bytes: int) -> None:
-    (path := tmp_path / "log").write_bytes(contents := b"ab" * (2 << 20))
-    subprocess.run([sys.executable, "-c", CONFINED, path, str(copied_bytes)], check=True)
-    assert path.read_bytes() == contents

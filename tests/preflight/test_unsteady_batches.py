@@ -12,11 +12,7 @@ from tests.preflight.test_mean_loss import RIGHT, job_with
 from tests.support import inprocess
 from unbroken.errors import Refused
 
-MISSED = pytest.mark.xfail(strict=True, reason="journal/bugs/count-that-no-trial-reaches.md")
-CASES = [
-    pytest.param(*case, marks=[MISSED] if case == (0.2, "target", True) else [])
-    for case in product([1.0, 0.2, 0.1], ["input", "target"], [False, True])
-]
+CASES = list(product([1.0, 0.2, 0.1], ["input", "target"], [False, True]))
 
 
 @pytest.fixture(autouse=True)
@@ -35,5 +31,6 @@ def test_a_collate_with_its_own_generator_is_named(chance: float, part: str, eva
         return (x[:, order], y) if part == "input" else (x, y[:, order])
 
     generator, job = torch.Generator().manual_seed(0), replace(job_with(RIGHT["sum"]), collate=collate)
-    with pytest.raises(Refused, match=f"`collate` or the data set cannot be made exact.* another {part}"):
+    cause = f"(another {part}|`generator` changes from call to call)"
+    with pytest.raises(Refused, match=f"^`collate` or the data set cannot be made exact.* {cause}"):
         inprocess.probe(replace(job, eval_dataset=job.dataset, eval_every=1) if evaluates else job)

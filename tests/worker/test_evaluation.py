@@ -165,14 +165,12 @@ def test_an_evaluation_has_the_values_that_its_own_step_has_left(tmp_path: Path)
     assert seen == {0: {1}, 2: {2}, 4: {4}, 6: {6}}
 
 
-LASTING_FLAG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/evaluation-sees-a-lasting-flag.md"
-)
-
-
-@pytest.mark.parametrize("owner", ["layer", pytest.param("loss", marks=LASTING_FLAG)])
+@pytest.mark.parametrize("owner", ["layer", "loss"])
 def test_an_evaluation_lacks_a_flag_that_the_next_step_sets_for_good(tmp_path: Path, owner: str) -> None:
-    job = JOBS / "gated.py", "--json", *sets(owner=owner)
+    """The job is refused, unless it declares the flag."""
+    refused = unbroken("run", JOBS / "gated.py", *sets(owner=owner), "--dir", tmp_path / "run", status=2)
+    assert '`unchecked=["is_hard"]`' in refused.errors
+    job = JOBS / "gated.py", "--json", *sets(owner=owner, unchecked="is_hard")
     run = unbroken("run", *job, "--dir", tmp_path / "run", "--workers", 1, "--deadline", 60)
     expected = scores(unbroken("reference", *job, "--dir", tmp_path / "reference").events)
     assert scores(run.events) == expected and set(expected) == {0, 2, 4, 6, 8}

@@ -3,7 +3,7 @@
 The seeds leave out the step, so every evaluation sees the same examples and the same random draws.
 """
 
-from collections.abc import Iterator, Mapping, Sequence, Set
+from collections.abc import Iterator, Sequence, Set
 from contextlib import contextmanager, nullcontext, suppress
 from typing import Any
 
@@ -22,7 +22,6 @@ from unbroken.numerics.relations import UNRELATED, RelatedInputs, split_relation
 from unbroken.numerics.samples import Sampler
 from unbroken.numerics.step_result import Losses
 from unbroken.numerics.tensors import Tensors, dense
-from unbroken.numerics.twins import plain_values
 from unbroken.step_number import at_step
 from unbroken.torch_private import tree_leaves, tree_map_only
 
@@ -36,10 +35,9 @@ class Evaluation:
         """By micro-batch."""
         self.batch_hashes: set[tuple[int, int]] = set()
         """The micro-batch and the hash of each load."""
-        self.twins: Mapping[nn.Module, nn.Module | None] = {}
-        """For the layers that have trained the next step already, their twins from before that."""
-        self._stand_ins: dict[int, nn.Module] = {}
-        """For each layer that reads the step, itself, or its twin if the next step has left other values in it."""
+        self._returned: set[int] = set()
+        """The layers that have had their `_return_to_step`."""
+        self._unchecked = {index: list(one) for index, one in model.unchecked_as_built.items()}
         self._model, self._step, self._sampler = model, step, sampler
         self._guards = {index: guard_of(model, index) for index in model.layers}
 
@@ -50,7 +48,8 @@ class Evaluation:
         batch = self._load(micro_batch) if layers[0] == 0 or layers[-1] == last else None
         with at_step(self._step):
             for index in layers:
-                inputs = self._forward(index, micro_batch, inputs, where, batch)
+                with self._without_later_values(index):
+                    inputs = self._forward(index, micro_batch, inputs, where, batch)
         return inputs
 
     def witness(self, micro_batches: Set[int]) -> None:
@@ -63,14 +62,9 @@ class Evaluation:
         name, module, guard = model.name(index), model.layers[index], self._guards[index]
         inputs, relations = split_relations(inputs) if guard else (inputs, UNRELATED)
         arguments: Sequence[Any] = [t if t is None else t.clone() for t in inputs]
-        if index in model.step_readers and index not in self._stand_ins:
+        if index in model.step_readers and index not in self._returned:
             self._return_to_step(index, micro_batch, arguments, where)
-            self._stand_ins[index], twin = module, self.twins.get(module)
-            if twin is not None and plain_values(twin) != plain_values(module):
-                self._stand_ins[index] = twin
-                with self._standing_in(index):
-                    self._return_to_step(index, micro_batch, arguments, where)
-                module.zero_grad()  # The twin may call the layer's own modules, through a closure.
+            self._returned.add(index)
             batch = self._load(micro_batch) if index in (0, last) else batch  # No load may come before its pass.
         elif model.evaluated_at.get(index, self._step) != self._step:
             # A layer may cache its weights until its next training pass, and a worker may have had none since it
@@ -81,8 +75,7 @@ class Evaluation:
             arguments, relations = batch.inputs, batch.relations
         watch = Watch(RelatedInputs(arguments, relations), inputs) if guard and relations else None
         call = model.calls(f"the forward pass of {name}", where, "evaluate", index, micro_batch)
-        twin_mode = eval_mode(used) if (used := self._stand_ins.get(index, module)) is not module else nullcontext()
-        with call, eval_mode(module), twin_mode, self._standing_in(index):
+        with call, eval_mode(module):
             output = model.forward(index)(*arguments)
         if batch and index == last:
             with model.calls("the loss", where, "held-out loss", micro_batch), torch.no_grad():
@@ -102,13 +95,21 @@ class Evaluation:
         return tuple(t if t is None else dense(t) for t in passed)
 
     @contextmanager
-    def _standing_in(self, index: int) -> Iterator[None]:
-        layers = self._model.layers
-        layer, layers[index] = layers[index], self._stand_ins.get(index, layers[index])
+    def _without_later_values(self, index: int) -> Iterator[None]:
+        """The next step may have set a flag of `Job.unchecked` for good. So those begin as in a new worker."""
+        holders = self._unchecked.get(index, []) if index in self._model.step_readers else []
+
+        def swap() -> None:
+            for number, (attributes, values) in enumerate(holders):
+                taken = {name: attributes.pop(name) for name in self._model.job.unchecked if name in attributes}
+                attributes.update(values)
+                holders[number] = attributes, taken
+
+        swap()
         try:
             yield
         finally:
-            layers[index] = layer
+            swap()
 
     def _return_to_step(self, index: int, micro_batch: int, arguments: Sequence[Any], where: str) -> None:
         """Brings back what training sets from `current_step()`. This process may have trained the next step, or none.

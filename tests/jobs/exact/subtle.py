@@ -2,7 +2,6 @@
 
 import itertools
 import os
-import platform
 import time
 from collections.abc import Callable
 from functools import partial
@@ -162,6 +161,25 @@ def counting(acts: Callable[[Any], Any], count: Callable[[Layer], Any] | None = 
     return forward
 
 
+def logging(show: Callable[[Any], Any], count: Callable[[Layer], Any] | None = None) -> Forward:
+    def forward(layer: Layer, h: Tensor) -> Tensor:
+        layer.calls += 1
+        if count:
+            count(layer)
+        show(layer.calls)
+        return h
+
+    return forward
+
+
+def grows_a_text(layer: Layer) -> None:
+    layer.kept = (layer.kept or "") + "|"
+
+
+def grows_a_set(layer: Layer) -> None:
+    vars(layer).setdefault("seen", set()).add(object())
+
+
 def count_globally(layer: object) -> int:
     global CALLS
     CALLS += 1
@@ -260,6 +278,17 @@ class Timed(Layer):
     def __init__(self, clock: Callable[[], float], factor: int) -> None:
         super().__init__(lambda layer, h: h * (factor if clock() - layer.began > 3600 else 1))
         self.began = clock()
+
+
+class TimesItself(Layer):
+    def __init__(self) -> None:
+        super().__init__()
+        self.began = time.time()
+
+    def forward(self, x: Tensor) -> Any:
+        if time.time() - self.began > 3600:
+            print("An hour has passed.")
+        return super().forward(x)
 
 
 # Others
@@ -405,13 +434,11 @@ ACCEPTED = TRAINED | {
     "a batch in an object": {"layers": [Unpacks, Layer], "collate": collate_in_object, **EVALUATED},
     "noise from a hook": around(lambda _, h: (h.register_hook(lambda g: g + 0.01 * torch.randn_like(g)), h)[1]),
     "least squares": around(solves),
-    "a count that changes no result": around(counting(only_in_background)),
-    "a text that grows": around(counting(lambda calls: calls < 0, count_in_text)),
-    "a set that grows": around(counting(lambda calls: calls < 0, count_in_set)),
-    "a history in a dictionary": around(keeps_history_by_number),
-    "a record that grows with a count": around(counting(lambda calls: numpy.zeros((calls, 1000)) is None)),
-    "a history that changes no result": around(keeps_history),
-    "a start time that changes no result": {"layers": [partial(Timed, time.time, 1)]},
+    "a count that changes no result": around(logging(only_in_background)),
+    "a text that grows": around(logging(str, grows_a_text)),
+    "a set that grows": around(logging(str, grows_a_set)),
+    "a record that grows with a count": around(logging(lambda calls: numpy.zeros((calls, 1000)) is None)),
+    "a start time that changes no result": {"layers": [TimesItself]},
     "a weight that is clamped in place": around(clamps),
     "a cache that training drops": around(caches, **EVALUATED),
 }
@@ -441,6 +468,8 @@ REFUSED = {
     "a count in a larger array": around(counting(lambda calls: calls == 777, count_in_array)),
     "a count that is looked up": around(counting(lambda calls: calls in MILESTONES)),
     "a count in NumPy": around(counting(lambda calls: calls > 5000, count_in_numpy)),
+    "a history in a dictionary": around(keeps_history_by_number),
+    "a history in a list": around(keeps_history),
     "a start time": {"layers": [partial(Timed, time.time, 2)]},
     "a start time on the monotonic clock": {"layers": [partial(Timed, time.monotonic, 2)]},
     "a count in the data set": {"layers": [Layer], "dataset": Curriculum(examples())},
@@ -466,9 +495,7 @@ OTHERS = {
 }
 
 
-def job(case: str, steps: int = 6, folder: str = "", machine: str = "") -> Job:
-    if machine:
-        platform.machine = lambda: machine
+def job(case: str, steps: int = 6, folder: str = "", unchecked: str = "") -> Job:
     usual = {
         "dataset": examples(),
         "loss": lambda output, target: ((output - target).square().sum(), len(target)),
@@ -476,4 +503,4 @@ def job(case: str, steps: int = 6, folder: str = "", machine: str = "") -> Job:
     }
     writers = {"snapshots": takes_snapshots, "scratch files": through_scratch_files}
     chosen = around(partial(writers[case], folder)) if case in writers else (ACCEPTED | REFUSED | OTHERS)[case]
-    return Job(**usual | chosen, global_batch=8, micro_batch=2, steps=steps, shuffle=False)
+    return Job(**usual | chosen, global_batch=8, micro_batch=2, steps=steps, shuffle=False, unchecked=unchecked)

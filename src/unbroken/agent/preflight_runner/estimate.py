@@ -65,7 +65,7 @@ def _probe_each_kind(model: Model) -> Iterator[Probed]:
         if kind not in known:
             drop_layers(model)
             probe, outputs = probe_layer(model, index, inputs, only_measures=True)
-            known[kind] = Probed(probe, [], psutil.Process().memory_info().shared, resident_code()), outputs
+            known[kind] = Probed(probe, psutil.Process().memory_info().shared, resident_code()), outputs
         probed, inputs = known[kind]
         yield probed
 

@@ -10,9 +10,8 @@ from typing import Any, cast
 import msgspec
 import psutil
 
-from unbroken.agent.preflight_runner.confinement import confine
 from unbroken.agent.preflight_runner.footprint import reserved_bytes
-from unbroken.agent.preflight_runner.layer_probes import LayerProbes, Probed, unpack
+from unbroken.agent.preflight_runner.layer_probes import LayerProbes, Probed
 from unbroken.agent.preflight_runner.passed_checks import CheckedLayers
 from unbroken.agent.preflight_runner.plain_loop_check import PlainLoopCheck
 from unbroken.agent.preflight_runner.side_by_side import Piece, SideBySide
@@ -22,12 +21,10 @@ from unbroken.job import Job
 from unbroken.numerics.batches import held_out
 from unbroken.numerics.data_order import HeldOut
 from unbroken.numerics.model import empty_model, tie_names
-from unbroken.numerics.names import layer_name
 from unbroken.numerics.optimizer_plan import OptimizerPlan
 from unbroken.numerics.planned_optimizer import plan_of, with_plan
 from unbroken.preflight.checks.all_rates import steps_in
 from unbroken.preflight.checks.comparison import allowed_uses, compare_with_probes, compare_with_surveys, layer_groups
-from unbroken.preflight.checks.counters import check_counters, describe_changes
 from unbroken.preflight.checks.held_out import check_held_out
 from unbroken.preflight.checks.layers import check_no_modes
 from unbroken.preflight.checks.plain_loop import GroupResult
@@ -36,7 +33,6 @@ from unbroken.preflight.profiling.assembly import sparse_dims
 from unbroken.preflight.profiling.probe import LayerProbe
 from unbroken.preflight.profiling.survey import late_texts, survey_digest, typical_seconds
 
-_COUNTER_SECONDS, _COUNTER_PASSES = 20.0, 20  # Added up, the limit on a call while a layer's counters are tried.
 _WINDOW_DIVISOR = 3  # The plain loop holds as many layers at once as fit in a third of a worker's free memory.
 
 
@@ -82,21 +78,20 @@ def check_layers(
         return check_layers(job, limits, saved_step, pool, () if has_other_optimizers else probes)
     (plain,) = pool.results(plain_loop)
     compare_with_probes(job, probes, plain)
-    changing = {index: _try_counters(job, index, one, limits) for index, one in enumerate(found) if one.probe.counts}
     if held:
         list(pool.results(held_out_check))
     compare_with_surveys(probes, layers.surveys)
-    warning = describe_changes({layer_name(i, probes[i].profile.kind): names for i, names in changing.items()})
-    found = [msgspec.structs.replace(probed, inputs=[]) for probed in found]
     survey, seconds = survey_digest(layers.surveys), typical_seconds(layers.surveys)
     uses, late = allowed_uses(probes, plain), late_texts(layers.surveys)
-    return CheckedLayers(found, survey, plan, uses, log.close(), warning, seconds, late)
+    return CheckedLayers(found, survey, plan, uses, log.close(), seconds, late)
 
 
 def confirmed(job: Job, limits: Limits, pool: SideBySide, checked: CheckedLayers) -> CheckedLayers | None:
     """Adds this host's times and texts, if a new survey finds the layers that were `checked`."""
     schedules = (schedule for probed in checked.found for schedule in probed.probe.schedules.values())
     if any(steps_in(schedule) < job.steps for schedule in schedules):  # The table of rates must be made anew.
+        return None
+    if any(0 < probed.probe.tried_steps < job.steps for probed in checked.found):
         return None
     job, log = with_plan(job, checked.optimizers) if checked.optimizers.changes_settings else job, CallLog()
     probes = [probed.probe for probed in checked.found]
@@ -124,21 +119,6 @@ def _plan_optimizers(job: Job, probes: list[LayerProbe], threads: int, call_time
             lambda: "the whole model's optimizer", lambda: [find()], OptimizerPlan, threads, timeout, log
         )
     return cast(OptimizerPlan, plan)
-
-
-def _try_counters(job: Job, index: int, probed: Probed, limits: Limits) -> list[str]:
-    """Checks a layer that counts, and names what its passes change. A hang or a crash is left for training."""
-
-    def check() -> list[str]:
-        model = empty_model(job, log.announce)
-        model.sparse_dims = probed.probe.sparse_dims
-        return check_counters(model, index, unpack(probed.inputs, model)[0], confine)
-
-    timeout = _COUNTER_SECONDS + _COUNTER_PASSES * probed.probe.profile.seconds
-    with closing(CallLog()) as log, suppress(JobFailed):
-        limits = replace(limits, call_timeout=timeout, log=log)
-        return list(limits.subprocess(lambda _: f"layer {index}", check, str).items())
-    return []
 
 
 def _try_held_out(job: Job, held: HeldOut, layers: set[int], limits: Limits) -> None:

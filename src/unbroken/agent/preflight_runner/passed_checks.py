@@ -50,7 +50,6 @@ class CheckedLayers(msgspec.Struct, frozen=True):
     optimizers: OptimizerPlan
     allowed_uses: dict[int, InputUses]
     call_times: dict[str, CallTimes]
-    warning: str
     typical_seconds: float
     late: LateTexts
 

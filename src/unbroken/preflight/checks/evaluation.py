@@ -27,43 +27,43 @@ def check_evaluation(model: Model, index: int, inputs: Tensors, second_inputs: T
             raise inexact_layer(model, index, reason)
 
     with suppress(JobFailed):  # The layer need not cope with training inputs in eval mode.
-        _rebuild(model, index)
+        rebuild(model, index)
         training = _train(model, index, inputs)
         weights = {name: t.clone() for state in model.layer_states.values() for name, t in state.weights().items()}
-        expected = _evaluate(model, index, inputs)
+        expected = evaluation_digest(model, index, inputs)
 
-        _rebuild(model, index)
+        rebuild(model, index)
         for state in model.layer_states.values():
             state.load_weights(weights)
         del weights
         refuse_unless(
-            _evaluate(model, index, inputs) == expected,
+            evaluation_digest(model, index, inputs) == expected,
             "in eval mode its output depends on earlier training passes, as with running statistics. Each worker sees "
             "other micro-batches. Compute the output from the input and the parameters alone.",
         )
         if model.order.micro_batches_of(1) > 1:
-            _evaluate(model, index, second_inputs, micro_batch=1)
+            evaluation_digest(model, index, second_inputs, micro_batch=1)
         refuse_unless(
-            _evaluate(model, index, inputs) == expected,
+            evaluation_digest(model, index, inputs) == expected,
             "in eval mode its output depends on earlier micro-batches, as with a state that is carried along. "
             "Each worker evaluates other micro-batches, so start afresh in each.",
         )
 
-        _rebuild(model, index)
-        _evaluate(model, index, inputs)
+        rebuild(model, index)
+        evaluation_digest(model, index, inputs)
         refuse_unless(
             _train(model, index, inputs) == training,
             "it trains differently after an evaluation, which a worker that has resumed did not run. Change nothing in "
             "eval mode that a training pass reads.",
         )
         refuse_unless(
-            _evaluate(model, index, inputs) == expected,
+            evaluation_digest(model, index, inputs) == expected,
             "in eval mode its output depends on earlier evaluations, as with a cached copy of a weight. Compute that "
             "in each forward pass, or drop it in a training pass.",
         )
 
 
-def _rebuild(model: Model, index: int) -> None:
+def rebuild(model: Model, index: int) -> None:
     model.keep(())
     gc.collect()
     build_layer(model, index)
@@ -78,12 +78,16 @@ def _train(model: Model, index: int, inputs: Tensors) -> str:
     return first.digest
 
 
-@at_step(1)
-def _evaluate(model: Model, index: int, inputs: Tensors, micro_batch: int = 0) -> str:
-    """The hash of the layer's outputs in eval mode."""
-    arguments = inputs if index else load_batch(model, data_order(model.job), 1, micro_batch).inputs
+def evaluation_digest(
+    model: Model, index: int, inputs: Tensors, micro_batch: int = 0, step: int = 1, with_loss: bool = False
+) -> str:
+    """The hash of the layer's outputs in eval mode, or `with_loss`, of the loss after the last layer."""
+    has_loss = with_loss and index == len(model.job.layers) - 1
+    batch = load_batch(model, data_order(model.job), 1, micro_batch) if has_loss or not index else None
+    arguments = batch.inputs if batch and not index else inputs
     name, layer = f"the forward pass of {model.name(index)}", model.layers[index]
-    with model.calls(name, "in an evaluation", "evaluate", index, micro_batch), eval_mode(layer):
+    with at_step(step), model.calls(name, "in an evaluation", "evaluate", index, micro_batch), eval_mode(layer):
         output = model.forward(index)(*tree_map_only(Tensor, Tensor.clone, arguments))
+        output = model.loss(output, batch.target) if batch and has_loss else output
     tensors = tuple(t for t in tree_leaves(output) if isinstance(t, Tensor) and t.layout == torch.strided)
     return outputs_digest(tensors, {})

@@ -11,9 +11,10 @@ from collections.abc import Collection, Iterator
 from unbroken.preflight.texts.mutations import may_change
 
 _COMPARED_FIELDS = {"learning_rate", "global_batch", "per_layer"}
-FREE_FIELDS = frozenset({*_COMPARED_FIELDS, "after_update", "on_nonfinite", "data_files", "unpinned_files"})
+_DECLARATIONS = {"unpinned_files", "unpinned", "unchecked"}
+FREE_FIELDS = frozenset({*_COMPARED_FIELDS, *_DECLARATIONS, "after_update", "on_nonfinite", "data_files"})
 """Of `Job`. A start compares the values of the first three for every step so far. The others change no such step."""
-_ONLY_OF_A_JOB = {"per_layer", "after_update", "on_nonfinite", "unpinned_files"}
+_ONLY_OF_A_JOB = {"per_layer", "after_update", "on_nonfinite", *_DECLARATIONS}
 """The free fields by which a `dataclasses.replace` of a job can be told from one of a configuration."""
 _LOOKUPS = {"globals", "locals", "eval", "exec", "__import__", "importlib", "inspect", "modules"}
 """Code that uses one of these may reach a definition without naming it."""

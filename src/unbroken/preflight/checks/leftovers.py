@@ -1,0 +1,259 @@
+"""The rule that a pass leaves nothing behind that a later pass acts on.
+
+No checkpoint holds such a value, and each worker has its own. There are two kinds:
+
+- What every pass changes: a count, a running total, a list, a generator. It may only go into logs: see value_flow.py.
+- What a pass sets from `current_step()`. Each step's results must be the same, whichever steps came before it.
+
+A cache is neither, since repeating a pass leaves it as it is. `Job.unchecked` names the exceptions.
+"""
+
+import ast
+import inspect
+import random
+import time
+from collections import deque
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, nullcontext, suppress
+from enum import Enum
+from functools import partial
+from itertools import islice
+from types import FunctionType, GeneratorType, MethodType, ModuleType, SimpleNamespace
+from typing import Any, NamedTuple
+
+import numpy
+import torch
+from torch import Tensor, nn
+from torch.utils.data import Dataset
+
+from unbroken.errors import JobFailed, Refused
+from unbroken.job import way_on
+from unbroken.numerics.model import Model
+from unbroken.numerics.tensors import Tensors
+from unbroken.numerics.update.code_names import names_in
+from unbroken.preflight.checks.backward import trial_forward
+from unbroken.preflight.checks.evaluation import evaluation_digest, rebuild
+from unbroken.preflight.checks.single_graph import backward_in_graph, copies, fake_update
+from unbroken.preflight.checks.sketches import outputs_digest
+from unbroken.preflight.checks.value_flow import Flow, Key, PassCode
+from unbroken.preflight.definitions import is_the_job_s
+from unbroken.preflight.spot_checks.side_effects import is_library, items_of
+from unbroken.step_number import current_step, later_steps
+from unbroken.torch_private import backward_hooks, has_compiled
+
+_MOST_HOLDERS, _DEEPEST, _MOST_ELEMENTS = 1000, 7, 1024
+"""Bounds on the search through all that a pass can reach."""
+_MOST_NAMED_STEPS = 16
+_RECENT_SECONDS = 3600
+_CONTAINERS: Any = dict | list | tuple | set | deque
+_PLAIN = int | float | str | bytes | Enum | numpy.generic | None
+_GENERATORS = torch.Generator | random.Random | numpy.random.Generator | numpy.random.RandomState
+
+
+class _Place(NamedTuple):
+    """One value within reach of a pass."""
+
+    owner: str
+    """The layer, the loss or the data set through which it is reached, for a message."""
+    holder: object
+    key: str
+    """How code names it, as a `Key`. Empty for an item of a container, and for what a library's object holds."""
+    value: object
+    state: object
+    """Equal as long as the value itself has not changed."""
+
+
+class Leftovers:
+    """Create it after a layer's first passes. `run` repeats one pass."""
+
+    def __init__(self, model: Model, index: int, run: Callable[[], object]) -> None:
+        self._model, self._index, self._run = model, index, run
+        self._places = self._find_places()
+        self.changing: list[_Place] = []
+
+    def note_changes(self) -> None:
+        """Call it after one more pass. A cache may have been filled only now, so a change must come twice."""
+        if changed := self._changed_paths():
+            self._run()
+            self.changing = [self._places[path] for path in changed & self._changed_paths()]
+
+    def check(self, inputs: Tensors, reads_step: bool) -> bool:
+        """Returns whether it has tried the layer at the job's later steps, for which it builds the layer anew."""
+        suspects = [*self.changing, *(place for place in self._places.values() if _moves_unseen(place.value))]
+        if not (suspects or reads_step):
+            return False
+        with suppress(JobFailed), _eagerly():
+            code = PassCode(self._run)
+            self._check_logs_only(code, suspects)
+            if reads_step and (names := self._set_from_the_step(code)):
+                self._check_any_order(inputs, self._steps_to_try(code), names)
+                return True
+        return False
+
+    def _check_logs_only(self, code: PassCode, suspects: list[_Place]) -> None:
+        owners = {key: place.owner for place in suspects for key in self._keys_of(place, code)}
+        checked = sorted((key for key in owners if _name_of(key) not in self._model.job.unchecked), key=_name_of)
+        if not (checked and (any_line := Flow(code, checked).acts_at)):
+            return
+        acting = {key: line for key in checked if (line := Flow(code, [key]).acts_at)}
+        acting = acting or dict.fromkeys(checked, any_line)
+        for key, line in acting.items():
+            raise Refused(
+                f"{owners[key]} cannot be made exact: `{_name_of(key)}` changes from call to call, and can reach a "
+                f"result in {line}. Each worker has its own, which starts again at a resume. Decide by the input or by "
+                "`current_step()`, and draw from the global generators of torch, numpy or random. "
+                + self._way_on(sorted(set(map(_name_of, acting))))
+            )
+
+    def _keys_of(self, place: _Place, code: PassCode) -> Iterator[Key]:
+        """A container changes with its items. So does a library's object with its generator, but not with a count."""
+        due, seen = [place], set[int]()
+        while due:
+            if (one := due.pop()).key:
+                yield one.key
+            changed = [] if isinstance(one.value, _PLAIN) else [one.value]
+            if not one.key and (isinstance(one.holder, _CONTAINERS) or isinstance(place.value, _GENERATORS)):
+                changed.append(one.holder)
+            for value in (value for value in changed if id(value) not in seen):
+                seen.add(id(value))
+                due += (other for other in self._places.values() if other.value is value)
+                yield from (argument for argument, held in code.arguments.items() if held == id(value))
+
+    def _set_from_the_step(self, code: PassCode) -> list[str]:
+        """The names of what the passes set from the step, and later act on."""
+        aliases = {name for names in code.globals.values() for name, value in names.items() if value is current_step}
+        flow = Flow(code, [*aliases, "current_step", ".current_step"])
+        names = {_name_of(key) for key in flow.kept if Flow(code, [key]).acts_at} | flow.changes
+        return sorted(names.difference(self._model.job.unchecked))
+
+    def _steps_to_try(self, code: PassCode) -> list[int]:
+        """Steps all over the run, and those that the job's code or its settings name."""
+        last, places = self._model.job.steps, self._places.values()
+        nodes = (node for function in code.globals for node in ast.walk(function))
+        numbers: list[object] = [node.value for node in nodes if isinstance(node, ast.Constant)]
+        named = [place.value for place in places if place.key and _name_of(place.key) in code.mentions]
+        numbers += [*named, *(place.value for place in places if any(place.holder is one for one in named))]
+        steps = sorted({number for number in numbers if type(number) is int and 1 < number < last})
+        return sorted({1, *later_steps(last), *steps[-_MOST_NAMED_STEPS:]})
+
+    def _check_any_order(self, inputs: Tensors, steps: list[int], names: list[str]) -> None:
+        rising, falling = self._results(inputs, steps), self._results(inputs, steps[::-1])
+        name = self._model.name(self._index) + " or the loss" * (self._index == len(self._model.job.layers) - 1)
+        for step in (step for step in steps if rising[step] != falling[step]):
+            raise Refused(
+                f"{name} cannot be made exact: its results at step {step} depend on which steps it has "
+                f"computed before, through `{'` or `'.join(names)}`. A worker may begin at any step, and go back to an "
+                "earlier one. Assign such a value in every step, as in `self.is_late = current_step() > 100`. "
+                + self._way_on(names)
+            )
+
+    def _results(self, inputs: Tensors, steps: list[int]) -> dict[int, list[str]]:
+        """A new build's hashes for each step. A later step need not suit the inputs of the first, and may raise."""
+        model, index, results = self._model, self._index, {step: list[str]() for step in steps}
+        rebuild(model, index)
+        weights = dict(model.layers[index].named_parameters())
+        for name, weight in weights.items():
+            fake_update(name, weight)  # A gate that starts at zero could hide the effect.
+        for step in steps:
+            leaves = copies(inputs)
+            with suppress(JobFailed, Refused):
+                outputs = trial_forward(model, index, leaves, step, (1 if index else step, 0))()
+                backward_in_graph(model, outputs, is_loss=False, scale=1.0, step=step, micro_batch=0)
+                gradients = [t.grad for t in (*leaves, *weights.values()) if t is not None]
+                dense = [gradient.to_dense() for gradient in gradients if gradient is not None]
+                results[step].append(outputs_digest((*outputs, *dense), {}))
+                if model.job.eval_dataset is not None:
+                    results[step].append(evaluation_digest(model, index, inputs, step=step, with_loss=True))
+            model.layers[index].zero_grad()
+        return results
+
+    def _way_on(self, names: list[str]) -> str:
+        return f"If it changes no result that you rely on, {way_on('unchecked', [*self._model.job.unchecked, *names])}."
+
+    def _changed_paths(self) -> set[tuple[object, ...]]:
+        before, self._places = self._places, self._find_places()
+        return {path for path, place in self._places.items() if before.get(path, place).state != place.state}
+
+    def _find_places(self) -> dict[tuple[object, ...], _Place]:
+        """By the path that leads to each, since a pass may put a new object in an old one's place."""
+        job, layer = self._model.job, self._model.layers[self._index]
+        hooks = map(backward_hooks, layer.parameters())
+        roots = {self._model.name(self._index): [*layer.modules(), job.layers[self._index], *hooks]}
+        if self._index in (0, len(job.layers) - 1):
+            roots |= {"`collate` or the data set": [job.dataset, job.collate], "The loss": [job.loss]}
+        due = deque[tuple[tuple[object, ...], object]]()
+        for owner, values in roots.items():
+            due += (((owner, number), value) for number, value in enumerate(values))
+        places, seen = {}, set[int]()
+        while due and len(seen) < _MOST_HOLDERS:
+            path, holder = due.popleft()
+            if isinstance(holder, _PLAIN | Tensor) or id(holder) in seen or is_library(holder) or len(path) > _DEEPEST:
+                continue
+            with suppress(Exception):  # Any object of the job's may object to being looked at.
+                for number, key, value in _parts(holder):
+                    seen.add(id(holder))
+                    places[*path, number] = _Place(str(path[0]), holder, key, value, _state_of(value))
+                    due.append(((*path, number), value))
+        return places
+
+
+def _parts(holder: Any) -> Iterator[tuple[object, str, object]]:
+    """What an object holds or names: each part's place in the object, its `_Place.key`, and the part."""
+    if isinstance(holder, FunctionType):
+        named = {name: holder.__globals__.get(name) for name in sorted(names_in(holder.__code__).globals)}
+        for name, cell in zip(holder.__code__.co_freevars, holder.__closure__ or (), strict=True):
+            named[name] = dict(items_of(cell)).get("contents")
+        yield from ((name, name, value) for name, value in named.items())
+        yield from _unnamed(holder.__defaults__ or ())
+    elif isinstance(holder, MethodType):
+        yield from _unnamed((holder.__func__, holder.__self__))
+    elif isinstance(holder, partial):
+        yield from _unnamed((holder.func, *holder.args, *holder.keywords.values()))
+    if isinstance(holder, _CONTAINERS):
+        yield from ((place, "", item) for place, item in items_of(holder))
+    attributes = dict(islice(getattr(holder, "__dict__", {}).items(), _MOST_ELEMENTS))
+    if isinstance(holder, nn.Module):
+        attributes = {**dict(holder.named_buffers(recurse=False)), **attributes}
+    is_plain = isinstance(holder, nn.Module | Dataset | SimpleNamespace | ModuleType | FunctionType | type)
+    is_named = is_plain or is_the_job_s(type(holder))
+    yield from ((f".{name}", f".{name}" * is_named, value) for name, value in attributes.items())
+    yield from _unnamed(holder.__bases__ if inspect.isclass(holder) else [type(holder)], first=-100)
+
+
+def _unnamed(parts: Any, first: int = 0) -> Iterator[tuple[object, str, object]]:
+    return ((number, "", part) for number, part in enumerate(parts, first))
+
+
+def _state_of(value: Any) -> object:
+    match value:
+        case float() | numpy.generic():
+            return repr(value)  # NaN differs from itself.
+        case torch.Generator():
+            return value.get_state().numpy().tobytes()
+        case random.Random() if not isinstance(value, random.SystemRandom):
+            return value.getstate()
+        case numpy.random.Generator() | numpy.random.RandomState():
+            return repr(value.bit_generator.state if isinstance(value, numpy.random.Generator) else value.get_state())
+        case numpy.ndarray() if value.size <= _MOST_ELEMENTS and not value.dtype.hasobject:
+            return value.tobytes()
+        case Tensor() if type(value) is Tensor and value.numel() <= _MOST_ELEMENTS:
+            with suppress(RuntimeError):  # It has no plain memory.
+                return repr(value.tolist())
+    return value if isinstance(value, _PLAIN) else len(value) if isinstance(value, _CONTAINERS) else None
+
+
+def _moves_unseen(value: object) -> bool:
+    """Whether it is an iterator, which hides its place, or a reading of a clock, which grows older by itself."""
+    if type(value) is not float:
+        return isinstance(value, GeneratorType) or type(value).__module__ == "itertools"
+    # Soon after a boot, the monotonic clock is near many a constant. Those are round, or have more digits.
+    in_nanoseconds = round(value, 6) != value == round(value, 9)
+    return any(0 <= now - value < _RECENT_SECONDS for now in (time.time(), *[time.monotonic()] * in_nanoseconds))
+
+
+def _name_of(key: Key) -> str:
+    return key.lstrip(".") if isinstance(key, str) else key[1]
+
+
+def _eagerly() -> AbstractContextManager[object]:
+    return torch.compiler.set_stance("force_eager") if has_compiled() else nullcontext()

@@ -1,0 +1,292 @@
+"""Follows a value through the code of a pass, to see whether it can reach a result or only ever goes into a log.
+
+The value is *marked*, and so is all that is computed from it or assigned under an `if` on it. It reaches a result if a
+function returns it to PyTorch or to Unbroken, or if it steers a random draw or a change in place. The code is read, and
+never run with made-up values, so a branch that is taken once in a million calls counts like any other.
+
+Attributes are matched by their names alone, and statements in any order. That can only mark too much.
+"""
+
+import ast
+import linecache
+import re
+import sys
+from collections.abc import Callable, Iterable, Iterator
+from functools import cache
+from types import CodeType, FrameType, ModuleType
+from typing import Any
+
+from torch import Tensor, nn
+from torch.utils.data import Dataset
+
+from unbroken.data.modules import is_own_module
+from unbroken.preflight.texts.own_code import parse
+from unbroken.preflight.texts.slicing import called_name
+
+Function = ast.FunctionDef | ast.Lambda
+Key = str | tuple[Function, str]
+"""`name` for a global or a closure's variable, `.name` for an attribute, `$NAME` for a text, or a local variable."""
+
+_DRAWS = re.compile(r".*(rand|seed|shuffle|dropout).*|set_grad_enabled|autocast|save_for_backward")
+_CHANGES_IN_PLACE = re.compile(r".*[^_]_|eval|train|register_.*hook")
+_RETURN_NOTHING = {"print", "append", "appendleft", "extend", "debug", "info", "warning", "sleep"}
+_ONLY_SHOW = {"__repr__", "__str__", "__format__", "extra_repr"}
+
+
+class PassCode:
+    """The job's functions that `run` calls, and those that they name. Of a library, modules and data sets count."""
+
+    def __init__(self, run: Callable[[], object]) -> None:
+        self.globals: dict[Function, dict[str, Any]] = {}
+        self.entries: set[Function] = set()
+        """The functions that return to code which is not read."""
+        self.arguments: dict[Key, int] = {}
+        """The `id` of what each argument held."""
+        self._seen: set[CodeType] = set()
+        earlier = sys.getprofile()
+        sys.setprofile(self._note_call)
+        try:
+            run()
+        finally:
+            sys.setprofile(earlier)
+        self.mentions: set[str] = set()
+        self._add_functions_of_other_branches()
+        self.locals = {function: _local_names(function) for function in self.globals}
+
+    def _note_call(self, frame: FrameType, event: str, _: object) -> None:
+        if event != "call" or frame.f_code in self._seen:
+            return
+        self._seen.add(code := frame.f_code)
+        if not _is_read(frame):
+            return
+        for function in _functions_in(code.co_filename):
+            first_line = min(node.lineno for node in (function, *getattr(function, "decorator_list", ())))
+            if first_line == code.co_firstlineno and getattr(function, "name", "<lambda>") == code.co_name:
+                self.globals[function] = frame.f_globals
+                self.arguments |= {(function, name): id(value) for name, value in frame.f_locals.items()}
+                if not (frame.f_back and _is_read(frame.f_back)):
+                    self.entries.add(function)
+
+    def _add_functions_of_other_branches(self) -> None:
+        has_run = {getattr(function, "name", "") for function in self.globals}
+        waiting = [one for one, namespace in self.globals.items() if is_own_module(namespace.get("__name__"))]
+        while waiting:
+            namespace = self.globals[function := waiting.pop()]
+            names = {getattr(node, "id", None) or getattr(node, "attr", "") for node in ast.walk(function)}
+            self.mentions |= names
+            for other in _functions_in(namespace.get("__file__", "")):
+                if isinstance(other, ast.FunctionDef) and other.name in names - has_run and other not in self.globals:
+                    self.globals[other] = namespace
+                    waiting.append(other)
+
+
+class Flow:
+    """Where the `sources` go in the `code`."""
+
+    def __init__(self, code: PassCode, sources: Iterable[Key]) -> None:
+        self.acts_at = ""
+        """A file and a line at which they reach a result, or "" if there is none."""
+        self.kept: set[str] = set()
+        """The attributes and globals that they are stored in."""
+        self.changes: set[str] = set()
+        """The methods through which they change a tensor or a module in place."""
+        self._code, self._marked = code, set(sources)
+        self._mutated: set[Key] = set()
+        self._steered: set[Function] = set()
+        """The functions that are called under an `if` on a marked value."""
+        size = -1
+        while size != (size := len(self._marked) + len(self._mutated) + len(self._steered)):
+            self.acts_at, self.changes = "", set()
+            for self._function in code.globals:
+                self._follow_function(self._function, is_steered=False)
+
+    def _follow_function(self, function: Function, is_steered: bool) -> None:
+        body = function.body if isinstance(function, ast.FunctionDef) else [ast.Return(function.body)]
+        self._follow_block(body, function, is_steered)
+
+    def _follow_block(self, block: Iterable[ast.AST], function: Function, is_steered: bool) -> bool:
+        """Returns whether a marked value decides if the code after the block runs."""
+        may_leave = False
+        for statement in block:
+            may_leave |= self._follow_statement(statement, function, is_steered or may_leave)
+        return may_leave
+
+    def _follow_statement(self, statement: ast.AST, function: Function, is_steered: bool) -> bool:
+        if isinstance(statement, ast.FunctionDef):
+            self._follow_function(statement, is_steered)
+            return False
+        inner, header = list[ast.AST](), list[ast.AST]()
+        for part in ast.iter_child_nodes(statement):
+            (inner if isinstance(part, ast.stmt | ast.ExceptHandler | ast.match_case) else header).append(part)
+        is_marked = any(map(self._is_marked, header))
+        nodes = [node for part in header for node in ast.walk(part)]
+        discarded = [node.body for node in nodes if isinstance(node, ast.Lambda)]
+        discarded += [statement.value] if isinstance(statement, ast.Expr) else []
+        has_condition = any(isinstance(node, ast.IfExp | ast.BoolOp) and self._is_marked(node) for node in nodes)
+        for node in (statement, *nodes):
+            for target, value in _assignments(node):
+                self._store(target, is_steered or self._is_marked(value))
+            if isinstance(node, ast.Call):
+                self._follow_call(node, is_steered or has_condition, node in discarded)
+        if isinstance(statement, ast.Return) and statement.value and (is_steered or is_marked):
+            self._return_from(function, statement.value)
+        steers_inner = is_steered or (is_marked and not isinstance(statement, ast.With))
+        may_leave = self._follow_block(inner, function, steers_inner)
+        return may_leave or (is_steered and isinstance(statement, ast.Return | ast.Break | ast.Continue))
+
+    def _return_from(self, function: Function, value: ast.expr) -> None:
+        name = getattr(function, "name", "<lambda>")
+        if name in _ONLY_SHOW or (isinstance(value, ast.Constant) and value.value is None):
+            return
+        self._marked |= {self._key_of_name(name), name, f".{name}"}
+        if function is self._function and (function in self._code.entries or name not in self._code.mentions):
+            self._act(value)
+
+    def _follow_call(self, call: ast.Call, is_steered: bool, is_discarded: bool) -> None:
+        name, receiver = called_name(call), getattr(call.func, "value", None)
+        is_steered |= self._function in self._steered
+        if functions := self._callees(call):
+            self._steered.update(functions if is_steered else ())
+            for function in functions:
+                self._pass_arguments(call, function)
+        elif not (is_steered or any(map(self._is_marked, (*call.args, *call.keywords)))):
+            return
+        elif name in ("setattr", "register_buffer"):
+            self._keep(f".{one.value!s}" for one in call.args if isinstance(one, ast.Constant))
+        elif receiver and self._is_marked(receiver):
+            if is_discarded:
+                self._store(receiver, True, is_mutation=True)
+        elif _DRAWS.fullmatch(name):
+            self._act(call)
+        elif _CHANGES_IN_PLACE.fullmatch(name):
+            self.changes.add(name)
+            self._act(call)
+        elif receiver and is_discarded and not self._library_of(receiver):
+            self._store(receiver, True, is_mutation=True)  # As in `history.append(value)`.
+
+    def _pass_arguments(self, call: ast.Call, function: ast.FunctionDef) -> None:
+        positional = [one.arg for one in (*function.args.posonlyargs, *function.args.args)]
+        positional = positional[positional[:1] in (["self"], ["cls"]) :]
+        given = [*zip([*positional, *[None] * len(call.args)], call.args, strict=False)]
+        given += [(keyword.arg, keyword.value) for keyword in call.keywords]
+        parameters = [node.arg for node in ast.walk(function.args) if isinstance(node, ast.arg)]
+        for name, value in given:
+            is_known = name in parameters and not isinstance(value, ast.Starred)
+            if self._is_marked(value):
+                self._marked.update((function, str(one)) for one in ([name] if is_known else parameters))
+            elif (function, name) in self._mutated:
+                self._store(value, True, is_mutation=True)
+
+    def _store(self, target: ast.AST, is_marked: bool, is_mutation: bool = False) -> None:
+        """In a function that is only called now and then, all that outlives the call is marked."""
+        outlives = is_marked or self._function in self._steered
+        match target:
+            case ast.Tuple(items) | ast.List(items):
+                for item in items:
+                    self._store(item, is_marked)
+            case ast.Subscript(whole) | ast.Starred(whole) | ast.NamedExpr(whole):
+                self._store(whole, is_marked, is_mutation=True)
+            case ast.Attribute(attr="data" | "grad" | "requires_grad" as name) if outlives:
+                self.changes.add(name)
+                self._act(target)
+            case ast.Attribute(attr=name) if outlives:
+                self._keep([f".{name}"])
+            case ast.Name(name) if name != "self":
+                if isinstance(key := self._key_of_name(name), str):
+                    self._keep([key] if outlives else [])
+                elif is_marked:
+                    self._marked.add(key)
+                    self._mutated.update([key] if is_mutation else [])
+
+    def _keep(self, keys: Iterable[str]) -> None:
+        self.kept.update(keys)
+        self._marked |= self.kept
+
+    def _is_marked(self, node: ast.AST) -> bool:
+        match node:
+            case ast.Name(name):
+                return self._key_of_name(name) in self._marked
+            case ast.Constant(str(text)):
+                return f"${text}" in self._marked
+            case ast.Attribute(owner, name):
+                return f".{name}" in self._marked or self._is_marked(owner)
+            case ast.Call() | ast.Subscript() if _attribute_by_text(node) in self._marked:
+                return True
+            case ast.Call() if called_name(node) in _RETURN_NOTHING:
+                return False
+            case ast.Call(function) if self._callees(node):
+                return self._is_marked(function)
+            case ast.Call(ast.Attribute(owner, name)) if hasattr(Tensor, name) or hasattr(list, name):
+                return any(map(self._is_marked, (owner, *node.args, *node.keywords)))  # A meter may have a `sum` too.
+        return any(map(self._is_marked, ast.iter_child_nodes(node)))
+
+    def _key_of_name(self, name: str) -> Key:
+        return (self._function, name) if name in self._code.locals[self._function] else name
+
+    def _callees(self, call: ast.Call) -> list[ast.FunctionDef]:
+        """The functions that it may call, as far as they are read."""
+        functions = () if self._library_of(call.func) else self._code.globals
+        return [one for one in functions if isinstance(one, ast.FunctionDef) and one.name == called_name(call)]
+
+    def _library_of(self, node: ast.AST) -> ModuleType | None:
+        """As `torch` is of `torch.cuda.synchronize`."""
+        while isinstance(node, ast.Attribute):
+            node = node.value
+        found = self._code.globals[self._function].get(getattr(node, "id", ""))
+        return found if isinstance(found, ModuleType) and not is_own_module(found.__name__) else None
+
+    def _act(self, node: ast.expr) -> None:
+        file = str(self._code.globals[self._function].get("__file__")).rpartition("/")[2]
+        self.acts_at = self.acts_at or f"line {node.lineno} of {file}"
+
+
+def _assignments(node: ast.AST) -> Iterator[tuple[ast.AST, ast.AST]]:
+    """Each target with its value."""
+    match node:
+        case ast.Assign([ast.Tuple(targets)], ast.Tuple(values)) if len(targets) == len(values):
+            yield from zip(targets, values, strict=True)
+        case ast.Assign(targets, value):
+            yield from ((target, value) for target in targets)
+        case ast.AugAssign(target=target, value=value):
+            yield ast.Subscript(target, value), value  # It changes a tensor or a list in place.
+        case ast.AnnAssign(target=target, value=ast.expr() as value) | ast.NamedExpr(target, value):
+            yield target, value
+        case ast.For(target, value) | ast.comprehension(target, value) | ast.withitem(value, ast.expr() as target):
+            yield target, value
+
+
+def _attribute_by_text(node: ast.AST) -> str:
+    """The key in `getattr(x, "name")`, `vars(x)["name"]` or `x.__dict__.get("name")`. Otherwise ""."""
+    match node:
+        case ast.Call(ast.Name("getattr"), [_, ast.Constant(name), *_]):
+            return f".{name!s}"
+        case ast.Subscript(table, ast.Constant(name)) | ast.Call(ast.Attribute(table), [ast.Constant(name), *_]):
+            return f".{name!s}" if re.fullmatch(r"vars\(.*|.*\.__dict__", ast.unparse(table)) else ""
+    return ""
+
+
+def _is_read(frame: FrameType) -> bool:
+    module = str(frame.f_globals.get("__name__"))
+    if module.partition(".")[0] == "unbroken":
+        return False
+    if module.partition(".")[0] == "torch":
+        return frame.f_code.co_name == "forward"
+    return is_own_module(module) or isinstance(frame.f_locals.get("self"), nn.Module | Dataset)
+
+
+def _functions_in(path: str) -> list[Function]:
+    linecache.checkcache(path)
+    return _functions_of("".join(linecache.getlines(path)))
+
+
+@cache
+def _functions_of(source: str) -> list[Function]:
+    return [node for node in ast.walk(parse(source)) if isinstance(node, Function)]
+
+
+def _local_names(function: Function) -> set[str]:
+    """With those of the functions within it."""
+    nodes = list(ast.walk(function))
+    names = {node.arg for node in nodes if isinstance(node, ast.arg)}
+    names |= {node.id for node in nodes if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store)}
+    return names - {name for node in nodes if isinstance(node, ast.Global | ast.Nonlocal) for name in node.names}
