@@ -49,7 +49,7 @@ def test_fast_seeding_equals_plain_seeding_whatever_was_drawn_before(earlier: st
 @pytest.mark.parametrize("value", [0, 7, 2**64 - 1])
 @pytest.mark.parametrize("fast", [False, True])
 def test_numpy_and_torch_have_streams_of_their_own(fast: bool, value: int) -> None:
-    device = CpuDevice(torch.device("cpu"))
+    device = CpuDevice()
     (device.fast_seeder() if fast else device.seed)(value)
     equal = (numpy.random.randint(4, size=400) == torch.randint(4, (400,)).numpy()).mean()
     assert 0.15 < equal < 0.35

@@ -202,7 +202,7 @@ def _forget_halves(real: Any, attempt: Attempt) -> Any:
 
 
 def _forget_checksum(real: Any, attempt: Attempt) -> Any:
-    attempt.checksums.clear()
+    attempt.hashes.clear()
     return real(attempt)
 
 

@@ -14,7 +14,7 @@ import numpy
 import torch
 
 from unbroken.data.modules import is_own_module
-from unbroken.device.interface import get_device
+from unbroken.device.interface import use_device
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.process_settings import process_settings
 from unbroken.preflight.texts.own_code import parse
@@ -29,7 +29,7 @@ def import_early(file: JobFile) -> bool:
     statements = list(_leading_imports(path))
     if not any(name.startswith(_SLOW) for statement in statements for name in _modules_of(statement)):
         return True
-    get_device(file.arithmetic.device).configure(file.arithmetic)
+    use_device(file.arithmetic)
     torch.set_num_threads(1)
     before, modules = _traces(), set(sys.modules)
     sys.path.insert(0, str(path.parent))

@@ -9,7 +9,7 @@ from typing import Any
 import torch
 
 from unbroken.device.arithmetic import OlderRun
-from unbroken.device.interface import Device, get_device
+from unbroken.device.interface import Device, use_device
 from unbroken.device.older_bits import OlderBits
 from unbroken.errors import CallRaised, UnbrokenError
 from unbroken.job import Job, load_job
@@ -25,8 +25,7 @@ def open_job(file: JobFile, threads: bool = True, older_run: OlderRun | None = N
     `older_run` is as in `PreflightResult`.
     """
     check_version()
-    device = get_device(file.arithmetic.device)
-    device.configure(file.arithmetic)
+    device = use_device(file.arithmetic)
     torch.set_num_threads(1)
     if older_run:
         device.older_bits.guard(older_run)

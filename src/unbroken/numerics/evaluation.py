@@ -10,13 +10,14 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
+from unbroken.device.later import Later
 from unbroken.errors import CallRaised
 from unbroken.numerics import new_memory, split_backward
 from unbroken.numerics.batches import Batch, load_batch, load_held_out
 from unbroken.numerics.fork_start import ForkStart, fork_start_of
 from unbroken.numerics.metrics import MetricSums
 from unbroken.numerics.model import Model
-from unbroken.numerics.outputs import checked_loss, checked_metrics, checked_outputs
+from unbroken.numerics.outputs import LossNumbers, checked_outputs, take_loss
 from unbroken.numerics.related_inputs import Watch, guard_of
 from unbroken.numerics.relations import UNRELATED, RelatedInputs, split_relations
 from unbroken.numerics.samples import Sampler
@@ -31,8 +32,7 @@ class Evaluation:
     """One evaluation of a model that holds the state after `step`."""
 
     def __init__(self, model: Model, step: int, sampler: Sampler | None = None) -> None:
-        self.losses: Losses = {}
-        self.metrics: dict[int, MetricSums] = {}
+        self._losses: dict[int, Later[LossNumbers]] = {}
         """By micro-batch."""
         self.batch_hashes: set[tuple[int, int]] = set()
         """The micro-batch and the hash of each load."""
@@ -42,6 +42,14 @@ class Evaluation:
         """For each layer that reads the step, itself, or its twin if the next step has left other values in it."""
         self._model, self._step, self._sampler = model, step, sampler
         self._guards = {index: guard_of(model, index) for index in model.layers}
+
+    @property
+    def losses(self) -> Losses:
+        return {micro_batch: numbers()[:2] for micro_batch, numbers in self._losses.items()}
+
+    @property
+    def metrics(self) -> dict[int, MetricSums]:
+        return {micro_batch: numbers().metrics for micro_batch, numbers in self._losses.items() if numbers().metrics}
 
     def forward(self, layers: range, micro_batch: int, inputs: Tensors = ()) -> Tensors:
         """Like `Step.forward`, without gradients. The last layer's loss goes into `losses`."""
@@ -87,15 +95,11 @@ class Evaluation:
         if batch and index == last:
             with model.calls("the loss", where, "held-out loss", micro_batch), torch.no_grad():
                 result = model.loss(output, batch.target)
-            loss, count = checked_loss(result)
-            self.losses[micro_batch] = loss.item(), count
-            if metrics := checked_metrics(result):
-                self.metrics[micro_batch] = metrics
+            _, self._losses[micro_batch] = take_loss(result, model.device)
             output = ()
         outputs = checked_outputs(output, name)
         if self._sampler and (recording := self._sampler.begin(index, micro_batch)):
-            recording.evaluation(inputs, outputs, self.losses[micro_batch] if index == last else None)
-            recording.metrics(self.metrics.get(micro_batch, {}) if index == last else {})
+            recording.evaluation(inputs, outputs, self._losses[micro_batch] if index == last else None)
         if guard and watch:
             guard.check(watch, outputs, where)
         passed = guard.with_relations(outputs, watch) if guard else outputs

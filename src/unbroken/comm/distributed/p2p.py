@@ -199,7 +199,7 @@ class _Links:
     def _start_receive(self, peer: _Neighbour, key: Key, forms: frames.Forms) -> None:
         tensors = frames.allocate(forms, Endpoint.device)
         peer.link.receive(_bytes_of(tensors))
-        self._receives.put(partial(self._finish_receive, peer, key, tensors))
+        self._receives.put(partial(self._finish_receive, peer, key, forms, tensors))
 
     def _send_header(self, peer: _Neighbour, key: Key | None = None, forms: frames.Forms = ()) -> None:
         peer.acknowledge_by = math.inf
@@ -248,15 +248,12 @@ class _Links:
             del finish  # It holds the tensors.
         self._receives = SimpleQueue()  # Drops any receive that began during `close`.
 
-    def _finish_receive(self, peer: _Neighbour, key: Key, tensors: Tensors) -> None:
+    def _finish_receive(self, peer: _Neighbour, key: Key, forms: frames.Forms, tensors: Tensors) -> None:
         with self._reporting(peer.name):
             peer.link.wait()
             peer.received += 1
             peer.acknowledge_by = min(peer.acknowledge_by, time.monotonic() + _ACK_DELAY)
-            moved = (
-                None if t is None else t.detach().to(self._device).requires_grad_(t.requires_grad) for t in tensors
-            )
-            self._transport.send(self.generation, self._transport.me, key, tuple(moved))
+            self._transport.send(self.generation, self._transport.me, key, frames.placed(forms, tensors, self._device))
 
 
 def _bytes_of(tensors: Tensors) -> list[Tensor]:

@@ -5,18 +5,21 @@ import os
 import resource
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
 
 import psutil
+import torch
+import xxhash
 from torch import Tensor
 
 from unbroken.device.arithmetic import Arithmetic
 from unbroken.device.cpu import fused, kernels, least_squares, seeds
-from unbroken.device.host import tensor_digest
+from unbroken.device.host import digest_of_pieces, memory_hash, tensor_digest
 from unbroken.device.interface import Device
+from unbroken.device.later import Later, at_once
 from unbroken.device.older_bits import Change
 from unbroken.torch_private import correct_compiler, forbid_eager_fallback, raise_recompile_limit
 
@@ -33,6 +36,7 @@ _LIBC, _M_MMAP_THRESHOLD = ctypes.CDLL(None), -3
 
 
 class CpuDevice(Device):
+    torch_device = torch.device("cpu")
     probe_kernels = staticmethod(kernels.probe_kernels)
     new_sum = staticmethod(fused.FusedSum)
     add_gradients = staticmethod(fused.add_gradients)
@@ -64,11 +68,16 @@ class CpuDevice(Device):
     def read(self, numbers: Sequence[float | Tensor]) -> list[float]:
         return list(map(float, numbers))
 
-    def read_later(self, number: Tensor) -> float:
-        return number.item()
+    def hash_later(self, tensors: Sequence[Tensor]) -> Later[list[str]]:
+        return at_once(list(map(tensor_digest, tensors)))
 
-    def hash_tensors(self, tensors: Sequence[Tensor]) -> list[str]:
-        return list(map(tensor_digest, tensors))
+    def hash_stored(self, pieces: Iterable[memoryview]) -> str:
+        return digest_of_pieces(pieces)
+
+    def hash_message(self, key: int, tensors: Sequence[Tensor | None]) -> Later[int]:
+        for tensor in tensors:
+            key = xxhash.xxh3_64_intdigest(repr((key,)).encode()) if tensor is None else memory_hash(tensor, seed=key)
+        return at_once(key)
 
     def to_host(self, tensor: Tensor) -> Tensor:
         return tensor

@@ -9,7 +9,7 @@ from contextlib import suppress
 import torch
 from torch import Tensor, nn
 
-from unbroken.device.host import tensor_digest
+from unbroken.device.interface import default_device
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.batches import data_order, load_batch
 from unbroken.numerics.digests import NOTES
@@ -38,7 +38,8 @@ def state_hashes(model: Model) -> dict[str, str]:
 
 def tensor_hashes(states: list[State]) -> dict[str, str]:
     with hashing(states):
-        return {name: tensor_digest(tensor) for state in states for name, tensor in state.items()}
+        tensors = {name: tensor for state in states for name, tensor in state.items()}
+        return dict(zip(tensors, default_device().hash_tensors(list(tensors.values())), strict=True))
 
 
 def check_rebuild(model: Model, index: int, second_inputs: Tensors) -> str:
