@@ -1,6 +1,6 @@
 """A small Llama learns Python's standard library in bfloat16, with Muon and AdamW. Needs unbroken[huggingface].
 
-The batch of step 43 is garbage, so the loss has a spike there. docs/recipes.md forks the run from before it.
+The batch of step 43 is garbage, so the loss has a spike there. docs/steering.md forks the run from before it.
 """
 
 import sysconfig

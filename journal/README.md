@@ -123,6 +123,8 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [large-runs.md](large-runs.md) | Planning for large runs: stragglers, returning hosts, needless layouts and too many peers. |
 | [control-plane.md](control-plane.md) | The coordinator's cost for each worker, and a start of 1,000 hosts at once. |
 | [large-model.md](large-model.md) | Training, moving and checkpointing a model that no host can hold. |
+| [projection.md](projection.md) | The planner's figures for 40 billion parameters on 512 and 10,000 accelerator hosts. |
+| [older-benchmarks.md](older-benchmarks.md) | The benchmarks' results at earlier commits. |
 
 ## Operating a run
 
@@ -170,6 +172,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [readers.md](readers.md) | What misled two independent readers, and why the source did not shrink. |
 | [coordinator-structure.md](coordinator-structure.md) | The coordinator as separate state machines, with one liveness state for each worker. |
 | [tidying.md](tidying.md) | An earlier reading of all the code as a newcomer would read it, and the bugs that it found. |
+| [manual.md](manual.md) | The manual has the usual case and one table a page. [details/](details/) has the passages that were cut. |
 
 ## Open questions
 

@@ -18,7 +18,7 @@ The first job is `examples/llama.py` with `--set sequence=2048 --set batch=2 --s
 
 ## The design
 
-The code is in `worker/call_timer.py`, and the rules are in [failures.md](../docs/failures.md#long-calls). Each named call has its own timeout,
+The code is in `worker/call_timer.py`, and the rules are in [failures.md](details/failures.md#long-calls). Each named call has its own timeout,
 from its own measured times, so a slow output layer does not hide a hang in a block. The worker's network thread times the
 call, on a clock that stops while the process is frozen. The host's agent times only calls that keep the network thread from running.
 

@@ -60,7 +60,7 @@ Beyond that limit, or if three or more layers of a chain need over 15% of `--mem
 
 ## Still missed
 
-[The docs](../docs/spot-checks.md#what-sampling-can-miss) have the list.
+[The docs](details/spot-checks.md#what-sampling-can-miss) have the list.
 
 ## Wrong guesses
 

@@ -58,4 +58,4 @@ The same argument holds for a coordinator that misses half of its workers while 
 
 The store could be that second etcd only for hosts that reach it. A coordinator whose status stops may be dead, or may have lost just the store, and train on.
 
-**What the checks allow** is these cases, for as long as today's timeouts need: [in `chaos`](../docs/chaos.md#how-the-promises-are-checked) only under a deadline of 5 s, and in the simulation for 0.7 deadlines after the obstacle.
+**What the checks allow** is these cases, for as long as today's timeouts need: [in `chaos`](details/chaos.md#how-the-promises-are-checked) only under a deadline of 5 s, and in the simulation for 0.7 deadlines after the obstacle.

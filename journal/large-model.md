@@ -97,7 +97,7 @@ A receiver that asks for each layer state when it has room would bound the memor
 ## The run that finished
 
 A third run on separate hosts, at `d07a98e`, went through to the export, and evicted nobody but the host that we killed. Its figures are in
-[benchmarks/README.md](../benchmarks/README.md#results-on-large-model). The planner by then assumed that state moves at 80 MB/s, and the run still changed its layout
+[benchmarks/README.md](older-benchmarks.md#results-on-large-model). The planner by then assumed that state moves at 80 MB/s, and the run still changed its layout
 five times after all hosts had joined. Steps took 24 s where the second run took 17, and all transfers were slower. The run shared its hardware with our 512 busy
 hosts, which is the likely reason for that and for the plan's wrong prediction. The store is the bottleneck: 239 s to resume, and 800 s to verify.
 

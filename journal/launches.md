@@ -4,7 +4,7 @@
 a lease that followed the status, its own notes, and which files it lacked. Each new fault added a rule, and nine bugs stayed open: two clusters that start at once,
 a backup that nobody recognises, a moved run, and several kinds of copy.
 
-**Result.** A launch is an entry in the ledger. A host joins one by a proof, or appends the next. [The manual](../docs/cluster.md#how-a-host-enters-the-run) has the rules,
+**Result.** A launch is an entry in the ledger. A host joins one by a proof, or appends the next. [The manual](details/cluster.md#how-a-host-enters-the-run) has the rules,
 and `agent/launching.py` the code. Eight of the nine are closed. [The ninth](bugs/late-mount-and-an-emptied-etcd.md) remains only for a mount that a script makes.
 
 ## Who takes the proof

@@ -95,7 +95,7 @@ start and end of the trainers that we compare with (the peers) were never timed.
 
 ## The final figures
 
-Three rounds of `local.py no-faults` at `a5a637d`, as medians with the range. [benchmarks/](../benchmarks/README.md#local-12-without-faults) has every run.
+Three rounds of `local.py no-faults` at `a5a637d`, as medians with the range. [benchmarks/](older-benchmarks.md#local-12-without-faults) has every run.
 
 | local-12 | share of the ideal | target | `31758e7` | speed over `31758e7` | over the better pipelined peer (target 1.15) |
 |---|---|---|---|---|---|
@@ -149,7 +149,7 @@ Two samples are what `balancer/speeds.py` needs to accept a jump in a worker's s
 
 ## The runs behind the targets
 
-[benchmarks/](../benchmarks/README.md#results-on-one-machine) has the targets and the tables. These are the details.
+[benchmarks/](older-benchmarks.md#results-on-one-machine) has the targets and the tables. These are the details.
 
 ### No faults
 

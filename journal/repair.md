@@ -159,7 +159,7 @@ The figures are in [benchmarks/README.md](../benchmarks/README.md), and the bugs
 
 ## The runs behind the targets
 
-[benchmarks/](../benchmarks/README.md#results-on-one-machine) has the targets and the tables for local-12. These are the details.
+[benchmarks/](older-benchmarks.md#results-on-one-machine) has the targets and the tables for local-12. These are the details.
 
 ### The cost of repair
 

@@ -3,7 +3,7 @@
 A job can pass every check before step 1 and become inexact later, and a machine can compute wrong gradients from
 correct weights. We compared recomputing samples on the same worker, on a peer replica and in a fresh process. We chose the fresh
 process, called the checker, on the same host every step and on another host every 32 steps. It costs about 0.8% of the training speed, and misses
-a fault in a tenth of the micro-batches for 100 steps only once in 7,000 times. [The docs](../docs/spot-checks.md) say what a user sees.
+a fault in a tenth of the micro-batches for 100 steps only once in 7,000 times. [The docs](details/spot-checks.md) say what a user sees.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 In traces, a worker of local-12 computed for 80% of a step, and one of llama-12 for 62%. We expected to need finer balancing within the step.
 But most of the avoidable wait came from the planner's choice of layout, and from an all-reduce that bypassed shared memory. More eager balancing lost.
 
-**The targets were missed.** [Together with all other changes since `11de66a`](../benchmarks/README.md#current-results), the Llama is 1.18 and 1.43 times as fast in two undisturbed rounds, and the GPTs are level.
+**The targets were missed.** [Together with all other changes since `11de66a`](older-benchmarks.md#results-at-42e8323), the Llama is 1.18 and 1.43 times as fast in two undisturbed rounds, and the GPTs are level.
 On that slower machine `11de66a` seems to choose `zb-v` already, going by its memory. The all-reduce's gain was not timed by itself in a whole run.
 The passes themselves are now 90% of local-12's step, so they are what to shorten next. On the Llama it is the all-reduce and the update, and then sorting.
 

@@ -64,7 +64,7 @@ A proof compares two runs in which a host gets the same answer to every request.
 **Everything that knew of a checkpoint is lost.** One run saves step 10 and is killed. Another goes on to save step 20, and then loses that entry, the snapshot, the history since step 10, etcd's entry and all notes.
 If the checkpoint's files are gone too, the two leave the same bytes everywhere. The first must resume from step 10, so the second does.
 If the files are left, they cannot be trusted: a launch that was superseded may have written them with other rates, and only the history could tell.
-If the history is left as well, nothing is lost. The start [is refused](../docs/checkpoints.md#the-ledger), or [completes the commit](bugs/start-deletes-an-unreported-checkpoint.md).
+If the history is left as well, nothing is lost. The start [is refused](details/checkpoints.md#the-ledger), or [completes the commit](bugs/start-deletes-an-unreported-checkpoint.md).
 
 **A network mount hides an edit in its cache.** In one run a data file is edited on the server, and a host's mount still serves the old size, time and bytes. In the other, nothing is edited.
 Every request of that host gets the same answer in both. The second run must go on, so the first does.

@@ -1,7 +1,7 @@
 """The README and docs/ stay true: their commands work, and their links, source paths and names exist.
 
 Commands are run as written, except that the slow ones get extra arguments that make them small. The `console` blocks of
-projection.md are run by tests/cli/test_plan_command.py.
+speed.md are run by tests/cli/test_plan_command.py.
 """
 
 import os
@@ -9,10 +9,11 @@ import re
 import shlex
 import signal
 import subprocess
+import sys
 import sysconfig
 import urllib.request
 from pathlib import Path
-from typing import get_args
+from typing import NamedTuple, get_args
 
 import numpy
 import pytest
@@ -23,8 +24,8 @@ from unbroken.events import Event
 
 README, PACKAGE = ROOT / "README.md", ROOT / "src/unbroken"
 PAGES = [README, *sorted(ROOT.glob("docs/*.md"))]
-RECIPES = ROOT / "docs/recipes.md"
-"""test_recipes.py runs its commands."""
+WORD_BUDGETS = {"README.md": 900, "docs/*.md": 19_000, "CHANGELOG.md": 2000}
+"""As `wc -w` counts. To make room, cut cases that no user must act on: see journal/manual.md."""
 EXTRA_ARGUMENTS = {
     "unbroken run examples/gpt.py": "--set blocks=2 --set width=16 --set sequence=16 --set batch=8",
     "unbroken run examples/llama.py": "--set steps=2 --set sequence=8 --set batch=8 --workers 2",
@@ -33,24 +34,13 @@ EXTRA_ARGUMENTS = {
     "tensorboard": "--port 0",
 }
 SERVERS = ("unbroken dashboard", "tensorboard")
-SKIPPED = ("kubectl", "etcdctl")
-"""test_etcd_tls.py gives etcdctl the same commands."""
+SKIPPED = ("kubectl", "etcd", "pip install")
+"""These need a cluster, an address or the internet. test_etcd_tls.py gives etcdctl the same commands."""
+LONG_ENOUGH_TO_INTERRUPT, SHORT = "--set steps=2000", "--set steps=20"
 MAKE_RUNS_GPT = "unbroken run examples/gpt.py --dir runs/gpt --workers 4 --stages 2 --set steps=20"
 """Creates the run directory that some pages inspect."""
-NOT_SOURCE = {
-    "JOB.py",
-    "fingerprints/",
-    "pins/",
-    "train.py",
-    "DIR/chaos/",
-    "ledger/",
-    "saves/",
-    "train/",
-    "eval/",
-    "throughput/",
-    "membership/",
-}
-"""Placeholders, folders of a run's directory and TensorBoard tags, which look like source paths."""
+NOT_SOURCE = {"JOB.py", "DIR/chaos/", "ledger/", "pins/", "saves/"}
+"""Placeholders and folders of a run's directory, which look like source paths."""
 
 
 def blocks(page: Path, language: str) -> list[str]:
@@ -63,8 +53,26 @@ def commands(page: Path) -> list[str]:
     return [line for line in lines if line and not line.startswith(SKIPPED)]
 
 
+class Recipe(NamedTuple):
+    """A walk-through that test_recipes.py follows: the commands and the Python block of a page that match a pattern."""
+
+    page: Path
+    pattern: str
+
+    def commands(self) -> list[str]:
+        return [line for line in commands(self.page) if re.search(self.pattern, line)]
+
+
+SPIKE, LORA = Recipe(ROOT / "docs/steering.md", "spike|calm"), Recipe(ROOT / "docs/huggingface.md", "lora|adapter")
+
+
+def commands_outside_recipes(page: Path) -> list[str]:
+    followed = [line for recipe in (SPIKE, LORA) if recipe.page == page for line in recipe.commands()]
+    return [line for line in commands(page) if line not in followed]
+
+
 def execute(line: str, folder: Path) -> None:
-    words = shlex.split(line)
+    words = shlex.split(line.replace(LONG_ENOUGH_TO_INTERRUPT, SHORT))
     if line.startswith(("unbroken join", "sbatch")):  # These need a cluster, so only their flags are checked.
         after = words.index("join" if words[0] == "unbroken" else "deploy/slurm.sh") + 1
         command_line().parse_args(["join", "--etcd", "a:1", *words[after:]])
@@ -96,11 +104,9 @@ def write_model_and_tokens(folder: Path) -> None:
     (numpy.arange(1000, dtype="uint16") % 32).tofile(folder / "data/tokens.bin")
 
 
-@pytest.mark.parametrize(
-    "page", [page for page in PAGES if commands(page) and page != RECIPES], ids=lambda page: page.name
-)
+@pytest.mark.parametrize("page", list(filter(commands_outside_recipes, PAGES)), ids=lambda page: page.name)
 def test_the_commands_work(page: Path, tmp_path: Path) -> None:
-    lines = commands(page)
+    lines = commands_outside_recipes(page)
     (tmp_path / "examples").symlink_to(ROOT / "examples")
     (tmp_path / "job.py").write_text(blocks(README, "python")[0])  # Exactly as a reader would paste it.
     if page.name == "huggingface.md":
@@ -109,6 +115,8 @@ def test_the_commands_work(page: Path, tmp_path: Path) -> None:
         lines.insert(0, MAKE_RUNS_GPT)
     for line in lines:
         execute(line, tmp_path)
+    if page.name == "first-run.md":  # It ends by loading the export.
+        subprocess.run([sys.executable, "-c", *blocks(page, "python")], cwd=tmp_path, check=True, timeout=PATIENCE)
 
 
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
@@ -116,8 +124,24 @@ def test_no_command_hides_in_an_unmarked_block(page: Path) -> None:
     assert not re.search(r"^(sudo|unbroken|make|pip|python) ", "".join(blocks(page, "")), re.MULTILINE)
 
 
-def test_the_readme_is_short() -> None:
-    assert len(README.read_text().split()) <= 1000
+@pytest.mark.parametrize("pattern", WORD_BUDGETS)
+def test_the_manual_is_short(pattern: str) -> None:
+    words = sum(len(page.read_text().split()) for page in ROOT.glob(pattern))
+    assert 0 < words <= WORD_BUDGETS[pattern]
+
+
+def test_the_readme_links_to_every_page() -> None:
+    assert [page.name for page in ROOT.glob("docs/*.md") if f"(docs/{page.name})" not in README.read_text()] == []
+
+
+def test_every_page_that_the_code_names_exists() -> None:
+    missing = [
+        f"{source.relative_to(ROOT)}: {path}"
+        for source in (*PACKAGE.rglob("*.py"), *ROOT.glob("examples/*.py"))
+        for path in re.findall(r"\b(?:docs|journal)/[\w/-]+\.(?:md|toml)", source.read_text())
+        if not (ROOT / path).exists()
+    ]
+    assert missing == []
 
 
 def test_the_page_of_limits_has_exactly_the_unfixed_bugs_of_the_journal() -> None:
@@ -134,7 +158,7 @@ def test_the_page_of_limits_has_exactly_the_unfixed_bugs_of_the_journal() -> Non
 def test_the_readme_runs_its_job_unchanged() -> None:
     """So `test_the_commands_work` runs the README's own job with the README's own command."""
     [run] = [line for line in commands(README) if line.startswith("unbroken run job.py")]
-    assert not run.startswith(tuple(EXTRA_ARGUMENTS))
+    assert not run.startswith(tuple(EXTRA_ARGUMENTS)) and LONG_ENOUGH_TO_INTERRUPT not in run
 
 
 def test_every_source_path_exists() -> None:
@@ -155,7 +179,7 @@ def test_every_name_in_the_architecture_exists() -> None:
 
 def test_the_links_lead_somewhere() -> None:
     broken = []
-    for page in {*PAGES, *ROOT.glob("*.md")}:
+    for page in {*PAGES, *ROOT.glob("*.md"), ROOT / "benchmarks/README.md"}:
         for path, anchor in re.findall(r"\]\((?!http)([^)#\s]*)#?([^)\s]*)\)", page.read_text()):
             target = page.parent / path if path else page
             titles = re.findall(r"^#+ (.*)", target.read_text(), re.MULTILINE) if anchor and target.exists() else []

@@ -1,4 +1,4 @@
-"""The walk-throughs of docs/recipes.md work as written."""
+"""The walk-throughs of docs/steering.md and docs/huggingface.md work as written."""
 
 import re
 import shlex
@@ -8,7 +8,7 @@ import pytest
 import torch
 
 from tests.support.harness import ROOT, sets, unbroken
-from tests.test_docs import RECIPES, blocks, commands
+from tests.test_docs import LORA, SPIKE, Recipe, blocks
 from unbroken.errors import Refused
 from unbroken.integrations.huggingface.source import find_folder
 
@@ -19,12 +19,12 @@ def in_the_repository(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
 
 
-def follow(pattern: str, *flags_of_run: object) -> dict:
-    """Runs the page's commands and Python blocks that match. Returns the variables of the latter."""
+def follow(recipe: Recipe, *flags_of_run: object) -> dict:
+    """Runs the recipe's commands and its Python block. Returns the variables of the latter."""
     variables: dict = {}
-    for _, name, *words in (shlex.split(line) for line in commands(RECIPES) if re.search(pattern, line)):
+    for _, name, *words in map(shlex.split, recipe.commands()):
         unbroken(name, *words, *(flags_of_run if name == "run" else ()))
-    (code,) = (block for block in blocks(RECIPES, "python") if re.search(pattern, block))
+    (code,) = (block for block in blocks(recipe.page, "python") if re.search(recipe.pattern, block))
     exec(code, variables)
     return variables
 
@@ -35,7 +35,7 @@ def steps_of(run: object) -> dict[int, dict]:
 
 @pytest.mark.usefixtures("in_the_repository")
 def test_a_fork_goes_past_the_spike_and_generates_text(capsys: pytest.CaptureFixture) -> None:
-    follow("spike|calm")
+    follow(SPIKE)
     parent, fork = steps_of("runs/spike"), steps_of("runs/calm")
     assert parent[43]["loss"] > 2 * parent[42]["loss"] and list(fork) == list(range(41, 81))
     assert max(event["loss"] for event in fork.values()) < 1.3 * parent[40]["loss"]
@@ -52,7 +52,7 @@ def test_the_adapter_of_a_chat_model_loads_in_peft() -> None:
         find_folder("HuggingFaceTB/SmolLM2-135M-Instruct", weights=True)
     except Refused as error:
         pytest.skip(str(error))
-    variables = follow("lora|adapter", *sets(steps=3))
+    variables = follow(LORA, *sets(steps=3))
     model, inputs = variables["model"], variables["inputs"]
     with torch.no_grad():
         trained = model(**inputs, labels=inputs["input_ids"]).loss

@@ -8,7 +8,7 @@ Severity: broken promise. Status: fixed.
 
 **Cause.** The check started its clock again at each fault once the coordinator was struck, and took a pause or a layout without the worker for its eviction.
 
-**Fix.** It requires the `evicted` event within the deadline of the worker's own fault, and none for a host that no fault touched. A deadline under 5 s has [an allowance](../../docs/chaos.md#how-the-promises-are-checked) for [what cannot be fixed](election-outlasts-the-rest-of-a-deadline.md).
+**Fix.** It requires the `evicted` event within the deadline of the worker's own fault, and none for a host that no fault touched. A deadline under 5 s has [an allowance](../details/chaos.md#how-the-promises-are-checked) for [what cannot be fixed](election-outlasts-the-rest-of-a-deadline.md).
 That allowance at first replaced the limit on a pause or a new layout, and so let some runs pass that had failed. A second reader found that, and both limits now hold.
 The storm and the run of 1,000 workers use this verdict, and every simulated run has [a like check](../../tests/simulation/checks/promise.py).
 

@@ -12,7 +12,7 @@ sound layer that times itself or logs. Whether a program will ever act on what i
 **Fix.** None in general. Shifting `time.time` by 32 powers of two, as the check of counters does with counts, found one of four such layers: it missed `from time import time`,
 `datetime.now` and the instant in a million. It would also write false times into a sound job's logs. Refusing every layer that reads a clock would refuse those sound jobs.
 Computing every micro-batch twice would double the cost, and still miss a date or a file on which both copies agree. What remains is the
-[spot checks](../../docs/spot-checks.md), which find a layer that acts often.
+[spot checks](../details/spot-checks.md), which find a layer that acts often.
 An independent reader has checked this argument.
 
 An independent audit agrees that no check can find every such layer, since one that acts at a single instant computes what a sound layer does at all others.

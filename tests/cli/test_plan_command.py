@@ -1,4 +1,4 @@
-"""`unbroken plan`. After a planner change, `python -m tests.cli.test_plan_command` rewrites docs/projection.md."""
+"""`unbroken plan`. After a planner change, `python -m tests.cli.test_plan_command` updates the pages' output."""
 
 import json
 import re
@@ -8,22 +8,24 @@ import pytest
 
 from tests.support.harness import GPT, ROOT, Command, sets, unbroken
 
-PAGE, DESCRIPTION = ROOT / "docs" / "projection.md", ROOT / "docs" / "projection.toml"
+DESCRIPTION = ROOT / "docs" / "projection.toml"
+EXAMPLES_BY_PAGE = {ROOT / "docs" / "speed.md": 1, ROOT / "journal" / "projection.md": 3}
 EXAMPLE = re.compile(r"(\$ unbroken plan docs/projection\.toml (.*?)(?: \| tail -(\d+))?\n)(?s:.*?)```")
 
 
-def current_page() -> str:
+def current_text(page: Path) -> str:
     def answered(example: re.Match[str]) -> str:
         lines = unbroken("plan", DESCRIPTION, *example[2].split()).output.splitlines(keepends=True)
         return f"{example[1]}{''.join(lines[-int(example[3] or 0) :])}```"
 
-    page, count = EXAMPLE.subn(answered, PAGE.read_text())
-    assert count == 3
-    return page
+    text, count = EXAMPLE.subn(answered, page.read_text())
+    assert count == EXAMPLES_BY_PAGE[page]
+    return text
 
 
-def test_the_projection_shows_what_the_command_prints() -> None:
-    assert PAGE.read_text() == current_page(), "run `python -m tests.cli.test_plan_command`, and read the page again"
+@pytest.mark.parametrize("page", EXAMPLES_BY_PAGE, ids=lambda page: page.name)
+def test_the_projection_shows_what_the_command_prints(page: Path) -> None:
+    assert page.read_text() == current_text(page), "run `python -m tests.cli.test_plan_command`, and read the page"
 
 
 def test_a_run_starts_on_the_planned_layout(tmp_path: Path) -> None:
@@ -91,4 +93,5 @@ def test_what_cannot_be_planned_is_refused(tmp_path: Path, text: str, advice: st
 
 
 if __name__ == "__main__":
-    PAGE.write_text(current_page())
+    for path in EXAMPLES_BY_PAGE:
+        path.write_text(current_text(path))

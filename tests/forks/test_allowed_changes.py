@@ -1,4 +1,4 @@
-"""The changes that docs/checkpoints.md allows at a resume, and those of docs/forks.md that no other test makes."""
+"""The changes that docs/checkpoints.md allows at a resume, and those of docs/steering.md that no other test makes."""
 
 from pathlib import Path
 

@@ -1,4 +1,12 @@
-"""Faults as scheduled and as injected. A schedule is random (the "storm") or read from a file. See docs/chaos.md."""
+"""Faults as scheduled and as injected. A schedule is random (the "storm") or read from a file.
+
+crash, eighth, coordinator, stage  SIGKILL to a host, an eighth of the hosts, the coordinator's host, or a stage's hosts
+power        SIGKILL to all hosts and to etcd, which comes back empty. The disk keeps unsynced writes
+freeze       SIGSTOP to every process of a host
+slow         the host is stopped for 5 ms out of every 10
+cut          the host's packets are dropped in silence
+leave, join  SIGTERM to a host, and the start of a new one
+"""
 
 import math
 import random

@@ -17,7 +17,7 @@ from unbroken.errors import Refused
 _FAULTS_HELP = """inject the faults listed in FILE, one per line: {"at": 3, "kind": "freeze", "hosts": [1],
 "seconds": 8}. Kinds: crash, freeze, cut (with "direction": "in" or "out", and "peers"), slow, coordinator, eighth,
 join, leave, stage (with "stage") and power. "at" is in seconds after the first step. "forever": true replaces
-"seconds", and "coordinator": true replaces "hosts". See docs/chaos.md"""
+"seconds", and "coordinator": true replaces "hosts", which are numbered from 0"""
 
 
 def register(add_command: AddCommand) -> None:

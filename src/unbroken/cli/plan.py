@@ -28,7 +28,7 @@ def register(add_command: AddCommand) -> None:
     option("--workers N", at_least(1), "total number of workers on all hosts", 1)
     option("--hosts N", at_least(1), "number of hosts", unset="1, or one per worker if the hardware is described")
     flags.add_layout_flags(parser)
-    option("--hardware FILE.toml", local_path, "the hardware, as in docs/projection.md", unset="like this machine")
+    option("--hardware FILE.toml", local_path, "the hardware, as in docs/projection.toml", unset="like this machine")
     option("--fault-every TIME", duration, "mean time between failures, such as 2h", math.inf, unset="never")
     # --json gives the fields in a form that programs can parse. It is off because people read the table more easily.
     # Turn it on in scripts. No gain was measured, and no journal entry covers it.

@@ -79,4 +79,4 @@ def read_description(path: str) -> Description:
     except UnicodeDecodeError:
         raise Refused(f"{path} is not in UTF-8. Save it with that encoding.") from None
     except (ValueError, msgspec.ValidationError) as error:
-        raise Refused(f"{path} is not a valid description: {error}. docs/projection.md lists the fields.") from None
+        raise Refused(f"{path} is not a valid description: {error}. docs/projection.toml shows the fields.") from None

@@ -1,4 +1,4 @@
-"""`--init-from`: begins a run as a fork of another run's checkpoint. See docs/forks.md.
+"""`--init-from`: begins a run as a fork of another run's checkpoint. See docs/steering.md.
 
 A fork first makes its own checkpoint out of the parent's. From then on it is an ordinary run that resumes.
 With --weights-only it copies the weights instead, and is an ordinary run whose layers are built with them.

@@ -1,4 +1,6 @@
-# Spot checks
+# Spot checks in detail, at `bbf2f81a`
+
+These passages [left the manual](../manual.md), and are not kept up to date.
 
 Some jobs pass the [preflight](your-model.md#what-is-refused-before-step-1), which checks a job before step 1, and become inexact later. The cause may be a cache that a rare input changes, a
 counter, or a private random generator. A faulty machine can also compute wrong gradients from correct weights. So while a run
@@ -84,7 +86,7 @@ from a newer checkpoint at your own risk, give its step to `--from-save` and add
   - the effect is no larger than rounding, or it is on a gradient while the plain loop's backward pass raises an exception;
   - the layer writes through `.data` to a tensor that only autograd keeps, which gives a plain loop a wrong gradient;
   - the layer overwrites a tensor that the earlier layer keeps, and the earlier layer refills that tensor on the sampled inputs and reads it without refilling only on other inputs;
-  - the layers together are [too slow or too large](../journal/chain-check.md#cost) to run for every sample. The host then warns.
+  - the layers together are [too slow or too large](../chain-check.md#cost) to run for every sample. The host then warns.
 - **A compiled layer's evaluation, if static and dynamic shapes give it different bits.** The checker cannot know which a worker has used, and warns.
 - **An error of the coordinator's machine** in a reported metric or an evaluation's loss. The workers check a step's loss, norm and clipping factor.
 - **A rare wrong update in a stage that is all on one machine, if no other has the memory for [a witness](failures.md#a-bad-host).** Elsewhere the replicas compare every update.
@@ -103,8 +105,8 @@ Evaluations are still sampled, and a fault that all processes share is still mis
 ## What it costs
 
 Each step computes one more micro-batch, and copies the weights. The step waits for that, so a job with few micro-batches for each worker pays most.
-Another thread copies a large layer's weights while the step goes on. [The journal](../journal/step-costs.md#the-budget-was-undone) has measurements.
-A job whose layers must be [checked together](../journal/chain-check.md#cost) pays more: a quarter to a half
+Another thread copies a large layer's weights while the step goes on. [The journal](../step-costs.md#the-budget-was-undone) has measurements.
+A job whose layers must be [checked together](../chain-check.md#cost) pays more: a quarter to a half
 of a micro-batch for one such layer, in our two measurements.
 
 A host has up to one checker for each worker. Each loads the job, so a data set that is held in memory gets as many more copies. A check takes about five

@@ -1,27 +1,6 @@
-# Forks
+# Forks in detail, at `bbf2f81a`
 
-A run's job is fixed, so a resume refuses another learning rate or other data. To change those, begin a **fork**: a new run,
-in a new directory, that starts from a checkpoint of another run, its **parent**.
-
-```sh
-unbroken run examples/gpt.py --dir runs/longer --init-from runs/gpt@20 --set steps=24
-unbroken status runs/longer
-```
-
-`--init-from DIR[@STEP]` works on `run`, `join` and `reference`. Without a step it takes the newest checkpoint.
-Either run may be in a directory or on S3, and the parent may still be training.
-
-- The fork gets the weights, buffers, optimizer state, step number and position in the data. So `steps` includes the parent's steps.
-- A fork that changes nothing has its parent's bits.
-- The flag can stay on the line. The same command again resumes the fork, even if the parent is gone. If another run has taken the parent's path, drop the flag.
-- The parent is only read. The fork makes its own copy of the checkpoint, and keeps that for good, besides those of `--keep-saves`.
-  Hosts that start together share the copying, and the same command takes it up after a crash.
-
-| flag | effect |
-|---|---|
-| `--skip-examples N` | Moves the position in the data on by N examples. To pass over a bad batch at step S, fork from `@S-1` and skip `global_batch`. From an earlier checkpoint, skip all the examples up to that batch's end. They count as used, and `verify` lists them. |
-| `--weights-only` | Takes only the weights, buffers and extra state. The fork begins at step 0 and position 0, with any optimizer and seed. They replace whatever a builder or `optimizer` initialises. A job whose optimizer or hooks may keep the first values then reads the weights from `--dir` whenever a worker builds a layer. |
-| `--changed-layers` | Accepts layers with other code or settings. |
+These passages [left the manual](../manual.md), and are not kept up to date.
 
 ## What may differ
 

@@ -1,7 +1,9 @@
 # A projection: 40 billion parameters on 512 accelerator hosts
 
+`tests/cli/test_plan_command.py` keeps the commands' output up to date.
+
 **Nothing on this page was measured.** Unbroken has run only on CPUs. These are the figures that its planner
-gives for a [described model and hardware](projection.toml): 600 GB of weights and optimizer state, 2,048 sequences a
+gives for a [described model and hardware](../docs/projection.toml): 600 GB of weights and optimizer state, 2,048 sequences a
 step, hosts with one accelerator of 80 GB, a run of about three weeks, and one failure every two hours.
 Goodput is given as a share of the ideal, in which every accelerator computes all the time.
 
@@ -59,8 +61,8 @@ run time   20.7 days
 - **Hashes are computed on the accelerator.** Today a worker copies its state to the host and hashes it, three times a
   step. With 36 GB at 20 GB/s, the copies alone would add over 5 s to each step.
 - **A pass takes its operation count divided by `flops`,** and speeds fluctuate as they did on 512 virtual machines.
-  The [journal](../journal/planner.md#every-recorded-run) compares plans with real runs of older versions. On one machine the predicted step times were within 13%, but
-  [later](../benchmarks/README.md#results-on-one-machine) 9 to 32% too short. On separate hosts, described by their speed, they were 7 to 37% too short, or within 10% given the passes' real times.
+  The [journal](planner.md#every-recorded-run) compares plans with real runs of older versions. On one machine the predicted step times were within 13%, but
+  [later](older-benchmarks.md#results-on-one-machine) 9 to 32% too short. On separate hosts, described by their speed, they were 7 to 37% too short, or within 10% given the passes' real times.
 
 ## What would break first at 10,000 hosts
 
@@ -82,20 +84,3 @@ run time   6.1 days
 3. **The store**, if it cannot take 600 GB from 10,000 writers between two faults. Any writer's death aborts a checkpoint.
 
 The faults themselves are not the limit: they cost about 6%.
-
-## Describing your own
-
-Give `unbroken plan` a TOML file in place of a job, or a job and `--hardware FILE.toml`. Sizes are in bytes.
-
-| `[hardware]` | meaning, for one worker | default |
-|---|---|---|
-| `memory` | as `--memory` | its share of this machine |
-| `flops` | operations per second sustained in a pass, for a described model | 50e9 |
-| `speed` | multiplies the speed of every pass; for a job file, 1 is this machine | 1 |
-| `link` | bytes per second, sent or received. The speed of updates and hashes is assumed to scale with it | 150e6 |
-| `copy`, `store` | bytes per second when copying its checkpoint shards, and when writing or reading them | 800e6, 100e6 |
-| `replacement_seconds` | seconds until a lost host is replaced | 60 |
-
-`[model]` has `global_batch`, `micro_batch`, `steps`, `state_per_parameter` (12) and the memory `footprint` of an empty worker
-(400e6). Each `[[model.layers]]` has `kind`, `count` (1) and `parameters`. It also has three figures for one micro-batch: the `flops` of the forward and backward
-passes together, the size of the `activations` kept between them, and the size of the `output`.

@@ -1,22 +1,10 @@
-# Fault injection
+# Fault injection in detail, at `bbf2f81a`
 
-`unbroken chaos` tests your job under faults:
-
-```sh
-unbroken chaos examples/gpt.py --dir runs/chaos --workers 6 --stages 2 --deadline 1 --set steps=300 --set blocks=2 --set batch=24
-```
-
-This trains the job on one machine, as six `join` hosts with a real etcd, and injects faults until the run finishes. It then
-runs `reference`, and reports whether each of the [four promises](../README.md) was kept, the goodput, and the time lost to each kind of fault. It exits
-0 only if every promise was kept. It takes the flags of `run`, and `--json` ends with a `verdict` event.
-On two busy cores this example took six minutes, and failed on [a known issue](../journal/bugs/election-outlasts-the-rest-of-a-deadline.md): one eviction was 0.1 s late.
-
-Only network cuts need root (`sudo .venv/bin/unbroken chaos ...`), since each host then gets a network namespace. Without root,
-or with a store or data on S3, the command says that it left the cuts out.
+These passages [left the manual](../manual.md), and are not kept up to date.
 
 ## The faults
 
-By default the faults are a seeded random sequence, the *storm* of [the benchmarks](../benchmarks/README.md#settings), with its times scaled to `--deadline`.
+By default the faults are a seeded random sequence, the *storm* of [the benchmarks](../../benchmarks/README.md#settings), with its times scaled to `--deadline`.
 `--seed` and `--gap` change it. `--harsh` adds hosts that leave, cuts between two hosts, the loss of a whole stage, and power loss.
 `--faults FILE` takes a list instead. Hosts are numbered from 0, and `at` is in seconds from the first step:
 
@@ -53,12 +41,12 @@ A `--deadline` under 5 s [has no room for an election](failures.md#the-coordinat
 - No host is up that has been in a layout.
 - etcd is away, and the coordinator or half of the hosts are lost.
 
-If half of the hosts are missing, that is 1 s plus three [doubt timeouts](../journal/deadline.md#a-coordinator-suspects-itself): 2.05 s at a deadline of 1 s.
+If half of the hosts are missing, that is 1 s plus three [doubt timeouts](../deadline.md#a-coordinator-suspects-itself): 2.05 s at a deadline of 1 s.
 Whatever the obstacle, the run must pause or go on without the worker within the deadline. If the coordinator was lost too, that counts from 2.5 s after the last fault that disabled a host, when its claim has expired.
 The longest waits with and without a coordinator fault are printed.
 
 `DIR/chaos/` keeps the fault log, the events, the hosts' output, and the reference run.
 
-The hosts share this machine's cores. If there is a core for each worker, `chaos` [rotates the workers over the cores](../journal/step-overheads.md),
+The hosts share this machine's cores. If there is a core for each worker, `chaos` [rotates the workers over the cores](../step-overheads.md),
 as a host with many workers does. Hosts are forked from a process that has already imported PyTorch, so a host returns sooner than a real machine would. Add `--cold`
 when you measure goodput.
