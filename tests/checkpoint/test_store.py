@@ -159,9 +159,10 @@ def test_a_large_object_goes_in_no_more_parts_than_s3_allows(s3: str, monkeypatc
 
 
 def test_a_panic_of_the_s3_client_is_an_error_of_the_store(s3: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    store = open_store(s3)  # It checks the variables now, and its client reads them at the first request.
     monkeypatch.setenv("AWS_ENDPOINT_URL", os.environ["AWS_ENDPOINT_URL"] + " ")
     with pytest.raises(StoreError, match="AWS_"):
-        open_store(s3).get("a")
+        store.get("a")
 
 
 def test_an_object_is_deleted_with_the_request_that_every_server_has(s3: str, monkeypatch: pytest.MonkeyPatch) -> None:

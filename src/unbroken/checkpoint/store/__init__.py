@@ -2,7 +2,7 @@
 
 base        the `Store` interface and its guarantees
 directory   the backend for a local or shared directory; `temp_files` has its unfinished writes
-s3          the backend for S3
+s3          the backend for S3; `s3_variables` checks its settings
 probe       checks that a store refuses to create a file twice
 refusals    tells a store that stays full from one that fails a write now and then
 timeouts    detects a store that hangs, and repeats a request that does

@@ -1,7 +1,6 @@
 """A store under a prefix of an S3 bucket, set up by the usual AWS_* variables."""
 
 import math
-import os
 import re
 import time
 from collections.abc import Iterator, Sequence
@@ -12,6 +11,7 @@ from typing import TYPE_CHECKING
 import obstore.store
 from obstore.exceptions import AlreadyExistsError, BaseError, NotModifiedError
 
+from unbroken.checkpoint.store import s3_variables
 from unbroken.checkpoint.store.base import (
     OWNER_BYTES,
     Data,
@@ -31,7 +31,8 @@ from unbroken.checkpoint.store.refusals import Refusals
 from unbroken.errors import Refused
 
 if TYPE_CHECKING:
-    from obstore import GetOptions, PutMode
+    from obstore import GetOptions, ObjectMeta, PutMode
+    from obstore.store import ClientConfig
 
 _SILENCE_SECONDS = 10
 _PROBE_SECONDS = 0.5  # The timeout of the read that tells a full server from an unreachable one.
@@ -61,7 +62,8 @@ class S3Store:
         odd_prefix = self._prefix and {"", ".", ".."} & set(self._prefix.split("/"))
         if odd_prefix or not re.fullmatch(r"[\w.-]+", self._bucket):
             raise Refused("An S3 location looks like s3://bucket/prefix. Keys go in the AWS_* variables.")
-        _check_variables()
+        s3_variables.check_variables()
+        self._authorities = s3_variables.trusted_authorities()
         self._silence_seconds, self._owner = silence_seconds, owner
         self._owner_check = OwnerCheck(self._check_owner)
         self._patience, self._late_size = 1, 0
@@ -73,6 +75,8 @@ class S3Store:
         """For each log, the path and the ETag of the last write, if that was acknowledged."""
         self._false_mismatches = 0
         self._vague_refusals = Refusals()
+        self._is_marker: dict[tuple[str, object], bool] = {}
+        """For each empty object that has been listed, by its path and time: whether it only marks a folder."""
 
     def get(self, path: str, limit: int | None = None) -> bytes | None:
         with self._request("read", path):
@@ -102,7 +106,7 @@ class S3Store:
     def list_versions(self, folder: str) -> Sequence[tuple[str, int, str]]:
         """The path, the size and the ETag of each object."""
         with self._request("list", folder or ".", is_folder=True):
-            found = self._client().list(folder or None).collect()
+            found = self._files_in(folder)
         return [(one["path"], one["size"], one["e_tag"] or "") for one in found]
 
     def get_part_of_version(self, path: str, tag: str, start: int, stop: int) -> bytes:
@@ -160,7 +164,26 @@ class S3Store:
     def list(self, prefix: str) -> list[str]:
         folder = "/".join(folder_parts(prefix, self._location))
         with self._request("list", prefix or ".", is_folder=True):
-            return sorted(found["path"] for found in self._client().list(folder or None).collect())
+            return sorted(found["path"] for found in self._files_in(folder))
+
+    def _files_in(self, folder: str) -> Sequence["ObjectMeta"]:
+        """Leaves out the empty objects like `pins/`, with which S3's console and many tools mark folders."""
+        found = self._client().list(folder or None).collect()
+        return [one for one in found if one["size"] or not self._marks_a_folder(one)]
+
+    def _marks_a_folder(self, empty: "ObjectMeta") -> bool:
+        """The client drops the slash at the end of a marker's key, so no object has the path that it lists."""
+        key = empty["path"], empty["last_modified"]
+        if key not in self._is_marker:
+            try:
+                self._client().get(empty["path"])
+            except FileNotFoundError as error:
+                if _code(error) != "NoSuchKey":
+                    raise
+                self._is_marker[key] = True
+            else:
+                self._is_marker[key] = False
+        return self._is_marker[key]
 
     def delete(self, path: str) -> None:
         with self._request("delete", path):
@@ -178,21 +201,25 @@ class S3Store:
         return self._clients[silences, retries]
 
     def _connect(self, silence_seconds: float, retries: int) -> obstore.store.S3Store:
-        import obstore.store
-
-        endpoints = [value for name, value in os.environ.items() if name.startswith("AWS_ENDPOINT")]
-        return obstore.store.S3Store(
-            self._bucket,
-            prefix=self._prefix or None,
-            disable_bulk_delete=True,  # Or even one object is deleted with a request that some servers lack.
-            client_options={
-                "allow_http": any(endpoint.lower().startswith("http://") for endpoint in endpoints),
-                "connect_timeout": timedelta(seconds=min(5, silence_seconds)),
-                "read_timeout": timedelta(seconds=silence_seconds),
-                "timeout": timedelta(hours=1),
-            },
-            retry_config={"max_retries": retries, "retry_timeout": timedelta(seconds=self._silence_seconds / 2)},
-        )
+        options: ClientConfig = {
+            "allow_http": s3_variables.uses_plain_http(),
+            "connect_timeout": timedelta(seconds=min(5, silence_seconds)),
+            "read_timeout": timedelta(seconds=silence_seconds),
+            "timeout": timedelta(hours=1),
+        }
+        if self._authorities:
+            options["root_certificate"] = self._authorities
+        try:
+            return obstore.store.S3Store(
+                self._bucket,
+                prefix=self._prefix or None,
+                disable_bulk_delete=True,  # Or even one object is deleted with a request that some servers lack.
+                client_options=options,
+                retry_config={"max_retries": retries, "retry_timeout": timedelta(seconds=self._silence_seconds / 2)},
+            )
+        except BaseError as error:
+            names = " and ".join(s3_variables.variables_quoted_in(str(error))) or "the AWS_* variables"
+            raise Denied(f"Cannot use {self._location}: {_reason(error).rstrip('.')}; check {names}.") from None
 
     @contextmanager
     def _request(self, verb: str, path: str, is_folder: bool = False, size: int = 0) -> Iterator[None]:
@@ -210,11 +237,13 @@ class S3Store:
             if time.monotonic() - began >= timeout:
                 self._patience, self._late_size = min(2 * patience, _MAX_PATIENCE), size
             # Not chained: a server's refusal can quote the request, with its key and token.
-            reason, advice = _reason(error), _general_advice()
+            reason, advice = _reason(error), s3_variables.advice_on(_code(error))
             kind = OverQuota if re.search("Full|Quota", _code(error) or "") else StoreError
             kind = Denied if _code(error) in _DENIALS else kind
+            if handshake := _failed_handshake(error):
+                kind, (reason, advice) = Denied, handshake
             # A full server may hold a write until it times out, or answer it with an error that names no cause.
-            if verb == "write" and _is_vague(error) and self._answers_reads():
+            elif verb == "write" and _is_vague(error) and self._answers_reads():
                 reason = f"the server answers reads, but did not take this write ({_code(error) or 'no reply'})"
                 stays_full = self._vague_refusals.refused(size, time.monotonic() - began)
                 kind, advice = NoRoom if stays_full else StoreError, "check whether it is full"
@@ -266,19 +295,16 @@ def _silences(path: str, size: int) -> int:
     return max(by_size, _SHARD_SILENCES) if path.endswith(".safetensors") else by_size
 
 
-def _check_variables() -> None:
-    for name, value in os.environ.items():
-        if re.match(r"AWS_.*(KEY|TOKEN|REGION|ENDPOINT)", name) and not value.isprintable():
-            raise Refused(f"{name} has a line break or another control character, as `echo` adds one. Remove it.")
-
-
-def _general_advice() -> str:
-    if "AWS_ACCESS_KEY_ID" in os.environ:
-        return "check the server, the bucket, the AWS_* variables and this host's clock"
-    return (
-        "check the server, the bucket and this host's role. AWS_ACCESS_KEY_ID is not set, and neither AWS_PROFILE nor "
-        "~/.aws is read: `aws configure export-credentials --format env` prints a profile's variables"
-    )
+def _failed_handshake(error: Exception) -> tuple[str, str] | None:
+    """The reason and the remedy, if TLS has failed in a way that no wait can mend."""
+    if "InvalidContentType" in str(error):
+        return "the server does not speak TLS", "begin AWS_ENDPOINT_URL with http://"
+    if "UnknownIssuer" in str(error) or "CaUsedAsEndEntity" in str(error):
+        remedy = "set AWS_CA_BUNDLE or SSL_CERT_FILE to a PEM file of the authority that has signed it"
+        return "the server's certificate is not trusted", remedy
+    if "NotValidForName" in str(error):
+        return "the server's certificate is for another name", "use that name in AWS_ENDPOINT_URL"
+    return None
 
 
 def _is_vague(error: Exception) -> bool:
@@ -294,8 +320,6 @@ def _code(error: Exception) -> str | None:
 def _reason(error: Exception) -> str:
     reason = _code(error) or str(error).partition("\n")[0]
     if unanswered := re.search(r"(\w+://[^/\s]+)\S* in .*error sending request", reason):
-        reason = f"{unanswered[1]} does not answer"
-    for name, value in os.environ.items():
-        if value and re.match(r"AWS_.*(KEY|TOKEN)", name):
-            reason = re.sub(rf"(?<!\w){re.escape(value)}(?!\w)", "***", reason)
-    return re.sub(r"://[^/\s]*@", "://", reason)[:400]
+        has_bad_certificate = "InvalidCertificate" in str(error)
+        reason = f"{unanswered[1]} {'has an invalid certificate' if has_bad_certificate else 'does not answer'}"
+    return s3_variables.without_secrets(reason)[:400]
