@@ -7,7 +7,7 @@ SEEDS ?= 1
 # Five tests for every eight cores. Each starts up to a dozen processes, but mostly waits, and must pass on two cores.
 JOBS ?= $(shell echo $$(( ($$(nproc) * 5 + 3) / 8 )))
 
-.PHONY: setup audit rehearse demo bench report bench-setup cluster-bundle storm storm-scale simulate fuzz slurm test network-tools lint format
+.PHONY: setup audit rehearse demo bench report bench-setup cluster-bundle storm storm-scale simulate fuzz platforms slurm test network-tools lint format
 
 setup: $(READY)
 
@@ -84,6 +84,16 @@ rehearse: $(READY)
 
 fuzz: $(READY)
 	$(BIN)/python -m tests.job_fuzzer --jobs 2200
+
+# Trains through a kill on conda-forge's oldest and newest Python, each with the oldest and the newest PyTorch.
+# It needs micromamba, and 7 GB of disk for one environment at a time.
+platforms:
+	set -e; for python in 3.11 3.14; do for torch in 'torch==2.11.0' torch; do \
+		rm -rf build/platform; \
+		micromamba create --quiet --yes --prefix "$(CURDIR)/build/platform" --channel conda-forge python=$$python pip; \
+		build/platform/bin/pip install --quiet "$$torch" . pytest pytest-timeout; \
+		build/platform/bin/pytest -q -s tests/platforms.py; \
+	done; done; rm -rf build/platform
 
 # As root, with Debian's slurmctld, slurmd, slurm-client, munge and iproute2. Slurm sees only loopback, and ends with the test.
 # It needs an address other than 127.0.0.1 to look names up.

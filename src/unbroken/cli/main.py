@@ -1,6 +1,7 @@
 """The entry point. Each command imports PyTorch and other heavy modules only when it runs, so `--help` is instant."""
 
 import atexit
+import gc
 import os
 import signal
 import sys
@@ -51,6 +52,7 @@ def _exit_at_once(statuses: list[int], pid: int) -> None:
             with suppress(OSError, ValueError):
                 stream.flush()
         os._exit(statuses[0])
+    gc.unfreeze()  # Or Triton, which comes with PyTorch's CUDA build, prints its frozen objects as leaks.
 
 
 def _run_command() -> NoReturn:

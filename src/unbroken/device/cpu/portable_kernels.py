@@ -9,6 +9,7 @@ import functools
 import math
 import warnings
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -31,8 +32,10 @@ def install() -> torch.library.Library:
         "bmm": functools.partial(_multiply, 3),
         "addmm": _multiply_and_add,
         "linalg_cholesky_ex": _cholesky,
-        "cholesky": _cholesky,
     }
+    with suppress(RuntimeError):  # PyTorch 2.14 has removed this operator.
+        torch.library.get_kernel("aten::cholesky", "CPU")
+        replacements["cholesky"] = _cholesky
     library = torch.library.Library("aten", "IMPL")
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", "(?s).*Overriding a previously registered kernel")

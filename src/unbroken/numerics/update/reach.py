@@ -48,6 +48,8 @@ _ALWAYS_NAMED = ("step", "zero_grad", "cell_contents", "default_factory")
 _CONSTRUCTORS = {"__init__", "__new__", "__post_init__"}
 _ONLY_FOR_SAVING = {"state_dict", "load_state_dict", "__getstate__", "__setstate__", "__reduce__", "__reduce_ex__"}
 """Methods that no library calls in an update."""
+_ONLY_FOR_DESCRIBING = {"__repr__", "__annotate__", "__annotate_func__"}
+"""From Python 3.14 on, a class has a function that computes its annotations, and that leads to all its attributes."""
 
 
 class Unsealed(Refused):
@@ -275,7 +277,7 @@ class Reach:
         if name in _ONLY_FOR_SAVING:
             return name in self.names
         if name.startswith(("__", "_abc_")):
-            return isinstance(value, FunctionType) and name != "__repr__"
+            return isinstance(value, FunctionType) and name not in _ONLY_FOR_DESCRIBING
         is_override = any(name in vars(base) for base in kind.__mro__ if libraries.is_trusted(base))
         return name in self.names or self.computes_names or is_override
 

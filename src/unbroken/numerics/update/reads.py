@@ -86,6 +86,11 @@ def _uses(code: CodeType) -> dict[str, list[_Read]]:
     return uses
 
 
+def _is_subscript(instruction: dis.Instruction) -> bool:
+    """Python 3.14 has made the first form a case of the second."""
+    return instruction.opname == "BINARY_SUBSCR" or (instruction.opname, instruction.argrepr) == ("BINARY_OP", "[]")
+
+
 def _read_at(instructions: Sequence[dis.Instruction], place: int) -> _Read:
     load, before, path = instructions[place], instructions[place - 1], list[tuple[bool, Any]]()
     while True:
@@ -93,7 +98,7 @@ def _read_at(instructions: Sequence[dis.Instruction], place: int) -> _Read:
         if one.opname == "LOAD_ATTR" and "self" not in one.argrepr.replace(one.argval, ""):  # Not a method's call.
             path.append((True, one.argval))
             place += 1
-        elif one.opname == "LOAD_CONST" and instructions[place + 2].opname == "BINARY_SUBSCR":
+        elif one.opname in ("LOAD_CONST", "LOAD_SMALL_INT") and _is_subscript(instructions[place + 2]):
             path.append((False, one.argval))
             place += 2
         else:
