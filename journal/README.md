@@ -193,7 +193,7 @@ Speed:
 
 Measurements that are missing or too noisy:
 
-- **Today's code has not run on hundreds of machines.** An earlier version with the relays and the new order of passes ran on 512, but the [run on 997](scale.md#the-figures-on-512-and-1000-hosts) came before them.
+- **`bbf2f81a` has run on [497 hosts](../benchmarks/README.md#on-497-hosts), but not on 1,000.** The only [run on 997](scale.md#the-figures-on-512-and-1000-hosts) came before the relays.
 - **Two targets on cluster-64 are met by less than the noise:** the cost of repair, and the speed kept at a fault a minute ([cluster-64.md](cluster-64.md#thirty-faults-of-each-kind)).
 - **The comparison with the peers at a fault a minute is short.** The like-for-like runs had fewer than 30 faults ([like-for-like.md](like-for-like.md)).
 

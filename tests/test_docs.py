@@ -39,7 +39,7 @@ SKIPPED = ("kubectl", "etcd", "pip install")
 LONG_ENOUGH_TO_INTERRUPT, SHORT = "--set steps=2000", "--set steps=20"
 MAKE_RUNS_GPT = "unbroken run examples/gpt.py --dir runs/gpt --workers 4 --stages 2 --set steps=20"
 """Creates the run directory that some pages inspect."""
-NOT_SOURCE = {"JOB.py", "DIR/chaos/", "ledger/", "pins/", "saves/"}
+NOT_SOURCE = {"JOB.py", "my_job.py", "DIR/chaos/", "ledger/", "pins/", "saves/"}
 """Placeholders and folders of a run's directory, which look like source paths."""
 
 
@@ -109,6 +109,8 @@ def test_the_commands_work(page: Path, tmp_path: Path) -> None:
     lines = commands_outside_recipes(page)
     (tmp_path / "examples").symlink_to(ROOT / "examples")
     (tmp_path / "job.py").write_text(blocks(README, "python")[0])  # Exactly as a reader would paste it.
+    if page.name == "your-model.md":
+        (tmp_path / "my_job.py").write_text(blocks(page, "python")[0])
     if page.name == "huggingface.md":
         write_model_and_tokens(tmp_path)
     if any("runs/gpt" in line for line in lines):
