@@ -113,7 +113,7 @@ class Job:
         Example: `["examples", "$LOG_LEVEL"]`
     unchecked: list of names, default ()
         Attributes and variables that one pass leaves for the next, such as a count, and that change no result although
-        the preflight cannot see that. Also autograd functions whose `backward` must run only once for each pass.
+        the preflight cannot see that.
         Example: `["calls"]`
     precision: `"32"` or `"bf16-mixed"`, default '32'
         With `"bf16-mixed"`, each layer and the loss run under `torch.autocast` with bfloat16. The weights, their

@@ -14,7 +14,7 @@ import random
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, nullcontext, suppress
+from contextlib import suppress
 from enum import Enum
 from functools import partial
 from itertools import islice
@@ -35,11 +35,11 @@ from unbroken.preflight.checks.backward import trial_forward
 from unbroken.preflight.checks.evaluation import evaluation_digest, rebuild
 from unbroken.preflight.checks.single_graph import backward_in_graph, copies, fake_update
 from unbroken.preflight.checks.sketches import outputs_digest
-from unbroken.preflight.checks.value_flow import Flow, Key, PassCode
+from unbroken.preflight.checks.value_flow import Flow, Key, PassCode, eagerly
 from unbroken.preflight.definitions import is_the_job_s
 from unbroken.preflight.spot_checks.side_effects import is_library, items_of
 from unbroken.step_number import current_step, later_steps
-from unbroken.torch_private import backward_hooks, has_compiled
+from unbroken.torch_private import backward_hooks
 
 _MOST_HOLDERS, _DEEPEST, _MOST_ELEMENTS = 1000, 7, 1024
 """Bounds on the search through all that a pass can reach."""
@@ -82,7 +82,7 @@ class Leftovers:
         suspects = [*self.changing, *(place for place in self._places.values() if _moves_unseen(place.value))]
         if not (suspects or reads_step):
             return False
-        with suppress(JobFailed), _eagerly():
+        with suppress(JobFailed), eagerly():
             code = PassCode(self._run)
             self._check_logs_only(code, suspects)
             if reads_step and (names := self._set_from_the_step(code)):
@@ -253,7 +253,3 @@ def _moves_unseen(value: object) -> bool:
 
 def _name_of(key: Key) -> str:
     return key.lstrip(".") if isinstance(key, str) else key[1]
-
-
-def _eagerly() -> AbstractContextManager[object]:
-    return torch.compiler.set_stance("force_eager") if has_compiled() else nullcontext()

@@ -12,16 +12,19 @@ import linecache
 import re
 import sys
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import AbstractContextManager, nullcontext
 from functools import cache
 from types import CodeType, FrameType, ModuleType
 from typing import Any
 
+import torch
 from torch import Tensor, nn
 from torch.utils.data import Dataset
 
 from unbroken.data.modules import is_own_module
 from unbroken.preflight.texts.own_code import parse
 from unbroken.preflight.texts.slicing import called_name
+from unbroken.torch_private import has_compiled
 
 Function = ast.FunctionDef | ast.Lambda
 Key = str | tuple[Function, str]
@@ -31,6 +34,10 @@ _DRAWS = re.compile(r".*(rand|seed|shuffle|dropout).*|set_grad_enabled|autocast|
 _CHANGES_IN_PLACE = re.compile(r".*[^_]_|eval|train|register_.*hook")
 _RETURN_NOTHING = {"print", "append", "appendleft", "extend", "debug", "info", "warning", "sleep"}
 _ONLY_SHOW = {"__repr__", "__str__", "__format__", "extra_repr"}
+
+
+def eagerly() -> AbstractContextManager[object]:
+    return torch.compiler.set_stance("force_eager") if has_compiled() else nullcontext()
 
 
 class PassCode:
@@ -46,7 +53,8 @@ class PassCode:
         earlier = sys.getprofile()
         sys.setprofile(self._note_call)
         try:
-            run()
+            with eagerly():
+                run()
         finally:
             sys.setprofile(earlier)
         self.mentions: set[str] = set()
@@ -216,8 +224,8 @@ class Flow:
                 return False
             case ast.Call(function) if self._callees(node):
                 return self._is_marked(function)
-            case ast.Call(ast.Attribute(owner, name)) if hasattr(Tensor, name) or hasattr(list, name):
-                return any(map(self._is_marked, (owner, *node.args, *node.keywords)))  # A meter may have a `sum` too.
+            case ast.Call(ast.Attribute(owner, name)) if _is_a_stock_method(name):
+                return any(map(self._is_marked, (owner, *node.args, *node.keywords)))
         return any(map(self._is_marked, ast.iter_child_nodes(node)))
 
     def _key_of_name(self, name: str) -> Key:
@@ -225,8 +233,11 @@ class Flow:
 
     def _callees(self, call: ast.Call) -> list[ast.FunctionDef]:
         """The functions that it may call, as far as they are read."""
-        functions = () if self._library_of(call.func) else self._code.globals
-        return [one for one in functions if isinstance(one, ast.FunctionDef) and one.name == called_name(call)]
+        name, owner = called_name(call), getattr(call.func, "value", None)
+        is_held = isinstance(owner, ast.Attribute | None) or getattr(owner, "id", "") == "self"
+        if self._library_of(call.func) or (_is_a_stock_method(name) and not is_held):
+            return []
+        return [one for one in self._code.globals if isinstance(one, ast.FunctionDef) and one.name == name]
 
     def _library_of(self, node: ast.AST) -> ModuleType | None:
         """As `torch` is of `torch.cuda.synchronize`."""
@@ -263,6 +274,11 @@ def _attribute_by_text(node: ast.AST) -> str:
         case ast.Subscript(table, ast.Constant(name)) | ast.Call(ast.Attribute(table), [ast.Constant(name), *_]):
             return f".{name!s}" if re.fullmatch(r"vars\(.*|.*\.__dict__", ast.unparse(table)) else ""
     return ""
+
+
+def _is_a_stock_method(name: str) -> bool:
+    """A meter may have a `sum` or a `mean` too, which is not what `y.sum()` calls."""
+    return hasattr(Tensor, name) or hasattr(list, name)
 
 
 def _is_read(frame: FrameType) -> bool:
