@@ -24,7 +24,7 @@ from torch.utils import _device, _python_dispatch, _pytree, hooks
 
 from unbroken.errors import Refused
 
-_TESTED = ("2.11.", "2.13.")
+_TESTED = ("2.11.", "2.13.", "2.16.")
 SHORTCUTS = torch.__version__.startswith(_TESTED)
 """Whether the functions under "Shortcuts" may be called."""
 
