@@ -27,6 +27,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [huggingface.md](huggingface.md) | Each layer of a Hugging Face decoder runs its part of the model's own `forward`. |
 | [recipes.md](recipes.md) | bfloat16, checkpointing and `compile` wrap a layer's call. One tracker run for one training run. |
 | [preflight.md](preflight.md) | Before step 1, the layers are compared with a plain PyTorch loop, and a job that differs is refused. |
+| [leftovers.md](leftovers.md) | A count, a generator or a flag that a pass leaves behind is refused, unless it goes only into logs. |
 | [spot-checks.md](spot-checks.md) | A fresh process recomputes samples of each step, to find inexact jobs and faulty machines. |
 | [chain-check.md](chain-check.md) | A spot check also runs a layer together with the next ones, if they could tell its outputs from copies. |
 | [portable-arithmetic.md](portable-arithmetic.md) | How to get the same bits on Intel and AMD processors, and what it costs. |

@@ -163,7 +163,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [A failed `--from-save` of the newest checkpoint lifted the bars on bad machines](failed-going-back-to-the-newest-lifts-bars.md) | fixed |
 | [`--set version=1.10` passed 1.1](set-turns-text-into-a-number.md) | fixed |
 | [The event of a skipped step had the loss 0](skipped-step-has-the-loss-zero.md) | fixed |
-| [An auxiliary loss that only a rare input injects is not refused](gradient-that-a-rare-input-adds.md) | **open** |
+| [An auxiliary loss that only a rare input injects is not refused](gradient-that-a-rare-input-adds.md) | fixed |
 | [A filtered held-out `Mixture` evaluated other examples](filtered-mixture-evaluates-other-examples.md) | fixed |
 | [A start whose data check was killed made a later fork swap two sources](brief-data-check-forgets-the-sources.md) | fixed |
 | [An evaluation sees values that the next step has left](evaluation-sees-the-next-step.md) | fixed |
@@ -189,7 +189,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [A compiled layer lost its hooks](compile-drops-hooks.md) | fixed |
 | [An evaluation without items had the loss 0](evaluation-without-items.md) | fixed |
 | [An added metric hid an edit of the loss](added-metric-hides-an-edited-loss.md) | fixed |
-| [An evaluation sees a flag that the next step sets for good](evaluation-sees-a-lasting-flag.md) | open |
+| [An evaluation sees a flag that the next step sets for good](evaluation-sees-a-lasting-flag.md) | fixed |
 | [A changed variable passed if the job held it as a table, a text or a long float](variable-behind-a-table.md) | fixed |
 | [A layer's own `train()` was never called](override-of-train-never-acts.md) | fixed |
 | [`Parameter(torch.empty(...))` turned off the pins of all constant tensors](empty-weight-unpins-all-constants.md) | fixed |
@@ -229,7 +229,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [A stage with no room for a witness has one update in 32 checked](updates-without-a-witness-were-sampled.md) | a limit |
 | [Spot checks miss a wrong result that is not sampled, and their advice can then be wrong](sampling-misses-rare-faults.md) | a limit |
 | [A failed spot check is forgotten if the run is stopped while no host reaches the store](finding-lost-in-a-stop-without-the-store.md) | cannot be fixed |
-| [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | cannot be fixed |
+| [A layer that acts on a count that the preflight's trials do not reach is not exact, and may go unnoticed](count-that-no-trial-reaches.md) | fixed |
 | [A layer that acts on the clock or on a changing file, rarely or only later, is not exact and may go unnoticed](layer-reads-the-clock.md) | cannot be fixed |
 | [A `--from-save` that is refused still ends a tie](refused-going-back-ends-a-tie.md) | fixed |
 | [A `join` with another etcd trains in a live run's directory](second-cluster-in-a-live-dir.md) | fixed |

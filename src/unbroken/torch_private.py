@@ -100,6 +100,10 @@ def hooks_registered() -> int:
     return hooks.RemovableHandle.next_id
 
 
+def is_in_a_backward_pass() -> bool:
+    return torch._C._current_graph_task_id() != -1
+
+
 def note_autograd_functions(applied: set[bool]) -> None:
     """From now on, each use of an `autograd.Function` adds True. That runs no Python code, which would be compiled."""
     BackwardCFunction.__init__ = staticmethod(partial(applied.add, True))  # type: ignore[method-assign]

@@ -5,6 +5,7 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch.utils.checkpoint import checkpoint
 from torch.utils.data import TensorDataset
 
 from unbroken import Job
@@ -48,6 +49,48 @@ class RareBranch(nn.Linear):
 
     def pulled(self, gradient: Tensor) -> Tensor:
         return gradient + 1
+
+
+class RareTerm(nn.Linear):
+    def forward(self, x: Tensor) -> Tensor:
+        if (y := super().forward(x)).requires_grad:
+            y.register_hook(lambda gradient: gradient + (x > 5))
+        return y
+
+
+class AddLossIf(torch.autograd.Function):
+    @staticmethod
+    def forward(context: Any, y: Tensor, loss: Tensor, is_wanted: bool) -> Tensor:
+        context.is_wanted = is_wanted
+        return y.view_as(y)
+
+    @staticmethod
+    def backward(context: Any, gradient: Tensor) -> tuple[Tensor, Tensor | None, None]:
+        of_loss = None
+        if context.is_wanted:
+            of_loss = gradient.new_ones(())
+        return gradient, of_loss, None
+
+
+class RareFlag(nn.Linear):
+    def forward(self, x: Tensor) -> Tensor:
+        y = super().forward(x)
+        return AddLossIf.apply(y, y.sum(), bool(x.max() > 5))
+
+
+class RareInACheckpoint(Penalised):
+    def forward(self, x: Tensor) -> Tensor:
+        return checkpoint(super().forward, x.requires_grad_(), use_reentrant=True)
+
+
+class RareForAModule(nn.Sequential):
+    def __init__(self, inputs: int, outputs: int) -> None:
+        super().__init__(nn.Linear(inputs, outputs), nn.Tanh())
+        self[1].register_full_backward_hook(lambda _, given, __: (given[0] + self.is_rare,))
+
+    def forward(self, x: Tensor) -> Tensor:
+        self.is_rare = float(x.max() > 5)
+        return super().forward(x)
 
 
 def job(layer: str = "Penalised", micro_batch: int = 2) -> Job:

@@ -167,10 +167,9 @@ def test_a_gradient_that_only_a_rare_input_adds_is_refused(tmp_path: Path) -> No
     assert "adds a gradient" in unbroken("reference", JOBS / "rare_gradient.py", "--dir", tmp_path, status=2).errors
 
 
-ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/gradient-that-a-rare-input-adds.md")
-
-
-@pytest.mark.parametrize("layer", ["RareFunction", "RareWeight", pytest.param("RareBranch", marks=ALIKE)])
+@pytest.mark.parametrize(
+    "layer", ["RareFunction", "RareWeight", "RareBranch", "RareTerm", "RareFlag", "RareInACheckpoint", "RareForAModule"]
+)
 def test_a_rare_gradient_is_refused_in_any_micro_batch(layer: str, tmp_path: Path) -> None:
     words = JOBS / "rare_gradient.py", "--dir", tmp_path, "--json", *sets(layer=layer, micro_batch=1)
     ended = unbroken("reference", *words, status=2)

@@ -1,7 +1,8 @@
 """Repeats the checks for injected gradients and for hooks that are not linear within the steps, before their votes.
 
 The preflight tries only some steps and one input. A job that calls `current_step()` may do such a thing in any other
-step, and a hook or an autograd function for any other input. So each new kind of pass is tried once.
+step, and a hook or an autograd function for any other input. So each new kind of pass is tried once, and
+every pass is, unless its code is seen to add nothing: see added_gradients.py.
 """
 
 from collections.abc import Callable
@@ -11,14 +12,17 @@ from typing import Any
 
 import torch
 from torch import Tensor
+from torch.utils.checkpoint import CheckpointFunction
 
 from unbroken.errors import JobFailed
 from unbroken.numerics import split_backward
 from unbroken.numerics.model import Model
 from unbroken.numerics.tensors import FinishedPass
+from unbroken.preflight.checks.added_gradients import may_add_a_gradient
 from unbroken.preflight.checks.backward import custom_nodes, refuse_injected, trial_forward, wrapping_hooks
 from unbroken.preflight.checks.hooks import refuse_unless_linear
 from unbroken.preflight.checks.single_graph import copies
+from unbroken.preflight.checks.value_flow import PassCode
 from unbroken.step_number import times_asked
 from unbroken.torch_private import function_of, has_hook, wrapping_gradient_hooks
 
@@ -37,15 +41,27 @@ def check_pass(model: Model, done: FinishedPass) -> None:
     has_sampled = done.is_sample and any(is_reader or one.__name__ != "CompiledFunction" for one in classes)
     named = model.layers[done.layer].named_parameters(prefix=str(done.layer)) if is_reader else ()
     hooked = {name: parameter for name, parameter in named if parameter.requires_grad and has_hook(parameter)}
-    acting = _acting_hooks(model, done, hooked) if hooked or done.hooks else set()
     trial = partial(refuse_injected, model, done.layer, done.inputs, done.step, (done.step, done.micro_batch))
-    has_idle_loss = (functions or has_sampled or "" in acting) and trial()
+    acting, is_in_doubt = set[str](), kind in model.doubtful_passes
+    if not (kind in model.cleared_passes or is_in_doubt) and (done.hooks or functions or _has_reentrant(classes)):
+        code = PassCode(lambda: acting.update(_acting_hooks(model, done, hooked)))
+        hides_code = _has_reentrant(classes) and not code.mentions.isdisjoint({"register_hook", "apply"})
+        is_in_doubt = hides_code or may_add_a_gradient(code)
+    elif hooked or (done.hooks and not is_in_doubt):
+        acting = _acting_hooks(model, done, hooked)
+    has_idle_loss = (is_in_doubt or functions or has_sampled or "" in acting) and trial()
     for name in sorted(acting - {""}):
         refuse_unless_linear(model, done.layer, name, hooked[name], [done.step])
-    if has_idle_loss:
+    if is_in_doubt or has_idle_loss:
         model.cleared_passes.discard(kind)
+        model.doubtful_passes.add(kind)
     else:
         model.cleared_passes.add(kind)
+
+
+def _has_reentrant(classes: set[Any]) -> bool:
+    """The hooks and functions within such a checkpoint come about only in the backward pass."""
+    return CheckpointFunction in classes
 
 
 def _acting_hooks(model: Model, done: FinishedPass, hooked: dict[str, Any]) -> set[str]:

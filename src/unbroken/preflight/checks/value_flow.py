@@ -24,7 +24,7 @@ from torch.utils.data import Dataset
 from unbroken.data.modules import is_own_module
 from unbroken.preflight.texts.own_code import parse
 from unbroken.preflight.texts.slicing import called_name
-from unbroken.torch_private import has_compiled
+from unbroken.torch_private import has_compiled, is_in_a_backward_pass
 
 Function = ast.FunctionDef | ast.Lambda
 Key = str | tuple[Function, str]
@@ -32,7 +32,7 @@ Key = str | tuple[Function, str]
 
 _DRAWS = re.compile(r".*(rand|seed|shuffle|dropout).*|set_grad_enabled|autocast|save_for_backward")
 _CHANGES_IN_PLACE = re.compile(r".*[^_]_|eval|train|register_.*hook")
-_RETURN_NOTHING = {"print", "append", "appendleft", "extend", "debug", "info", "warning", "sleep"}
+RETURN_NOTHING = {"print", "append", "appendleft", "extend", "debug", "info", "warning", "sleep"}
 _ONLY_SHOW = {"__repr__", "__str__", "__format__", "extra_repr"}
 
 
@@ -44,16 +44,19 @@ class PassCode:
     """The job's functions that `run` calls, and those that they name. Of a library, modules and data sets count."""
 
     def __init__(self, run: Callable[[], object]) -> None:
+        """Autograd must stay in this thread, as it would not on a GPU."""
         self.globals: dict[Function, dict[str, Any]] = {}
         self.entries: set[Function] = set()
         """The functions that return to code which is not read."""
+        self.of_backward: set[Function] = set()
+        """Those that have run only in a backward pass."""
         self.arguments: dict[Key, int] = {}
         """The `id` of what each argument held."""
         self._seen: set[CodeType] = set()
         earlier = sys.getprofile()
         sys.setprofile(self._note_call)
         try:
-            with eagerly():
+            with eagerly(), torch.autograd.set_multithreading_enabled(False):
                 run()
         finally:
             sys.setprofile(earlier)
@@ -72,6 +75,7 @@ class PassCode:
             if first_line == code.co_firstlineno and getattr(function, "name", "<lambda>") == code.co_name:
                 self.globals[function] = frame.f_globals
                 self.arguments |= {(function, name): id(value) for name, value in frame.f_locals.items()}
+                self.of_backward.update([function] if is_in_a_backward_pass() else [])
                 if not (frame.f_back and _is_read(frame.f_back)):
                     self.entries.add(function)
 
@@ -81,6 +85,7 @@ class PassCode:
         while waiting:
             namespace = self.globals[function := waiting.pop()]
             names = {getattr(node, "id", None) or getattr(node, "attr", "") for node in ast.walk(function)}
+            names |= {"backward"} if "apply" in names else set()
             self.mentions |= names
             for other in _functions_in(namespace.get("__file__", "")):
                 if isinstance(other, ast.FunctionDef) and other.name in names - has_run and other not in self.globals:
@@ -220,7 +225,7 @@ class Flow:
                 return f".{name}" in self._marked or self._is_marked(owner)
             case ast.Call() | ast.Subscript() if _attribute_by_text(node) in self._marked:
                 return True
-            case ast.Call() if called_name(node) in _RETURN_NOTHING:
+            case ast.Call() if called_name(node) in RETURN_NOTHING:
                 return False
             case ast.Call(function) if self._callees(node):
                 return self._is_marked(function)
