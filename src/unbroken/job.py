@@ -49,9 +49,9 @@ class Job:
         `metrics` is `{name: (sum, count)}`. Steps and evaluations report each name's total sum over its total count.
         Example: `lambda output, target: (cross_entropy(output, target, reduction="sum"), len(target))`
     optimizer: `(list of (name, parameter)) -> Optimizer`, or a list of optimizers
-        Written as for the whole model, with the trainable parameters named as in `nn.Sequential(*layers)`. It is
-        called for each layer and each tied weight, and cannot read the values of the others' parameters. A parameter
-        that got no gradient is skipped, as in PyTorch.
+        Written as for the whole model, with the trainable parameters named as in `nn.Sequential(*layers)`, or for a
+        `CausalLM` as in transformers. It is called for each layer and each tied weight, and cannot read the values of
+        the others' parameters. A parameter that got no gradient is skipped, as in PyTorch.
         Example: `lambda named: torch.optim.AdamW([p for _, p in named], lr=1e-3)`
     global_batch: int, or `(step) -> int`
         Examples per optimizer step, over all workers together. It does not change when workers join or fail.

@@ -4,7 +4,7 @@ Each difference is covered in one of three ways:
 
 - The job's fingerprint differs, so `register_run` refuses the job. That goes for an optimizer's state that revision 1
   did not save, the name and the groups that `optimizer` gets for a weight, and a Hugging Face model's head and mask.
-- `_doubts` finds something in the job of which no fingerprint would tell.
+- `_doubts`, or preflight/checks/former_names.py, finds something in the job of which no fingerprint would tell.
 - The workers stop before the first step in which the difference matters (device/older_bits.py).
 """
 
@@ -30,6 +30,10 @@ def guarded(preflight: PreflightResult, store: Store, directory: str) -> Preflig
     if run is None or run.job.revision >= REVISION:
         return preflight
     revision = run.job.revision
+    if revision <= 4 and preflight.optimizers.changed_by_names:
+        raise Refused(describe_older_run(directory, preflight.optimizers.changed_by_names))
+    if revision == 4:  # It differs in nothing else.
+        return preflight
     if (run.job.first_format or run.job.format) == 3 and began_with_inputs(store):
         revision = max(revision, 3)  # It was not recorded, but came with those pins.
     for doubt in _doubts(preflight, run, store) if revision < 3 else ():

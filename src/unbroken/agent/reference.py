@@ -71,7 +71,10 @@ def reference(
     with ExitStack() as stack:
         with suppress(StoreError):  # `claim_directory` reports that.
             init_from.expected_step(fork_of, store, directory, stack, refuses=True)
-        preflight = preflight_in_child(file)
+        saved_step = 0
+        with suppress(StoreError, Damaged):  # The checks that follow the preflight report those.
+            saved_step = max(catalog.saved_steps(store), default=0)
+        preflight = preflight_in_child(file, saved_step)
         claim_directory(store, directory, stack, alone=True, deadline=_STORE_DEADLINE, warn=warn)
         store = patient(store, START_DEADLINES * _STORE_DEADLINE)
         _refuse_a_run_s_directory(store, directory)
@@ -171,9 +174,9 @@ def _refuse_a_run_s_directory(store: Store, directory: str) -> None:
         )
 
 
-def preflight_in_child(file: JobFile) -> PreflightResult:
+def preflight_in_child(file: JobFile, saved_step: int = 0) -> PreflightResult:
     """The preflight, for a command that has no fork server and has computed nothing yet. It runs in a child."""
-    run = partial(preflight, file, math.inf, memory_share(1))
+    run = partial(preflight, file, math.inf, memory_share(1), saved_step)
     warm_up()
     try:
         (result,) = in_child(lambda: "the job file", lambda: [run()], PreflightResult, 1, math.inf)

@@ -10,6 +10,8 @@ class ParameterSpec(msgspec.Struct, frozen=True):
 
     name: str
     """As in `nn.Sequential(*layers).named_parameters()`."""
+    own_name: str
+    """The one that `optimizer` gets. See own_names.py."""
     layer_state: str
     shape: tuple[int, ...]
     dtype: str
@@ -25,6 +27,10 @@ class OptimizerPlan(msgspec.Struct, frozen=True):
     """The model's parameters, unless each layer's optimizer is made from that layer's alone."""
     is_alike: bool = False
     """Whether `optimizer` gives a layer the same settings by itself. It then needs the others only for its own code."""
+    own_names: dict[str, str] = {}
+    """By `ParameterSpec.name`, the own names that a layer cannot find by itself. See `settled_names`."""
+    changed_by_names: str = ""
+    """Why a run that began before there were own names would get other bits. Only known if a run has a checkpoint."""
 
     @property
     def changes_settings(self) -> bool:

@@ -43,11 +43,11 @@ def converted(model: Model, layer_state: LayerState, saved: State, had_one_group
     if not update.graph:
         job = copy.copy(job)  # `dataclasses.replace` would check the job again, which calls its data sets.
         object.__setattr__(job, "lr_scheduler", _ConstantRates)
-        reader = SealedUpdate(job, model.calls, layer_state.name, update.own, weights)
+        reader = SealedUpdate(job, model.calls, layer_state.name, update.own, weights, model.own_name)
         own_share.restore_for_stock_optimizers(reader, record["update"], saved)
         record = {_SCALES: record[_SCALES], "optimizers": reader.stock_state.record(tensors)["optimizers"]}
     elif record["whole"] and job.per_layer:
-        reader = SealedUpdate(job, model.calls, layer_state.name, update.own, weights)
+        reader = SealedUpdate(job, model.calls, layer_state.name, update.own, weights, model.own_name)
         own_share.restore_per_layer(reader, record["update"], saved, had_one_group)
         record |= reader.record(tensors)
     return saved | tensors | {name: write_json(record)}

@@ -28,8 +28,10 @@ from unbroken.numerics.planned_optimizer import plan_of, with_plan
 from unbroken.preflight.checks.all_rates import steps_in
 from unbroken.preflight.checks.comparison import allowed_uses, compare_with_probes, compare_with_surveys, layer_groups
 from unbroken.preflight.checks.counters import check_counters, describe_changes
+from unbroken.preflight.checks.former_names import changed_by_names
 from unbroken.preflight.checks.held_out import check_held_out
 from unbroken.preflight.checks.layers import check_no_modes
+from unbroken.preflight.checks.optimizer_settings import settled_names
 from unbroken.preflight.checks.plain_loop import GroupResult
 from unbroken.preflight.checks.whole_model import plan_optimizers
 from unbroken.preflight.profiling.assembly import sparse_dims
@@ -44,7 +46,7 @@ def check_layers(
     job: Job, limits: Limits, saved_step: int, pool: SideBySide, before: Sequence[LayerProbe] = ()
 ) -> CheckedLayers:
     """`before` is as for `LayerProbes`."""
-    log, threads, call_timeout, memory = CallLog(), limits.threads, limits.call_timeout, limits.memory
+    log, memory = CallLog(), limits.memory
     model = empty_model(job, log.announce)
     model.saved_step = saved_step
     check_no_modes()
@@ -72,8 +74,8 @@ def check_layers(
         raise
     probes = [probed.probe for probed in found]
 
-    plan = plan_of(job) if plan_of(job).whole_model else _plan_optimizers(job, probes, threads, call_timeout)
-    has_other_optimizers = plan.changes_settings and plan != plan_of(job)
+    plan = plan_of(job) if plan_of(job).whole_model else _plan_optimizers(job, probes, saved_step, limits)
+    has_other_optimizers = (plan.changes_settings and plan != plan_of(job)) or plan.own_names != plan_of(job).own_names
     has_sparse_tie = not before and not sparse_dims(probes).keys().isdisjoint(tie_names(job).values())
     if has_other_optimizers or has_sparse_tie:  # The probes did not know of these.
         pool.close()
@@ -98,7 +100,8 @@ def confirmed(job: Job, limits: Limits, pool: SideBySide, checked: CheckedLayers
     schedules = (schedule for probed in checked.found for schedule in probed.probe.schedules.values())
     if any(steps_in(schedule) < job.steps for schedule in schedules):  # The table of rates must be made anew.
         return None
-    job, log = with_plan(job, checked.optimizers) if checked.optimizers.changes_settings else job, CallLog()
+    plan, log = checked.optimizers, CallLog()
+    job = with_plan(job, plan if plan.changes_settings else OptimizerPlan(own_names=plan.own_names))
     probes = [probed.probe for probed in checked.found]
     layers = LayerProbes(empty_model(job, log.announce), replace(limits, log=log), pool, probes)
     is_same = layers.start(with_probes=False) and survey_digest(layers.surveys) == checked.survey
@@ -115,14 +118,20 @@ def _supervise(pool: SideBySide, check: Callable[[], object], kind: Any, memory:
     return pool.add(process, memory, is_urgent=True)
 
 
-def _plan_optimizers(job: Job, probes: list[LayerProbe], threads: int, call_timeout: float) -> OptimizerPlan:
-    specs = tuple({spec.name: spec for probe in probes for spec in probe.parameters}.values())
+def _plan_optimizers(job: Job, probes: list[LayerProbe], saved_step: int, limits: Limits) -> OptimizerPlan:
+    specs = [spec for probe in probes for spec in probe.parameters]
+    if own_names := settled_names(specs):  # The probes must first be made again, with these names.
+        return OptimizerPlan(own_names=plan_of(job).own_names | own_names)
+    specs = list({spec.name: spec for spec in specs}.values())
+
+    def find() -> Iterator[OptimizerPlan]:
+        plan = plan_optimizers(model, specs, any(probe.runs_job_code for probe in probes))
+        changed = changed_by_names(model, specs) if saved_step else ""
+        yield msgspec.structs.replace(plan, own_names=plan_of(job).own_names, changed_by_names=changed)
+
     with closing(CallLog()) as log:  # A log of its own, since these calls are unlike a step's.
-        model, timeout = empty_model(job, log.announce), call_timeout * len(probes)
-        find = partial(plan_optimizers, model, specs, any(probe.runs_job_code for probe in probes))
-        (plan,) = in_child(
-            lambda: "the whole model's optimizer", lambda: [find()], OptimizerPlan, threads, timeout, log
-        )
+        model, timeout = empty_model(job, log.announce), limits.call_timeout * len(probes)
+        (plan,) = in_child(lambda: "the whole model's optimizer", find, OptimizerPlan, limits.threads, timeout, log)
     return cast(OptimizerPlan, plan)
 
 

@@ -16,6 +16,7 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from unbroken.errors import Refused
 from unbroken.numerics.digests import NOTES, keyed
+from unbroken.numerics.own_names import renamed
 from unbroken.numerics.state import EXTRA, State, flatten, write_json
 from unbroken.numerics.update.contents import attributes_of, items_of, set_attributes
 from unbroken.numerics.update.frozen import storage_of
@@ -151,6 +152,8 @@ class Fingerprint:
             suffix, own = "#" * place, {key: optimizer.state.get(p) for key, p in update.own.items()}
             states = [self._flat(state, f"{EXTRA}{key}{suffix}", tensors) for key, state in own.items()]
             groups = [settings_of(group) for group in optimizer.param_groups]
+            for group in (group for group in groups if "param_names" in group):
+                group["param_names"] = renamed(group["param_names"], update.stored_names)
             flat = {"state": states, "groups": self._flat(groups, f"{EXTRA}{name}{suffix}.groups", tensors)}
             if common := {key: value for key, value in optimizer.state.items() if not isinstance(key, Tensor)}:
                 flat["common"] = self._flat(common, f"{EXTRA}{name}{suffix}.common", tensors)

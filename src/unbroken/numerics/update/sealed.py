@@ -2,7 +2,7 @@
 
 import inspect
 import math
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from itertools import count
@@ -17,6 +17,7 @@ from unbroken.numerics.calls import Calls
 from unbroken.numerics.digests import NOTES, PLACES
 from unbroken.numerics.fork_start import fork_start_of
 from unbroken.numerics.names import describe_state
+from unbroken.numerics.own_names import renamed
 from unbroken.numerics.planned_optimizer import optimizer_function, plain_names, plan_of, stand_in
 from unbroken.numerics.state import EXTRA, State, read_json, write_json
 from unbroken.numerics.update import audited, libraries
@@ -52,16 +53,20 @@ class SealedUpdate:
         name: str,
         own: Mapping[str, nn.Parameter],
         weights: Mapping[str, Tensor],
+        own_name: Callable[[str], str],
         is_guarded: bool = True,
     ) -> None:
         """`name` is the layer state's, `own` has its trainable parameters, and `weights` all that it saves itself.
 
+        `own_name` is `Model.own_name`.
         Without `is_guarded`, the job's own code gets no stand-ins in an update either. That is for tables of rates.
         """
         self.name, self.own = name, own
+        self._own_names = {key: own_name(key) for key in own}
+        self._described = describe_state(own_name(name))
         self._job, self._calls, self._weights, self._plan = job, calls, weights, plan_of(job)
         self._as_given = {p: (dict(vars(p)), hook_numbers(p), p.requires_grad) for p in own.values()}
-        self._subject = f"The optimizer of {describe_state(name)}"
+        self._subject = f"The optimizer of {self._described}"
         self._rehearsals: Rehearsals | None = None
         self._call_notes: CallNotes | None = None
         with self.naming():
@@ -101,9 +106,7 @@ class SealedUpdate:
             hooks = self._hook_numbers()
             for name, parameter in self._stand_ins.items():
                 parameter.grad = None if name in without_gradient else _gradient_like(parameter)
-            with self._calls(
-                f"the update of {describe_state(self.name)}", f"at step {number}", "update", number, self.name
-            ):
+            with self._calls(f"the update of {self._described}", f"at step {number}", "update", number, self.name):
                 if rate is not None:
                     self._set_rate(rate)
                 self._step_optimizers()
@@ -133,7 +136,7 @@ class SealedUpdate:
     def step_schedulers(self, number: int) -> None:
         """Call it after the update of this step."""
         if self.built.schedulers:
-            call = f"the lr_scheduler of {describe_state(self.name)}"
+            call = f"the lr_scheduler of {self._described}"
             with self._calls(call, f"at step {number}", "scheduler", number):
                 self.advance_schedulers()
 
@@ -205,16 +208,21 @@ class SealedUpdate:
         whole = {spec.name: self._stand_ins.get(spec.name) for spec in specs} | own
         self._marks = tuple(value for one in whole.values() for value in vars(one).values())
         """What the builders have put on the parameters. Several layers may have the same objects there."""
+        given = {spec.name: spec.own_name for spec in specs}
+        given |= {names.get(key, key): own_name for key, own_name in self._own_names.items()}
+        self.stored_names = {own_name: name for name, own_name in given.items() if own_name != name}
+        """From the names that `optimizer` got to those of `nn.Sequential(*layers)`, where they differ."""
+        named: list[Any] = [(given[name], parameter) for name, parameter in whole.items()]
         with keeping_values(own.values()) if fork_start_of(self._job).read_weights else nullcontext():
-            self.built = build(self._job, self._calls, self.name, list(whole.items()))  # type: ignore[arg-type]
-        self._subject = f"The optimizer {type(self.optimizers[0]).__name__} of {describe_state(self.name)}"
+            self.built = build(self._job, self._calls, self.name, named, self._described)
+        self._subject = f"The optimizer {type(self.optimizers[0]).__name__} of {self._described}"
         for optimizer in self.optimizers:
             closure = inspect.signature(optimizer.step).parameters.get("closure")
             if closure is not None and closure.default is inspect.Parameter.empty:
                 raise Unsealed("it needs a closure over the whole model. Use a per-parameter optimizer.")
-        given = {*self._weights.values(), *self._stand_ins.values()}
+        known = {*self._weights.values(), *self._stand_ins.values()}
         if any(
-            p.requires_grad and p not in given for one in self.optimizers for g in one.param_groups for p in g["params"]
+            p.requires_grad and p not in known for one in self.optimizers for g in one.param_groups for p in g["params"]
         ):
             raise Unsealed(
                 "it trains a parameter that it was not given, which no checkpoint or other worker would have. Make "
@@ -239,6 +247,8 @@ class SealedUpdate:
         self.graph: Graph | None = None
         if self.built.has_stock_optimizers and not self.runs_job_code:
             functions.refuse_what_is_outside()
+            for group in self.groups() if self.stored_names else ():  # They are saved, and no code reads names there.
+                group.update({key: renamed(value, self.stored_names) for key, value in group.items()})
             self._frozen, self._surroundings = Frozen(functions), Surroundings(functions)
         else:
             self._seal_graph()
@@ -322,15 +332,16 @@ class SealedUpdate:
         """PyTorch's `zero_grad` only drops the gradients, as the step does. The job's own may do more."""
         own_ways = [one.zero_grad for one in self.optimizers if not libraries.is_trusted(_function_of(one.zero_grad))]
         if own_ways:
-            call = f"the update of {describe_state(self.name)}"
+            call = f"the update of {self._described}"
             with self._calls(call, f"at step {number}", "zero_grad", number, self.name), self._guard():
                 for zero_grad in own_ways:
                     zero_grad()
             for name, parameter in self.own.items():
                 if parameter.grad is not None and parameter.grad.to_dense().any():
                     raise Unsealed(
-                        f"its zero_grad keeps the gradient of {name}, and each step starts with none. To accumulate, "
-                        "raise `global_batch`. Freeze a parameter that it does not train in the layer's builder."
+                        f"its zero_grad keeps the gradient of {self._own_names[name]}, and each step starts with none. "
+                        "To accumulate, raise `global_batch`. Freeze a parameter that it does not train in the layer's "
+                        "builder."
                     )
         for parameter in self._stand_ins.values():
             parameter.grad = None
@@ -341,7 +352,7 @@ class SealedUpdate:
         for group in (group for group in self.groups() if rate is not None and id(group) not in reached):
             now = group.get("lr")
             is_stale = isinstance(now, float) and now == self._first_rates.get(id(group))
-            names = [name for name, parameter in self.own.items() if any(parameter is p for p in group["params"])]
+            names = [self._own_names[key] for key, one in self.own.items() if any(one is p for p in group["params"])]
             if is_stale and names and not math.isclose(now, rate, rel_tol=1e-6):  # type: ignore[arg-type]
                 raise Unsealed(
                     f"learning_rate sets the rates in its `param_groups`, but it leaves {names[0]} to an optimizer "
@@ -354,7 +365,7 @@ class SealedUpdate:
         for name, parameter in self.own.items():
             own[name] = nn.Parameter.__new__(type(parameter), parameter.detach().clone())
             vars(own[name]).update(self.marks_of(parameter))
-        whole = SealedUpdate(self._job, self._calls, self.name, own, own)
+        whole = SealedUpdate(self._job, self._calls, self.name, own, own, lambda key: self._own_names.get(key, key))
         whole._call_notes = notes
         lazy = [one for one in whole.built.all_optimizers() if isinstance(one, SparseAdam)]
         sparse = {parameter for one in lazy for group in one.param_groups for parameter in group["params"]}

@@ -31,9 +31,9 @@ def refuse_unless_linear(model: Model, index: int, name: str, parameter: nn.Para
     with suppress(JobFailed):  # A hook may take only the kind of gradient that its layer gives, such as sparse.
         if not all(_is_linear(model, name, parameter, step) for step in steps):
             raise Refused(
-                f"{model.name(index)} cannot be made exact: the gradient hook on {name} is not linear, or "
-                "changes the accumulated gradient. It would act on each micro-batch's gradient before the "
-                "division by the count, and not on the step's gradient. Clip with clip_norm, or change `.grad` "
+                f"{model.name(index)} cannot be made exact: the gradient hook on {model.own_name(name)} is not "
+                "linear, or changes the accumulated gradient. It would act on each micro-batch's gradient before "
+                "the division by the count, and not on the step's gradient. Clip with clip_norm, or change `.grad` "
                 "in the optimizer's `step` or in a hook from `register_step_pre_hook`. A hook that multiplies "
                 "by a fixed mask is allowed."
             )

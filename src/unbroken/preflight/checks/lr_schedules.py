@@ -36,9 +36,9 @@ def rate_at(model: Model, step: int) -> float | None:
     return None
 
 
-def initial_rates(state: LayerState) -> dict[str, float]:
+def initial_rates(model: Model, state: LayerState) -> dict[str, float]:
     """The rate of each non-empty parameter group, named after one of its parameters. Includes nested optimizers."""
-    names = {trainable.parameter: trainable.name for trainable in state.trainables}
+    names = {trainable.parameter: model.own_name(trainable.name) for trainable in state.trainables}
     return {
         f"{min(names[p] for p in group['params'] if p in names)} in {type(optimizer).__name__}": float(group["lr"])
         for optimizer in (state.update.built.all_optimizers() if state.update else ())

@@ -59,6 +59,7 @@ def parameter_specs(model: Model, index: int) -> list[ParameterSpec]:
         state, trainable = held[parameter]
         spec = ParameterSpec(
             name=names.get(trainable.name, trainable.name),
+            own_name=model.own_name(trainable.name),
             layer_state=state.name,
             shape=tuple(parameter.shape),
             dtype=str(parameter.dtype).removeprefix("torch."),
@@ -68,6 +69,22 @@ def parameter_specs(model: Model, index: int) -> list[ParameterSpec]:
         )
         specs.append(spec)
     return specs
+
+
+def settled_names(specs: Sequence[ParameterSpec]) -> dict[str, str]:
+    """`OptimizerPlan.own_names`, from the `parameter_specs` of all layers in their order.
+
+    A layer does not know the name of a weight that the job itself has tied to an earlier layer's. Nor does it know that
+    the job has an earlier copy of it, as when a block is repeated. The later copy's names then begin with its index.
+    """
+    settled: dict[str, str] = {}
+    taken: set[str] = set()
+    for spec in specs:
+        if spec.name not in settled:
+            is_copy = spec.own_name in taken
+            settled[spec.name] = f"{spec.name.partition('.')[0]}.{spec.own_name}" if is_copy else spec.own_name
+            taken.add(spec.own_name)
+    return {spec.name: settled[spec.name] for spec in specs if spec.own_name != settled[spec.name]}
 
 
 def settings_by_parameter(built: Built) -> dict[Tensor, str]:

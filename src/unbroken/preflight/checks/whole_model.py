@@ -15,6 +15,7 @@ from torch import Tensor
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.marks import marked
 from unbroken.numerics.model import Model
+from unbroken.numerics.names import describe_state
 from unbroken.numerics.optimizer_plan import OptimizerPlan, ParameterSpec
 from unbroken.numerics.planned_optimizer import plain_names, stand_in, with_plan
 from unbroken.numerics.update import audited
@@ -30,13 +31,14 @@ from unbroken.torch_private import gradient_hooks
 Specs = Sequence[ParameterSpec]
 
 
-class _OnStandIns:
+class OnStandIns:
     """What the job's `optimizer` and `lr_scheduler` make of stand-ins for some parameters."""
 
     def __init__(self, model: Model, specs: Specs) -> None:
         self.parameters = {spec.name: stand_in(spec) for spec in specs}
+        named, first = [(spec.own_name, self.parameters[spec.name]) for spec in specs], specs[0].layer_state
         with naming("The whole model's optimizer"):
-            self.built: Built = build(model.job, model.calls, specs[0].layer_state, list(self.parameters.items()))
+            self.built: Built = build(model.job, model.calls, first, named, describe_state(first))
         texts = settings_by_parameter(self.built)
         self.settings = {name: texts.get(parameter, "") for name, parameter in self.parameters.items()}
         self._outlines: dict[int, object] = {}
@@ -76,10 +78,10 @@ class _OnStandIns:
 
 def plan_optimizers(model: Model, specs: Specs, runs_job_code: bool) -> OptimizerPlan:
     """Takes an empty model. `runs_job_code` is whether any layer's update did so when it was made from that alone."""
-    if model.job.per_layer or not specs or (len(_by_layer(specs)) == 1 and any(spec.settings for spec in specs)):
+    if model.job.per_layer or not specs or (len(by_layer(specs)) == 1 and any(spec.settings for spec in specs)):
         return OptimizerPlan()
     try:
-        whole = _OnStandIns(model, specs)
+        whole = OnStandIns(model, specs)
     except JobFailed as error:
         raise Refused(
             f"{error}\nIt was called for the whole model, with stand-ins that have no values. {PER_LAYER}"
@@ -98,21 +100,21 @@ def plan_optimizers(model: Model, specs: Specs, runs_job_code: bool) -> Optimize
     return plan
 
 
-def _by_layer(specs: Specs) -> dict[str, list[ParameterSpec]]:
+def by_layer(specs: Specs) -> dict[str, list[ParameterSpec]]:
     layers: dict[str, list[ParameterSpec]] = {}
     for spec in specs:
         layers.setdefault(spec.layer_state, []).append(spec)
     return layers
 
 
-def _is_alike(model: Model, specs: Specs, whole: _OnStandIns, is_complete: bool) -> bool:
+def _is_alike(model: Model, specs: Specs, whole: OnStandIns, is_complete: bool) -> bool:
     if whole.built.rewritten or (is_complete and whole.built.has_used_stand_ins):
         return False
     if any(spec.settings != whole.settings[spec.name] for spec in specs):
         return False
-    for own in _by_layer(specs).values():
+    for own in by_layer(specs).values():
         try:
-            alone = _OnStandIns(model, own)
+            alone = OnStandIns(model, own)
         except (JobFailed, Refused) as error:
             if NO_PARAMETERS not in str(error) or any(spec.settings for spec in own):
                 return False
@@ -129,33 +131,34 @@ def _is_alike(model: Model, specs: Specs, whole: _OnStandIns, is_complete: bool)
     return True
 
 
-def _chooses_by_layer(model: Model, specs: Specs, whole: _OnStandIns) -> bool:
+def _chooses_by_layer(model: Model, specs: Specs, whole: OnStandIns) -> bool:
     """Whether the whole model gets the settings of whichever layer comes first, so that another layer's are lost.
 
     Nobody means that, unless they come from the size of the first parameter, as from the embedding's width.
     """
     if {spec.settings for spec in specs} <= {*whole.settings.values(), ""}:
         return False
-    for name, own in _by_layer(specs).items():
+    for name, own in by_layer(specs).items():
         with suppress(JobFailed):  # Its optimizer may refuse other layers' parameters, as Muon does.
-            first = _OnStandIns(model, [*own, *(spec for spec in specs if spec.layer_state != name)])
+            first = OnStandIns(model, [*own, *(spec for spec in specs if spec.layer_state != name)])
             if any(first.settings[spec.name] != spec.settings for spec in own):
                 return False
     doubled = msgspec.structs.replace(specs[0], shape=tuple(2 * size for size in specs[0].shape))
     with suppress(JobFailed):
-        return _OnStandIns(model, [doubled, *specs[1:]]).settings == whole.settings
+        return OnStandIns(model, [doubled, *specs[1:]]).settings == whole.settings
     return True
 
 
 def _try_an_update(model: Model, plan: OptimizerPlan) -> None:
     """Makes the first update of the smallest layer state, so that most refusals come before step 1."""
-    name, specs = min(_by_layer(plan.whole_model).items(), key=lambda item: sum(map(_size, item[1])))
+    name, specs = min(by_layer(plan.whole_model).items(), key=lambda item: sum(map(_size, item[1])))
     job, keys = with_plan(model.job, plan), {plain: tie for tie, plain in plain_names(model.job).items()}
+    own_names = {keys.get(spec.name, spec.name): spec.own_name for spec in specs}
 
     def new_update() -> SealedUpdate:
         values = {spec.name: torch.randn(spec.shape).to(getattr(torch, spec.dtype)) for spec in specs}
         own = {keys.get(spec.name, spec.name): marked(spec, values[spec.name]) for spec in specs}
-        return SealedUpdate(job, model.calls, name, own, own)
+        return SealedUpdate(job, model.calls, name, own, own, lambda key: own_names.get(key, key))
 
     with suppress(JobFailed):  # The values are false, and a real error comes again in step 1.
         update = new_update()

@@ -169,7 +169,7 @@ def _probe(
         numbers[OWN_MODES] = "called"
     initial, digest_after_update = _fingerprint(model)
     before = checks.state_hashes(model) if any(state.has_own_optimizer for state in states) else initial
-    rates = {group: rate for state in states for group, rate in initial_rates(state).items()}
+    rates = {group: rate for state in states for group, rate in initial_rates(model, state).items()}
 
     runner, asked = LayerRunner(model, index, inputs), times_asked()
     passes = [first := runner.first()]

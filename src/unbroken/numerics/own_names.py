@@ -1,0 +1,65 @@
+"""The names that a job sees for the parameters of a model that was cut into layers, such as a `CausalLM`.
+
+Checkpoints and hashes always name a parameter as `nn.Sequential(*layers)` does, as in `0.tokens.weight`. But a recipe
+is written for the uncut model, so `optimizer`, `after_update` and messages get that model's own names, as in
+`model.embed_tokens.weight`. Whatever cuts a model says so by giving each piece an `OwnNames`.
+"""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+from torch import nn
+
+OWN_NAMES = "_own_names"
+"""The attribute in which a module keeps its `OwnNames`. The job's builder may wrap that module in others."""
+
+
+@dataclass(frozen=True)
+class OwnNames:
+    paths: Mapping[str, str]
+    """For each attribute of the module that holds parameters, its path in the uncut model."""
+    first_uses: Mapping[str, str]
+    """For each later use of a shared parameter in the uncut model, the name that `named_parameters` gives it."""
+
+
+def first_uses(model: nn.Module) -> dict[str, str]:
+    """`OwnNames.first_uses` of an uncut model, which may be on the meta device."""
+    first = {parameter: name for name, parameter in model.named_parameters()}
+    uses = model.named_parameters(remove_duplicate=False)
+    return {name: first[parameter] for name, parameter in uses if name != first[parameter]}
+
+
+def own_names(layer: nn.Module, index: int, ties: Mapping[tuple[int, str], str]) -> dict[str, str]:
+    """From the names in checkpoints to the uncut model's, for the parameters of a layer that has just been built.
+
+    `ties` is the job's `tie_names`. A parameter that the job itself has added around a piece has no other name.
+    """
+    tie_of = {}
+    for name, parameter in layer.named_parameters(remove_duplicate=False):
+        if (index, name) in ties:
+            tie_of[parameter] = ties[index, name]
+    stored = {parameter: name for name, parameter in layer.named_parameters(prefix=str(index))} | tie_of
+    names: dict[str, str] = {}
+    for parameter, path, own in _paths(layer):
+        name = own.first_uses.get(path, path) if parameter in tie_of else path
+        names.setdefault(stored[parameter], name)
+    return names
+
+
+def _paths(layer: nn.Module) -> Iterator[tuple[nn.Parameter, str, OwnNames]]:
+    for module in layer.modules():
+        own = vars(module).get(OWN_NAMES)
+        for name, parameter in module.named_parameters() if own else ():
+            attribute, dot, rest = name.partition(".")
+            if own and attribute in own.paths:
+                yield parameter, own.paths[attribute] + dot + rest, own
+
+
+def renamed(value: Any, names: Mapping[str, str]) -> Any:
+    """A setting of a parameter group with other names, if it is a name or a list of them, as `param_names` is."""
+    if type(value) is str:
+        return names.get(value, value)
+    if type(value) in (list, tuple) and all(type(item) is str for item in value):
+        return type(value)(names.get(item, item) for item in value) if value else value
+    return value

@@ -1,0 +1,106 @@
+"""Finds a recipe that depends on the names which a `CausalLM` gave its parameters up to revision 4 of the arithmetic.
+
+Those were the names in checkpoints, such as `0.tokens.weight`. See numerics/own_names.py.
+"""
+
+import io
+from argparse import Namespace
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import redirect_stderr, redirect_stdout
+from functools import partial
+from itertools import chain, islice
+from types import FunctionType, MethodType, ModuleType, SimpleNamespace
+from typing import Any
+
+import msgspec
+
+from unbroken.errors import UnbrokenError
+from unbroken.job import Job
+from unbroken.numerics.model import Model
+from unbroken.numerics.planned_optimizer import optimizer_function
+from unbroken.numerics.update.code_names import names_in
+from unbroken.numerics.update.contents import attributes_of
+from unbroken.numerics.update.reach import Reach
+from unbroken.preflight.checks.whole_model import OnStandIns, Specs, by_layer
+from unbroken.preflight.definitions import is_the_job_s
+
+_MOST_OBJECTS, _MOST_ITEMS = 100_000, 1000
+"""A function may lead to the data set, which is not worth a walk."""
+
+
+def stale_filter(job: Job, specs: Specs) -> str:
+    """A warning if the job has a text that occurs in a parameter's former name, and not in its present one."""
+    renamed = [spec for spec in specs if spec.own_name != spec.name]
+    functions = {"optimizer": optimizer_function(job), "after_update": job.after_update}
+    for field, function in functions.items() if renamed else ():
+        for text in sorted({text for text in _texts_in(function) if len(text) > 1}):
+            for spec in renamed:
+                if text in spec.name and text not in spec.own_name:
+                    return (
+                        f"Warning: `{field}` has the text {text!r}, which occurs in {spec.name}. But it now gets the "
+                        f"model's own names, and that weight is {spec.own_name}. If {text!r} is meant to pick it, "
+                        "use a part of that name."
+                    )
+    return ""
+
+
+def changed_by_names(model: Model, specs: Specs) -> str:
+    """Why a run that began with the former names would not keep its bits, if it would not. Takes an empty model."""
+    if all(spec.own_name == spec.name for spec in specs):
+        return ""
+    for given in by_layer(specs).values() if model.job.per_layer else [specs]:
+        try:
+            with redirect_stdout(io.StringIO()), redirect_stderr(io.StringIO()):  # The job may print its groups.
+                before = OnStandIns(model, [msgspec.structs.replace(spec, own_name=spec.name) for spec in given])
+                now = OnStandIns(model, given)
+        except UnbrokenError:  # It needs the values, or it never ran with those names. The fingerprint decides.
+            continue
+        for spec in given:
+            is_regrouped = before.settings[spec.name] != now.settings[spec.name]
+            if is_regrouped or before.effects(spec.name, True) != now.effects(spec.name, True):
+                return f"`optimizer` gives {spec.own_name} other settings than when that weight was named {spec.name}"
+        if before.runs_job_code() and (kept := _kept_names(before)):
+            return f"the job's own optimizer keeps the name {min(kept)}, and now gets the model's own names"
+    return ""
+
+
+def _kept_names(made: OnStandIns) -> set[str]:
+    """The names that an update can read. PyTorch keeps `param_names` in each group, but never looks at them."""
+    holders = [*made.built.all_optimizers(), *made.built.all_schedulers()]
+    is_read = "param_names" in Reach({"update": tuple(holders)}).texts
+    unread = [] if is_read else [group.get("param_names") for group in made.built.groups()]
+    return made.parameters.keys() & set(_texts_in([vars(holder) for holder in holders], unread))
+
+
+def _texts_in(root: object, skipped: Sequence[object] = ()) -> Iterator[str]:
+    """The strings in the job's own code and data, as far as `root` leads to them. It runs none of that code."""
+    pending, seen = [root], set(map(id, skipped))
+    for thing in islice(pending, _MOST_OBJECTS):
+        if isinstance(thing, str):
+            yield thing
+        elif id(thing) not in seen:
+            seen.add(id(thing))
+            pending += islice(_contents(thing), _MOST_ITEMS)
+
+
+def _contents(thing: Any) -> Iterable[object]:
+    if isinstance(thing, dict):
+        return chain.from_iterable(thing.items())
+    if isinstance(thing, list | tuple | set | frozenset):
+        return thing
+    if isinstance(thing, partial):
+        return thing.func, thing.args, thing.keywords
+    if isinstance(thing, MethodType):
+        return thing.__func__, thing.__self__
+    if isinstance(thing, FunctionType) and is_the_job_s(thing):
+        names = names_in(thing.__code__)
+        cells = map(attributes_of, thing.__closure__ or ())
+        variables = [thing.__globals__.get(name) for name in sorted(names.globals)]
+        modules = [vars(one) for one in variables if isinstance(one, ModuleType) and is_the_job_s(one)]
+        variables += [module.get(name) for module in modules for name in sorted(names.attributes)]
+        return *names.texts, *cells, *variables, thing.__defaults__, thing.__kwdefaults__
+    if isinstance(thing, type):
+        return vars(thing).values() if is_the_job_s(thing) else ()
+    if isinstance(thing, SimpleNamespace | Namespace) or is_the_job_s(type(thing)):
+        return type(thing), *attributes_of(thing).values()
+    return ()
