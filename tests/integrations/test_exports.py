@@ -241,8 +241,7 @@ def test_a_setting_that_loading_would_undo_is_not_exported_in_silence(tmp_path: 
     assert trained == loss_of(loaded_logits(out))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/merge-into-bfloat16-loses-training.md")
-def test_a_small_adapter_survives_the_merge_into_bfloat16(tmp_path: Path) -> None:
+def test_a_small_adapter_is_not_merged_into_bfloat16(tmp_path: Path) -> None:
     model = save_model("llama", base := tmp_path / "base", depth=1).bfloat16()
     model.model.layers[0].mlp.up_proj.weight.data.fill_(1)[:, ::2] = -1
     model.save_pretrained(base)
@@ -251,9 +250,29 @@ def test_a_small_adapter_survives_the_merge_into_bfloat16(tmp_path: Path) -> Non
     for weight in (weight for weight in model.parameters() if weight.requires_grad):
         weight.data.fill_(2**-5)
     model.save_pretrained(tuned := tmp_path / "tuned")
-    first = CausalLM(tuned, dtype="bfloat16").layers[1]().get_submodule("block.mlp.up_proj")
+    for dtype in ("bfloat16", "float16", "auto"):
+        with pytest.raises(Refused, match="round its small changes away"):
+            CausalLM(tuned, dtype=dtype)
+    first = CausalLM(tuned).layers[1]().get_submodule("block.mlp.up_proj")
     ones = torch.ones(1, model.config.hidden_size, dtype=torch.bfloat16)
-    torch.testing.assert_close(first(ones), model.model.model.layers[0].mlp.up_proj(ones))
+    torch.testing.assert_close(first(ones.float()).bfloat16(), model.model.model.layers[0].mlp.up_proj(ones))
+    rounded = CausalLM(tuned, dtype="bfloat16", round_adapter=True).layers[1]().get_submodule("block.mlp.up_proj")
+    assert torch.equal(rounded.weight, model.merge_and_unload().model.layers[0].mlp.up_proj.weight)
+
+
+def test_an_export_names_no_code_that_it_lacks(tmp_path: Path) -> None:
+    """The run has trained transformers' own class, so the source's is left out. A tokenizer keeps its code."""
+    save_model("llama", source := tmp_path / "source", depth=1)
+    config = json.loads((source / "config.json").read_text())
+    classes = {"AutoConfig": "modeling_own.Config", "AutoModelForCausalLM": "modeling_own.Model"}
+    (source / "config.json").write_text(json.dumps(config | {"auto_map": classes}))
+    (source / "tokenizer_config.json").write_text(json.dumps({"auto_map": {"AutoTokenizer": ["words.Words", None]}}))
+    (source / "words.py").write_text("from .letters import Words\n")
+    (source / "letters.py").write_text("from transformers import ByT5Tokenizer as Words\n")
+    train(source, tmp_path / "run")
+    export(str(tmp_path / "run"), str(out := tmp_path / "out"))
+    assert type(AutoModelForCausalLM.from_pretrained(out, trust_remote_code=True)) is modeling_llama.LlamaForCausalLM
+    assert sorted(file.name for file in out.glob("*.py")) == ["letters.py", "words.py"]
 
 
 @pytest.mark.parametrize(

@@ -20,6 +20,7 @@ from unbroken.integrations.huggingface.base_model import names_its_base, setting
 from unbroken.integrations.huggingface.model import new_skeleton
 from unbroken.integrations.huggingface.record import (
     BALANCE_LOSS,
+    SOURCE_FILES,
     ModelRecord,
     config_file,
     loadable,
@@ -90,8 +91,9 @@ class _Form(safetensors_export.Form):
         config = parse_config(record.files[CONFIG])
         trained_as = config.dtype or getattr(torch, next(iter(types.values())).partition("[")[0])
         self._as_trained, self._dtype = new_skeleton(copy.deepcopy(config), trained_as), dtype or trained_as
-        vars(config).pop("transformers_weights", None)  # It names the source's file.
         for part in (config, config.get_text_config(decoder=True)):
+            for key in SOURCE_FILES:
+                vars(part).pop(key, None)
             if getattr(part, BALANCE_LOSS, False):  # `generate` would compute that loss too, and fail on padding.
                 setattr(part, BALANCE_LOSS, False)
         self._skeleton = new_skeleton(config, self._dtype)

@@ -39,9 +39,6 @@ class MergedWeights:
         ties = skeleton.all_tied_weights_keys
         return not self._wrapped.keys().isdisjoint({*ties, *ties.values()})
 
-    def check(self) -> None:
-        self._base.check()
-
     def read(self, names: Collection[str]) -> Iterator[tuple[str, Tensor]]:
         for name in names:
             yield name, self._merged(name) if name in self._wrapped else self._stored(name)

@@ -15,7 +15,9 @@ from unbroken.errors import Damaged
 from unbroken.integrations.huggingface.source import CONFIG, read_config
 from unbroken.integrations.huggingface.transformers_private import asks_for_eager_attention
 
-IDLE_SETTINGS = {"architectures", "dtype", "transformers_version", "use_cache", "_name_or_path"}
+SOURCE_FILES = ("auto_map", "custom_pipelines", "transformers_weights")
+"""The keys of a configuration that name the source's own code or files, which no export has."""
+IDLE_SETTINGS = {"architectures", "dtype", "transformers_version", "use_cache", "_name_or_path", *SOURCE_FILES}
 """The keys of a configuration that do not change what a model computes from its weights."""
 BALANCE_LOSS = "output_router_logits"
 

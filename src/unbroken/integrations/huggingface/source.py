@@ -1,9 +1,11 @@
 """Finds a model's folder, configuration and tokenizer, from what the user gave `CausalLM`."""
 
 import copy
+import glob
 import json
 import os
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from itertools import cycle, islice
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -11,14 +13,16 @@ from typing import Any, NamedTuple
 from huggingface_hub import snapshot_download, try_to_load_from_cache
 from huggingface_hub.utils.tqdm import disable_progress_bars
 from transformers import AutoConfig, PreTrainedConfig
+from transformers.dynamic_module_utils import get_relative_imports
 
 from unbroken.errors import Refused
+from unbroken.torch_private import tree_leaves
 
 Source = Any  # A folder with config.json, a model's name on the hub, or a transformers configuration.
 
 CONFIG, GENERATION_CONFIG = "config.json", "generation_config.json"
 ADAPTER_CONFIG, ADAPTER_WEIGHTS = "adapter_config.json", "adapter_model.safetensors"
-_WEIGHT_FILES = ("model*.safetensors", "model.safetensors.index.json", ADAPTER_WEIGHTS)
+_SINGLE, _INDEX = "model.safetensors", "model.safetensors.index.json"
 _COMPANION_FILES = (
     *("*tokenizer*", "tokenization_*.py", "*_tokens*.json", "*vocab*", "merges.txt", "tekken.json"),
     *("*.model", "*.spm", "*.tiktoken", "bpe.codes", "dict.txt", "emoji.json", "byte_maps.json", "word_*.json"),
@@ -66,17 +70,42 @@ def find_folder(source: Source, weights: bool, revision: str | None = None) -> P
         raise Refused(f"CausalLM takes a folder, a name on the hub or a configuration, not a {type(source).__name__}.")
     if not is_on_hub(source):
         return Path(source).expanduser().absolute()
-    patterns = [CONFIG, ADAPTER_CONFIG, *_COMPANION_FILES, *(_WEIGHT_FILES if weights else ())]
     try:
         # A worker that restarts must build the same model, even if the hub has a newer one by then.
         in_cache = (try_to_load_from_cache(str(source), name, revision=revision) for name in (CONFIG, ADAPTER_CONFIG))
         for cached in (path for path in in_cache if isinstance(path, str)):
             with disable_progress_bars():
-                return Path(snapshot_download(str(source), revision=Path(cached).parent.name, allow_patterns=patterns))
-        return Path(snapshot_download(str(source), revision=revision, allow_patterns=patterns))
+                return _download(str(source), Path(cached).parent.name, weights)
+        return _download(str(source), revision, weights)
     except Exception as error:
         reason = str(error).strip().partition("\n")[0]
         raise Refused(f"There is no folder {source}, and the Hugging Face hub gives no such model: {reason}") from None
+
+
+def _download(name: str, revision: str | None, weights: bool) -> Path:
+    """The configuration may name an index, and that names the shards. So it can take three rounds."""
+    patterns = [CONFIG, ADAPTER_CONFIG, *_COMPANION_FILES, "*.py"]  # For `_code_of`. None of it is run.
+    patterns += [_SINGLE, _INDEX, ADAPTER_WEIGHTS] if weights else []
+    folder = Path(snapshot_download(name, revision=revision, allow_patterns=patterns))
+
+    def fetch(files: Iterable[Path]) -> None:
+        if missing := [glob.escape(file.relative_to(folder).as_posix()) for file in files if not file.exists()]:
+            snapshot_download(name, revision=folder.name, allow_patterns=missing)
+
+    if weights and (folder / CONFIG).exists():
+        first = json.loads((folder / CONFIG).read_bytes()).get("transformers_weights")
+        fetch([folder / first] if first else [])
+        fetch(weight_files(folder, first) if first or (folder / _INDEX).exists() else [])
+    return folder
+
+
+def weight_files(folder: Path, first: str | None) -> list[Path]:
+    """Those that `from_pretrained` reads. `first` is the configuration's `transformers_weights`: a file or an index."""
+    is_sharded = (folder / _INDEX).exists() and not (folder / _SINGLE).exists()
+    file = folder / (first or (_INDEX if is_sharded else _SINGLE))
+    if file.suffix != ".json":
+        return [file]
+    return [folder / name for name in sorted(set(json.loads(file.read_bytes())["weight_map"].values()))]
 
 
 def read_config(source: Source, folder: Path | None, settings: Mapping[str, Any]) -> Any:
@@ -105,7 +134,22 @@ def companion_files(folder: Path | None) -> dict[str, bytes]:
     if folder is None:
         return {}
     files = {file for pattern in _COMPANION_FILES for file in folder.glob(pattern) if file.is_file()}
+    files |= {module for file in files if file.name.endswith("_config.json") for module in _code_of(file)}
     return {file.relative_to(folder).as_posix(): file.read_bytes() for file in sorted(files)}
+
+
+def _code_of(config: Path) -> list[Path]:
+    """The modules beside a tokenizer's or a processor's configuration that it names, and those that they import."""
+    classes: list[Any] = []
+    with suppress(ValueError, AttributeError):  # transformers reports a file that it cannot read.
+        classes = tree_leaves(json.loads(config.read_bytes()).get("auto_map"))
+    names = [name.partition(".")[0] for name in classes if isinstance(name, str)]
+    modules: list[Path] = []
+    for name in names:
+        if name.isidentifier() and (module := config.with_name(f"{name}.py")).is_file() and module not in modules:
+            modules.append(module)
+            names += get_relative_imports(module)
+    return modules
 
 
 def with_one_tokenizer(files: Mapping[str, bytes], preferred: Mapping[str, bytes]) -> dict[str, bytes]:

@@ -1,7 +1,8 @@
 """Every use of transformers' private API."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
+from types import SimpleNamespace
 from typing import Any
 
 import torch
@@ -49,6 +50,13 @@ def collecting_router_logits() -> Iterator[list[Tensor]]:
 
 def asks_for_eager_attention(config: Any) -> bool:
     return bool(config._attn_implementation == "eager")
+
+
+def not_ignored(model: Any, names: Iterable[str]) -> set[str]:
+    """Of the names of tensors that the model has no place for, those that `from_pretrained` would report."""
+    report = SimpleNamespace(missing_keys=set(), unexpected_keys=set(names))
+    model._adjust_missing_and_unexpected_keys(report)
+    return set(report.unexpected_keys)
 
 
 def stays_float32(model: Any, name: str, dtype: torch.dtype) -> bool:
