@@ -24,6 +24,8 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [mixtures.md](mixtures.md) | A mixture is told where it stands, and a fork goes on in each of its sources. |
 | [pinned-data.md](pinned-data.md) | Data is pinned by its contents when it is first used, so an edit cannot change the bits. |
 | [one-arithmetic.md](one-arithmetic.md) | Only the newest arithmetic is kept. An older run resumes with its bits, or goes on as a fork. |
+| [own-names.md](own-names.md) | A recipe gets the names of the uncut model, and checkpoints keep theirs. |
+| [whole-sources.md](whole-sources.md) | A pretrained model gets every tensor of its source, or is refused. |
 | [huggingface.md](huggingface.md) | Each layer of a Hugging Face decoder runs its part of the model's own `forward`. |
 | [recipes.md](recipes.md) | bfloat16, checkpointing and `compile` wrap a layer's call. One tracker run for one training run. |
 | [preflight.md](preflight.md) | Before step 1, the layers are compared with a plain PyTorch loop, and a job that differs is refused. |

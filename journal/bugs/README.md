@@ -764,4 +764,4 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [An export missed a small edit of a constant](export-misses-an-edited-constant.md) | fixed |
 | [An export's configuration did not load as the run's](export-s-configuration-loads-otherwise.md) | fixed |
 | [An exported adapter loaded with other scales, or only in part](exported-adapter-loads-otherwise.md) | fixed |
-| [A job in bfloat16 loses part of its source's adapter](merge-into-bfloat16-loses-training.md) | **open** |
+| [A job in bfloat16 loses part of its source's adapter](merge-into-bfloat16-loses-training.md) | fixed |
