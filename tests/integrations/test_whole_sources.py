@@ -46,7 +46,7 @@ def assert_loads_as_in_transformers(folder: Path, **arguments: Any) -> None:
 def test_a_tensor_that_the_model_does_not_read_is_refused_with_the_way_on(
     kind: str, keys: list[str], tmp_path: Path
 ) -> None:
-    save_model(kind, tmp_path, 2)
+    save_model(kind, tmp_path, 2, output_router_logits=False)
     add_tensors(tmp_path, {key: torch.ones(32) for key in keys})
     assert AutoModelForCausalLM.from_pretrained(tmp_path, output_loading_info=True)[1]["unexpected_keys"]
     with pytest.raises(Refused, match=f"has {keys[0]}") as refusal:
