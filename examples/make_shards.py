@@ -32,13 +32,16 @@ def main() -> None:
         parser.error(f"{args.out} has shards already, which a run may be reading. Choose another folder.")
     for path in args.texts:  # So that a bad text does not leave a part of the shards behind.
         read_text(path)
-    args.out.mkdir(parents=True, exist_ok=True)
     tokenizer = AutoTokenizer.from_pretrained(args.tokenizer)
+    if (end := tokenizer.eos_token_id) is None:
+        parser.error(f"{args.tokenizer} has no eos_token with which to end a document. Save the tokenizer with one.")
+    args.out.mkdir(parents=True, exist_ok=True)
     kind = "uint16" if len(tokenizer) <= 1 << 16 else "uint32"
     tokens: list[int] = []
     shards = 0
     for number, path in enumerate(args.texts, start=1):
-        tokens += [*tokenizer.encode(read_text(path), verbose=False), tokenizer.eos_token_id]
+        document = tokenizer.encode(read_text(path), verbose=False)
+        tokens += document if document[-1:] == [end] else [*document, end]  # Some tokenizers append it themselves.
         if len(tokens) >= SHARD_TOKENS or number == len(args.texts):
             numpy.array(tokens, kind).tofile(args.out / f"{shards:05}.bin")
             tokens, shards = [], shards + 1

@@ -39,3 +39,18 @@ a nested mixture, and a held-out one that used to repeat. A stored run lacks tho
 
 Resuming a real stored run with 20 `TokenShards` showed a trap. In a checkout, the pin of a long list takes in the code of its items' classes, so an edit of Unbroken's own
 `TokenShards` refused the run. The two classes now have fixed hashes.
+
+## Many sources
+
+Each process builds the table of turns from position 0, which is 14,097 stretches at position 200,000,000. A stretch gave out its spare turns one at a time, each by a search
+of all sources. With 600 sources the first load took 207 s, and the worker was evicted. A stretch now sorts its sources once, in NumPy. The turns are the same.
+
+| sources, with constant weights | before | now |
+|---|---|---|
+| 2 | 0.17 s | 0.37 s |
+| 20 | 1.3 s | 0.39 s |
+| 100 | 10.6 s | 0.62 s |
+| 600 | 207 s | 1.4 s |
+
+These are single timings on a loaded machine. A function for the weights takes two to three times as long, since it is called twice for each stretch.
+Skipping ahead is not possible, since each stretch starts from the roundings of the one before.

@@ -12,7 +12,9 @@ from pathlib import Path
 import numpy
 import pytest
 import safetensors.numpy
+import tokenizers
 import torch
+from transformers import PreTrainedTokenizerFast
 
 from tests.support.servers import S3Server
 from unbroken.chaos.faults import read_faults
@@ -75,6 +77,22 @@ def test_a_pattern_that_matches_nothing_is_explained(tmp_path: Path, pattern: st
         TokenShards(tmp_path / pattern, 8, "uint16")
 
 
+def chunk(documents: int, dtype: str, settings: bytes = b"") -> bytes:
+    """In LitData's layout, or with `settings` in MosaicML's."""
+    first = 4 * (documents + 2) + len(settings)
+    offsets = first + numpy.arange(documents + 1) * TOKENS.astype(dtype).nbytes
+    table = numpy.array([documents, *offsets], "<u4").tobytes()
+    return table + settings + TOKENS.astype(dtype).tobytes() * documents
+
+
+@pytest.mark.parametrize("dtype", ["uint16", "int32", "int64"])
+@pytest.mark.parametrize(("documents", "settings"), [(1, b""), (140, b""), (2000, b""), (6, b'{"format": "mds"}   ')])
+def test_a_table_of_offsets_is_not_read_as_tokens(tmp_path: Path, documents: int, settings: bytes, dtype: str) -> None:
+    (tmp_path / "a.bin").write_bytes(chunk(documents, dtype, settings))
+    with pytest.raises(Refused, match=r"a\.bin is no flat file .*table of offsets"):
+        TokenShards(tmp_path / "a.bin", 8, dtype)
+
+
 NOT_FLAT = {
     "llm.c": LLM_C,
     "numpy.save": written(lambda file: numpy.save(file, TOKENS)),
@@ -103,6 +121,29 @@ def test_a_file_that_is_not_flat_tokens_is_refused_by_name(tmp_path: Path, cause
 def test_odd_tokens_are_still_tokens(tmp_path: Path, tokens: list[int], dtype: str) -> None:
     numpy.array(tokens, dtype).tofile(tmp_path / "a.bin")
     assert TokenShards(tmp_path / "a.bin", 8, dtype)[0][0].tolist() == list(tokens[:8])
+
+
+@pytest.mark.parametrize("first", [[13, 8827], [1, 12, 50], [300, *range(2000, 2400)]])
+@pytest.mark.parametrize("dtype", ["uint16", "int32", "int64"])
+def test_tokens_that_begin_like_a_header_are_still_tokens(tmp_path: Path, first: list[int], dtype: str) -> None:
+    numpy.array(tokens := [*first, *TOKENS.tolist()], dtype).tofile(tmp_path / "a.bin")
+    assert TokenShards(tmp_path / "a.bin", 8, dtype)[0][0].tolist() == tokens[:8]
+
+
+@pytest.mark.parametrize("template", ["$A", "$A </s>", "</s> $A"])
+def test_the_example_s_shards_end_each_document_once(
+    template: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    words = tokenizers.Tokenizer(tokenizers.models.WordLevel({"</s>": 0, "one": 1, "two": 2}, "</s>"))
+    words.post_processor = tokenizers.processors.TemplateProcessing(template, special_tokens=[("</s>", 0)])
+    PreTrainedTokenizerFast(tokenizer_object=words, eos_token="</s>").save_pretrained(tmp_path)
+    for text in ("one", "two"):
+        (tmp_path / text).write_text(text)
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr("sys.argv", ["make_shards.py", str(tmp_path), "out", "one", "two"])
+    runpy.run_path(str(ROOT / "examples/make_shards.py"), run_name="__main__")
+    expected = [0, 1, 0, 0, 2, 0] if template.startswith("</s>") else [1, 0, 2, 0]  # That one also begins a text.
+    assert numpy.fromfile("out/00000.bin", "uint16").tolist() == expected
 
 
 def test_texts_from_windows_are_read_or_named(tmp_path: Path) -> None:

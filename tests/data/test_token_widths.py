@@ -6,14 +6,14 @@ import numpy
 import pytest
 
 from unbroken.data import TokenShards
-from unbroken.data.flat_tokens import HEAD_BYTES, refuse_unless_flat
+from unbroken.data.flat_tokens import refuse_unless_flat
 from unbroken.errors import Refused
 
 IDS = numpy.arange(2000) * 37 % 900 + 20
 
 
 def check(tokens: numpy.ndarray, dtype: str) -> None:
-    refuse_unless_flat("a.bin", tokens.nbytes, numpy.dtype(dtype), tokens.tobytes()[:HEAD_BYTES])
+    refuse_unless_flat("a.bin", tokens.nbytes, numpy.dtype(dtype), lambda start, stop: tokens.tobytes()[start:stop])
 
 
 @pytest.mark.parametrize(("written", "read"), [("int64", "uint16"), ("int64", "uint32"), ("uint32", "uint16")])

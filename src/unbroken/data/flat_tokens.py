@@ -3,15 +3,17 @@
 import codecs
 import re
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy
 
 from unbroken.errors import Refused
 
-HEAD_BYTES = 1024
+Read = Callable[[int, int], bytes]
+"""Gives a file's bytes from one offset up to another."""
 
+_HEAD_BYTES = 1024
 _SUFFIXES = (".npz", ".pt", ".safetensors", ".arrow", ".parquet", ".gz", ".zst")
 """Flat tokens are often named .npy, and the first bytes always tell those from a file of `numpy.save`."""
 _LLM_C_HEADERS = (struct.pack("<2i", *header) for header in ((20240520, 1), (20240522, 1), (20240801, 7)))
@@ -20,7 +22,7 @@ _SIGNATURES = {
     "a file of `numpy.save`": rb"\x93NUMPY",
     "a zip archive, as `torch.save` and `numpy.savez` write": rb"PK\x03\x04.\x00",
     "a pickle": rb"\x80[\x04\x05]\x95.{4}\x00{4}|\x80\x02\x8a\nl\xfc",
-    "a safetensors file": rb'.{4}\x00{4}\{"',
+    "a safetensors file": rb'.{4}\x00{4}\{"[^\x00-\x1f]{12}',
     "an Arrow file": rb"ARROW1|\xff{4}.{3}\x00\x10\x00{3}",
     "a Parquet file": rb"PAR1\x15",
     "an HDF5 file": rb"\x89HDF\r\n",
@@ -31,7 +33,7 @@ _SIGNATURES = {
     "a file of macOS's attributes": rb"\x00\x05\x16\x07\x00\x02",
     "a pointer of Git LFS, whose data has not been fetched": rb"version https://git-lfs",
 }
-"""Each has four bytes or more, so that tokens begin like one in fewer than one of a hundred million files."""
+"""Tokens begin like one in fewer than one of a hundred million files. Zeros prove little, since wide ids have many."""
 _FEWEST_TOKENS = 32
 """Fewer can look like text, or like halves of wider tokens, by chance."""
 _VARIED = 8
@@ -39,20 +41,23 @@ _VARIED = 8
 _LARGEST_VOCABULARY = 1 << 19
 
 
-def refuse_unless_flat(path: str, size: int, dtype: numpy.dtype[Any], head: bytes = b"") -> None:
-    """`head` has the first `HEAD_BYTES`, if they have been read."""
-    for reason in _reasons(path, size, dtype, head):
+def refuse_unless_flat(path: str, size: int, dtype: numpy.dtype[Any], read: Read | None = None) -> None:
+    """Without `read`, only the name and the size are checked."""
+    for reason in _reasons(path, size, dtype, read):
         raise Refused(
             f"{path} is no flat file of {dtype} tokens: {reason}. If a run has trained on it, fork the run with "
             "--init-from."
         )
 
 
-def _reasons(path: str, size: int, dtype: numpy.dtype[Any], head: bytes) -> Iterator[str]:
+def _reasons(path: str, size: int, dtype: numpy.dtype[Any], read: Read | None) -> Iterator[str]:
+    head = read(0, min(size, _HEAD_BYTES)) if read else b""
     remedy = "Write only the tokens, with `ndarray.tofile`, or give a pattern that leaves the file out"
     for kind, signature in _SIGNATURES.items() if head else ():
         if re.match(signature, head, re.DOTALL):
             yield f"it is {kind}. {remedy}"
+    if read and _has_offsets(head, size, read):
+        yield f"it begins with a table of offsets, as a chunk of LitData or a shard of MosaicML does. {remedy}"
     if path.endswith(_SUFFIXES):
         yield f"a file with that suffix has a header. {remedy}"
     if size % dtype.itemsize:
@@ -62,6 +67,17 @@ def _reasons(path: str, size: int, dtype: numpy.dtype[Any], head: bytes) -> Iter
     for wider in map(numpy.dtype, ("int64", "uint32")):
         if 1 < dtype.itemsize < wider.itemsize and _has_tokens_of(wider.itemsize, head):
             yield f"its tokens have {wider.itemsize} bytes each. Give TokenShards the dtype '{wider}'"
+
+
+def _has_offsets(head: bytes, size: int, read: Read) -> bool:
+    """Such a table has no magic bytes. It has the number of items, where each begins, and then the file's size."""
+    words = numpy.frombuffer(head, "<u4", len(head) // 4).astype(numpy.int64)
+    if len(words) < 3 or not words[0]:
+        return False
+    table_bytes, offsets = 4 * (int(words[0]) + 2), words[1 : words[0] + 2]
+    if offsets[0] < table_bytes or offsets[-1] > size or (numpy.diff(offsets) < 0).any():
+        return False
+    return int.from_bytes(read(table_bytes - 4, table_bytes), "little") == size
 
 
 def _is_text(head: bytes) -> bool:

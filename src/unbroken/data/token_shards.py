@@ -13,7 +13,7 @@ import torch
 from torch import Tensor
 
 from unbroken.data.audit import reading_part
-from unbroken.data.flat_tokens import HEAD_BYTES, refuse_unless_flat
+from unbroken.data.flat_tokens import refuse_unless_flat
 from unbroken.data.patterns import advice_if_none_matches, matching_files
 from unbroken.data.pins import PinsItself
 from unbroken.data.s3_objects import S3Objects, StoredFile, outwait_outage
@@ -80,7 +80,7 @@ class _Shards(PinsItself):
     def _check_head(self, file: StoredFile) -> None:
         if file in self._unchecked:
             with reading_part():
-                refuse_unless_flat(file.path, file.size, self._dtype, self._read(file, 0, min(file.size, HEAD_BYTES)))
+                refuse_unless_flat(file.path, file.size, self._dtype, partial(self._read, file))
             self._unchecked.discard(file)
 
     def _read(self, file: StoredFile, start: int, stop: int) -> bytes:

@@ -4,16 +4,24 @@ import math
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from typing import Any
+
+import numpy
+from numpy.typing import NDArray
 
 from unbroken.errors import Refused
 
 Weights = Sequence[float] | Callable[[int], Sequence[float]]
+Numbers = NDArray[Any]
+"""An integer for each source."""
 
 _WHOLE = 1 << 32
 """Shares are integers that add up to this, so that no count depends on how sums are rounded."""
 _RESOLUTION = 1024
 """Weights count as constant over a stretch that is no longer than this fraction of its position, and in which they
 change by less than this fraction."""
+_LONGEST_IN_64_BITS = 1 << 29
+"""A longer stretch is computed with Python's integers, since a share times its length could overflow."""
 
 
 class BadWeights(Refused):
@@ -68,8 +76,20 @@ class Turns(TurnTable):
         self._shares(0)
 
     def extend_to(self, end: int) -> None:
-        while self.starts[-1] < end:
-            self._add_stretch()
+        """A process that starts late in a run adds some 15,000 stretches at once, so each works on arrays."""
+        if self.starts[-1] >= end:
+            return
+        constant = None if callable(self.weights) else self._shares(0)
+        counts, owed = numpy.array(self.counts[-1], numpy.uint64), numpy.array(self._owed)
+        while (start := self.starts[-1]) < end:
+            shares = self._shares(start) if constant is None else constant
+            length = self._length_at(start, shares)
+            owed = owed + (shares if length < _LONGEST_IN_64_BITS else shares.astype(object)) * length
+            turns = _apportion(owed, shares > 0, length)
+            counts, owed = counts + turns.astype(numpy.uint64), owed - turns * _WHOLE
+            self._owed = owed.tolist()  # Stored runs have pinned these attributes as lists.
+            self.counts.append(counts.tolist())
+            self.starts.append(start + length)
 
     def first_repeat(self, sizes: Sequence[int]) -> int:
         """The first position at which a source has no example left. That is `sum(sizes)` at the latest."""
@@ -81,46 +101,36 @@ class Turns(TurnTable):
 
     def is_in_proportion_to(self, sizes: Sequence[int]) -> bool:
         """Whether the first weights give each source its size, to within one example."""
-        total, shares = sum(sizes), self._shares(0)
+        total, shares = sum(sizes), self._shares(0).tolist()
         slack = _WHOLE + total * len(sizes)  # Each share is rounded.
         return all(
             share and abs(share * total - size * _WHOLE) < slack for share, size in zip(shares, sizes, strict=True)
         )
 
-    def _add_stretch(self) -> None:
-        start = self.starts[-1]
-        shares, length = self._shares(start), max(start // _RESOLUTION, 1)
-        while length > 1 and not self._are_near(shares, start + length - 1):
+    def _length_at(self, start: int, shares: Numbers) -> int:
+        """Of the stretch that begins there with these shares."""
+        length = max(start // _RESOLUTION, 1)
+        while length > 1 and callable(self.weights) and not self._are_near(shares, start + length - 1):
             length //= 2
-        owed = [behind + share * length for behind, share in zip(self._owed, shares, strict=True)]
-        active = [source for source, share in enumerate(shares) if share]
-        turns = [max(behind // _WHOLE, 0) if share else 0 for behind, share in zip(owed, shares, strict=True)]
-        while excess := sum(turns) - length:
-            if excess < 0:
-                turns[max(active, key=lambda one: owed[one] - turns[one] * _WHOLE)] += 1
-            else:
-                turns[min(filter(turns.__getitem__, active), key=lambda one: owed[one] - turns[one] * _WHOLE)] -= 1
-        counts = [count + more for count, more in zip(self.counts[-1], turns, strict=True)]
-        self._owed = [behind - taken * _WHOLE for behind, taken in zip(owed, turns, strict=True)]
-        self.counts.append(counts)
-        self.starts.append(start + length)
+        return length
 
-    def _are_near(self, shares: Sequence[int], position: int) -> bool:
+    def _are_near(self, shares: Numbers, position: int) -> bool:
         """Whether the weights at a later position are like these. They need not exist, since the run may end before."""
         try:
-            return all(map(_is_near, shares, self._shares(position)))
+            later = self._shares(position)
         except (OSError, MemoryError):  # Another process would not get this error, and so would find other turns.
             raise
         except Exception:
             return False
+        return bool((((shares > 0) == (later > 0)) & (abs(shares - later) <= _WHOLE // _RESOLUTION)).all())
 
-    def _shares(self, position: int) -> list[int]:
+    def _shares(self, position: int) -> Numbers:
         given = self.weights(position) if callable(self.weights) else self.weights
         with suppress(TypeError, ValueError):
             weights = list(map(float, given))
             if len(weights) == self._sources and min(weights) >= 0 and 0 < (total := math.fsum(weights)) < math.inf:
-                shares = [round(weight / total * _WHOLE) for weight in weights]
-                shares[shares.index(max(shares))] += _WHOLE - sum(shares)
+                shares: Numbers = numpy.rint(numpy.array(weights) / total * _WHOLE).astype(numpy.int64)
+                shares[shares.argmax()] += _WHOLE - shares.sum()
                 return shares
         where = f" at position {position}" if callable(self.weights) else ""
         raise BadWeights(
@@ -128,10 +138,24 @@ class Turns(TurnTable):
         )
 
 
+def _apportion(owed: Numbers, is_active: NDArray[numpy.bool_], length: int) -> Numbers:
+    """Divides a stretch's turns among the active sources, by the largest remainder of what each is `owed`.
+
+    Each gets its whole turns. Then the source that is furthest behind gets one more, or the one that is furthest ahead
+    gives one up, until they add up to `length`. Among equals, the earliest source is taken.
+    """
+    turns: Numbers = numpy.maximum(owed // _WHOLE, 0) * is_active
+    while lacking := length - int(turns.sum()):
+        sign = 1 if lacking > 0 else -1
+        (sources,) = (is_active if lacking > 0 else turns).nonzero()
+        ahead = (turns * _WHOLE - owed)[sources] * sign
+        order = ahead.argsort(kind="stable")
+        # All that are within one turn of the first come before any source's second, so they are settled at once.
+        near = ahead.searchsorted(ahead[order[0]] + _WHOLE, sorter=order)
+        turns[sources[order[: min(abs(lacking), near)]]] += sign
+    return turns
+
+
 def _spread(turns: int, place: int, length: int) -> int:
     """How many of a source's turns precede a place. They are spread over the places that earlier sources have left."""
     return (place * turns + length // 2) // length
-
-
-def _is_near(share: int, other: int) -> bool:
-    return bool(share) == bool(other) and abs(share - other) <= _WHOLE // _RESOLUTION
