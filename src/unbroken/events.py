@@ -49,6 +49,7 @@ class Started(_Event, frozen=True, tag="started"):
     checked_up_to: int = 0  # With `timeline`: the steps up to this one were too old for a spot check to doubt.
     retract: bool = False  # Whether --retract chose `retracts_from`, and not a spot check.
     discards_from: int = 0  # If --forget-run began the timeline for a backup, the first step that the backup lacked.
+    down_since: float = 0.0  # Only in the history: the Unix time of the run's last status before this start, or 0.
 
 
 class Forked(_Event, frozen=True, tag="forked"):
@@ -124,6 +125,7 @@ class Stepped(_Event, frozen=True, tag="step"):
     alone: tuple[LoneSteps, ...] = ()  # See coordinator/lone_steps.py.
     metrics: Metrics = {}  # Those of the job's loss, and `lr`.
     skipped: bool = False  # With `on_nonfinite="skip"`: there was no update, and `loss`, `grad_norm` and `count` are 0.
+    held_up: bool = False  # Whether a worker or the coordinator has stalled or been replaced since the step before.
 
     def brief(self) -> "Stepped":
         """The event as users see it, without the fields that only the stored history needs."""

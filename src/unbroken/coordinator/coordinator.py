@@ -260,6 +260,7 @@ class Coordinator:
         for learner in membership.unresponsive(self.catch_up.being_fed()):
             self.catch_up.drop(learner)
         unresponsive = membership.unresponsive(self.round.members)
+        self.log.held_up |= bool(unresponsive or unread)
         if unresponsive and self.recovery.can_do_without(unresponsive, self.round, self.commit.state.step):
             self.commit.suspect(unresponsive)
         elif lost := membership.lost_with_relays(unresponsive):

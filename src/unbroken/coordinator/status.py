@@ -35,6 +35,7 @@ def describe(coordinator: Coordinator, time: float, routes: RouteTable, etcd: st
         etcd=etcd,
         joining=tuple(sorted(membership.live.keys() - placed - membership.suspected - membership.leaving)),
         leaving=len(membership.leaving),
+        left=tuple(sorted(placed & membership.departed)),
         relays=routes.relays,
         addresses=tuple({host_of(peer.id): peer.address for peer in peers}.values()),
         speeds=coordinator.balancer.host_speeds(),

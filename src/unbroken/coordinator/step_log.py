@@ -57,6 +57,8 @@ class StepLog:
         self.keep_every = KeepEvery()
         self.pins: Pins = {}
         """Of the run's data files. It lacks those that only the store has until `found_pins`."""
+        self.held_up = True
+        """For the next `Stepped.held_up`. A coordinator's first step has waited for its election."""
         self._added_pins: Pins = {}
         self._order, self._held_out = order, 0
         self._examples: dict[int, tuple[int, ...]] = {}
@@ -134,7 +136,8 @@ class StepLog:
         if decision := self._unagreed.pop(state.step, None):
             # A step that is computed again adds no pins, and its first report may never reach the store.
             pins = first.pins | decision.pins if (first := self._unrecorded.get(state.step)) else decision.pins
-            events[state.step] = replace(decision.event(state.digests, time), pins=pins)
+            events[state.step] = replace(decision.event(state.digests, time), pins=pins, held_up=self.held_up)
+            self.held_up = False
         due = [events[step] for step in sorted(events)]
         self._unrecorded |= {event.step: event for event in due if event.step > self._recorded}
         self._unsent += due

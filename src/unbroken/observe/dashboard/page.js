@@ -223,7 +223,7 @@ function drawWorkers() {
     return html("div", { class: "row" }, html("span", {}, ...name), html("div", {}, ...cells));
   }));
   const key = (state) => html("span", {}, html("i", { class: state }), `${integer(count(state))} ${state}`);
-  $("states").replaceChildren(...[...WORKER_STATES, ...["stopped"].filter(count)].map(key), view.coordinator && html("span", {}, `coordinator on ${view.coordinator}`));
+  $("states").replaceChildren(...[...WORKER_STATES, ...["left", "stopped"].filter(count)].map(key), view.coordinator && html("span", {}, `coordinator on ${view.coordinator}`));
   $("attention").replaceChildren(...["evicted", "slow"].flatMap((state) => {
     const cells = view.workers.filter((worker) => worker.state === state), word = () => html("b", { class: state }, state);
     const rest = cells.length > MAX_LISTED ? [row("", word(), `and ${integer(cells.length - MAX_LISTED)} more`, "")] : [];

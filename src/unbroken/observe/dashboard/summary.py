@@ -70,7 +70,7 @@ class Summary:
         self._evictions: events.SeenEvictions = {}
         self.overall: list[ChartPoint] = []
         self.recent: deque[ChartPoint] = deque(maxlen=_RECENT_STEPS)
-        self.pace: deque[ChartPoint] = deque(maxlen=_PACE_STEPS)  # With only the seconds that were spent training.
+        self.pace: deque[ChartPoint] = deque(maxlen=_PACE_STEPS)  # With only the seconds that were spent on the steps.
         self.ranges: dict[str, tuple[float, float]] = {}  # The least and greatest value of each charted metric.
         self.skipped = 0
         self._results: deque[events.Stepped] = deque(maxlen=_RECENT_STEPS)
@@ -88,14 +88,17 @@ class Summary:
         if events.is_repeated(event, self._evictions):
             return None
         failovers, workers, was_paused = self.totals.failovers, self.totals.workers, self.totals.use == "paused"
-        trained = self.totals.seconds.get("training", 0.0)
-        if not self.totals.add(event):
+        before, worked = self.totals.current, self._seconds_of_work()
+        is_new = self.totals.add(event)
+        if isinstance(event, events.Stepped) and (is_new or self.totals.current != before):
+            self.last = event  # After a restore, the charts have this step already.
+            self._results.append(event.brief())
+            self.pace.append(ChartPoint(event.step, 1, tokens=event.count, seconds=self._seconds_of_work() - worked))
+        if not is_new:
             return self._follow_repeat(event)
         match event:
             case events.Stepped():
                 self._add_step(event)
-                seconds = self.totals.seconds.get("training", 0.0) - trained
-                self.pace.append(ChartPoint(event.step, 1, tokens=event.count, seconds=seconds))
             case events.Saved():
                 for point in self._points_of(event.step):
                     point.mark("saved")
@@ -134,14 +137,15 @@ class Summary:
         return next((event for event in (self.last, *reversed(self._results)) if event and event.step == step), None)
 
     def _follow_repeat(self, event: events.Event) -> None:
-        """After --from-save, the latest results are those of steps that the charts have already."""
-        if isinstance(event, events.Stepped) and (self.last is None or event.step > self.last.step):
-            self.last = event
-        elif isinstance(event, events.Evaluated) and (self.evaluated is None or event.step > self.evaluated.step):
+        """After --from-save, the latest evaluation is of a step that the charts have already."""
+        if isinstance(event, events.Evaluated) and (self.evaluated is None or event.step > self.evaluated.step):
             self.evaluated = event
 
+    def _seconds_of_work(self) -> float:
+        return self.totals.seconds.get("training", 0.0) + self.totals.seconds.get("redoing", 0.0)
+
     def _add_step(self, event: events.Stepped) -> None:
-        elapsed, loss = self.totals.elapsed, event.loss
+        elapsed, loss = self.totals.elapsed - self.totals.seconds.get("down", 0.0), event.loss
         seconds, self._elapsed = elapsed - self._elapsed, elapsed
         point = ChartPoint(event.step, 1, loss, loss, loss, event.count, seconds, self.totals.workers, self._next.marks)
         if event.skipped:
@@ -153,8 +157,7 @@ class Summary:
         for name, (value, _) in point.metrics.items():
             low, high = self.ranges.get(name, (value, value))
             self.ranges[name] = min(low, value), max(high, value)
-        self.last, self._next = event, ChartPoint()
-        self._results.append(event.brief())
+        self._next = ChartPoint()
         self.eval_seconds = event.seconds if event.evaluated else self.eval_seconds
         self.recent.append(point)
         if len(self.overall) == _MAX_POINTS and self.overall[-1].steps >= self._width:
