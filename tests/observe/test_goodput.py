@@ -16,6 +16,7 @@ from unbroken import events
 from unbroken.cli.inspection import format_status
 from unbroken.observe.dashboard.metrics import metrics
 from unbroken.observe.dashboard.reader import StoreReader
+from unbroken.observe.dashboard.view import View
 from unbroken.observe.status import status
 
 NEW_LAYOUT = replace(LAYOUT, generation=2)
@@ -49,6 +50,11 @@ def test_the_figures_follow_the_steps_that_are_computed_again() -> None:
     assert view.seconds == {"training": 400, "faults": 3, "redoing": 59}
 
 
+def is_paused_with_one_worker(view: View) -> bool:
+    present = [worker for worker in view.workers if worker.state != "left"]
+    return view.totals.use == view.health == "paused" and len(present) == 1
+
+
 def test_a_real_run_s_frozen_coordinator_and_its_pause_are_booked(tmp_path: Path) -> None:
     job, env = (JOBS / "recorded.py", "--dir", tmp_path, "--json", *sets(steps=10**6)), {"UNBROKEN_TOKEN": "t" * 32}
     line, reader = ("run", *job, "--stages", 2, "--workers", 1), StoreReader(str(tmp_path))
@@ -67,8 +73,7 @@ def test_a_real_run_s_frozen_coordinator_and_its_pause_are_booked(tmp_path: Path
             other.process.terminate()
             other.wait(128 + signal.SIGTERM)
         run.wait_for("paused", lambda event: event["time"] > last["time"])
-        view = eventually(lambda: (view := shown(reader)).totals.use == view.health == "paused" and view, "the pause")
-        assert len([worker for worker in view.workers if worker.state in ("working", "joining")]) == 1
+        eventually(lambda: is_paused_with_one_worker(shown(reader)), "the pause")
         assert format_status(status(str(tmp_path))).count("  stage ") <= 1
         run.process.terminate()
         run.wait(128 + signal.SIGTERM)

@@ -16,6 +16,7 @@ def describe(coordinator: Coordinator, time: float, routes: RouteTable, etcd: st
     if isinstance(coordinator.ended, Finished):  # Another coordinator may have made the last steps.
         step = coordinator.ended.step
     silent_holders = [r for r in membership.last_reports(but_for=membership.live) if r.state_hashes.step > log.saved]
+    withheld = membership.evictions.withheld.keys()
     peers = [report.peer for report in (*silent_holders, *membership.live.values())]
     return Status(
         time=time,
@@ -35,7 +36,7 @@ def describe(coordinator: Coordinator, time: float, routes: RouteTable, etcd: st
         etcd=etcd,
         joining=tuple(sorted(membership.live.keys() - placed - membership.suspected - membership.leaving)),
         leaving=len(membership.leaving),
-        left=tuple(sorted(placed & membership.departed)),
+        left=tuple(sorted(placed - membership.live.keys() - membership.evictions.missing.keys() - withheld)),
         relays=routes.relays,
         addresses=tuple({host_of(peer.id): peer.address for peer in peers}.values()),
         speeds=coordinator.balancer.host_speeds(),
