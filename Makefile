@@ -71,6 +71,7 @@ simulate: $(READY)
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 46000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 47000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 1000 --first 48000000000
+	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 2000 --first 60000000000
 
 # As root, with iproute2 and nftables. Each seed takes about 6 minutes on each store: see tests/audit/README.md.
 audit: $(READY)

@@ -5,7 +5,9 @@ import re
 import shutil
 import subprocess
 import sys
+from argparse import Namespace
 from pathlib import Path
+from typing import Any
 
 import kubernetes_validate
 import pytest
@@ -13,6 +15,7 @@ import yaml
 
 from tests.support.harness import PATIENCE, ROOT
 from unbroken.cli.main import command_line
+from unbroken.errors import Refused
 
 DEPLOY = ROOT / "deploy"
 
@@ -21,12 +24,36 @@ def test_the_manifests_fit_the_schemas_of_kubernetes() -> None:
     objects = [one for file in DEPLOY.glob("kubernetes/*.yaml") for one in yaml.safe_load_all(file.read_text())]
     for one in objects:
         kubernetes_validate.validate(one, "1.34", strict=True)
-    (job,) = (one for one in objects if one["kind"] == "Job")
-    pod = job["spec"]["template"]["spec"]
-    assert command_line().parse_args(pod["containers"][0]["args"]).stop_timeout < pod["terminationGracePeriodSeconds"]
+    hosts = yaml.safe_load((DEPLOY / "kubernetes/hosts.yaml").read_text())
+    pod = hosts["spec"]["template"]["spec"]
+    assert _flags_of(pod, {}).stop_timeout < pod["terminationGracePeriodSeconds"]
     pod["restartPolicey"] = "Never"
     with pytest.raises(kubernetes_validate.ValidationError):
-        kubernetes_validate.validate(job, "1.34", strict=True)
+        kubernetes_validate.validate(hosts, "1.34", strict=True)
+
+
+def _flags_of(pod: dict[str, Any], fields: dict[str, str]) -> Namespace:
+    """Expands the arguments as the kubelet does, given the pod's `fields`."""
+    (container,) = pod["containers"]
+    env = {one["name"]: fields.get(one["valueFrom"]["fieldRef"]["fieldPath"], "") for one in container["env"]}
+    return command_line().parse_args([re.sub(r"\$\((\w+)\)", lambda m: env[m[1]], word) for word in container["args"]])
+
+
+def test_a_pod_is_told_its_node_and_zone_and_ends_with_the_run() -> None:
+    hosts = yaml.safe_load((DEPLOY / "kubernetes/hosts.yaml").read_text())
+    fields = {"spec.nodeName": "node-7.example", "metadata.labels['topology.kubernetes.io/zone']": "west-b"}
+    flags = _flags_of(hosts["spec"]["template"]["spec"], fields)
+    assert (hosts["kind"], flags.machine, flags.rack) == ("Deployment", "node-7.example", "west-b")
+    *_, job = yaml.safe_load_all((DEPLOY / "kubernetes/end.yaml").read_text())
+    (wait,), (scale,) = (job["spec"]["template"]["spec"][kind] for kind in ("initContainers", "containers"))
+    assert f"unbroken status {flags.dir} --json" in wait["command"][-1]
+    assert f"deployment/{hosts['metadata']['name']}" in scale["args"]
+
+
+@pytest.mark.parametrize("name", ["$(NODE)", "$SLURMD_NODENAME", "a\nb", "x" * 254])
+def test_a_name_that_is_none_is_refused(name: str) -> None:
+    with pytest.raises(Refused, match="--machine"):
+        command_line().parse_args(["run", "job.py", "--dir", "run", "--machine", name])
 
 
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
@@ -43,7 +70,7 @@ def batch_job(folder: Path, task: str, stop_timeout: str) -> tuple[int, list[str
     stand_ins = {
         "srun": f"node=$6; echo $node >>log; {task}",
         "scontrol": "if [ $1 = show ]; then echo a b; else echo $1 >>log; fi",
-        "unbroken": """echo '{"state":"finished"}'""",
+        "unbroken": """[ $1 = join ] && printf '%s\\n' "$@" >"join-$3"; echo '{"state":"finished"}'""",
     }
     for name, text in stand_ins.items():
         (folder / name).write_text(f"#!/bin/sh\n{text}\n")
@@ -52,6 +79,14 @@ def batch_job(folder: Path, task: str, stop_timeout: str) -> tuple[int, list[str
     words = ["bash", DEPLOY / "slurm.sh", "--dir", "run", f"--stop-timeout={stop_timeout}"]
     status = subprocess.run(["timeout", str(PATIENCE), *words], cwd=folder, env=env).returncode
     return status, sorted((folder / "log").read_text().split())
+
+
+@pytest.mark.parametrize(("switches", "rack"), [("core.leaf-3.", "leaf-3"), ("leaf-3.", "leaf-3"), ("", "")])
+def test_slurm_tells_each_host_its_node_and_leaf_switch(switches: str, rack: str, tmp_path: Path) -> None:
+    task = f'shift 9; SLURMD_NODENAME=$node.lan SLURM_TOPOLOGY_ADDR={switches}$node.lan "$@"'
+    assert batch_job(tmp_path, task, "1") == (0, ["a", "b"])
+    flags = command_line().parse_args([*(tmp_path / "join-b.lan").read_text().splitlines(), "job.py"])
+    assert (flags.machine, flags.rack, flags.dir) == ("b.lan", rack, "run")
 
 
 @pytest.mark.parametrize("status", [2, 137, 143])

@@ -2,24 +2,24 @@
 #
 # A pod that dies or is evicted is replaced on its own, while the others keep training. The secret `unbroken` holds
 # UNBROKEN_TOKEN and the AWS_* variables.
-apiVersion: batch/v1
-kind: Job
+#
+# This is no Job, because a Job waits twice as long after each lost pod, up to ten minutes, even with a limit for each
+# index. A Deployment replaces a pod at once, also on a dead node. end.yaml removes the pods when the run has finished.
+# A job with a bug is restarted too, so alert on the run's state.
+apiVersion: apps/v1
+kind: Deployment
 metadata:
   name: unbroken
 spec:
-  # Indexed only so that each pod completes once. No host uses its index.
-  completionMode: Indexed
-  completions: 8
-  parallelism: 8
-  # Failures of all pods count towards this. A job with a bug is retried too, so alert on the run's state.
-  backoffLimit: 100000
-  # A pod on a dead node may never be reported as terminated, so do not wait before replacing it.
-  podReplacementPolicy: TerminatingOrFailed
+  replicas: 8
+  # After a change to this file, all hosts stop with a checkpoint before any starts with the new flags.
+  strategy: {type: Recreate}
+  selector:
+    matchLabels: {app: unbroken, role: host}
   template:
     metadata:
       labels: {app: unbroken, role: host}
     spec:
-      restartPolicy: OnFailure
       # Longer than --stop-timeout, within which a pod hands over its work or writes a checkpoint.
       terminationGracePeriodSeconds: 120
       automountServiceAccountToken: false
@@ -43,7 +43,15 @@ spec:
             - --etcd=unbroken-etcd:2379
             - --workers=2
             - --stages=4
+            - --machine=$(NODE)
+            - --rack=$(ZONE)
             - --json
+          env:
+            - name: NODE
+              valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+            # Kubernetes copies this label from the node since 1.35. Without it, the hosts have no rack.
+            - name: ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
           envFrom:
             - secretRef: {name: unbroken}
           # The default of --memory is derived from this limit.

@@ -164,6 +164,13 @@ class Evicted(_Event, frozen=True, tag="evicted"):
 class Paused(_Event, frozen=True, tag="paused"):
     have: int
     need: int  # Workers required for one pipeline.
+    memory: int = 0  # A --memory, in bytes, that is enough for each of the missing workers.
+
+    @property
+    def remedy(self) -> str:
+        """A sentence that says which workers would end the pause."""
+        size = f" with --memory {-(-self.memory // 2**20)}MiB" if self.memory else ""
+        return f"Add {self.need - self.have}{size}."
 
 
 class Restored(_Event, frozen=True, tag="restored"):

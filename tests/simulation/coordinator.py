@@ -53,7 +53,7 @@ def _planner(shape: Shape, layout_config: LayoutConfig) -> Planner:
     """The real planner, with a cache that all runs share. Otherwise its searches would take most of their time."""
     planner = Planner(shape.profile(1), layout_config)
     best = lru_cache(maxsize=2000)(planner._best)
-    planner._best = lambda workers, previous, hurry: best(tuple(workers), previous, hurry)
+    planner._best = lambda workers, *terms: best(tuple(workers), *terms)
     return planner
 
 

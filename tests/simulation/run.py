@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from tests.plan.every_pipeline import some_pipeline_fits
 from tests.simulation.arithmetic import HELD_OUT_SIZE
 from tests.simulation.bad_host import BadHost
 from tests.simulation.checks.correctness import Checks
@@ -17,6 +18,7 @@ from tests.simulation.fault_schedule import FaultSchedule
 from tests.simulation.faults import Failpoint
 from tests.simulation.host import Host
 from tests.simulation.network import Network
+from tests.simulation.pools import POOLS, PoolChecks, pool_scenario
 from tests.simulation.relayed.checks import RelayChecks
 from tests.simulation.relayed.faults import RelayFaultSchedule
 from tests.simulation.relayed.host import RelayedHost
@@ -28,7 +30,7 @@ from tests.simulation.store import Storage
 from tests.simulation.user import User
 from tests.simulation.user_errors import UserErrors
 from tests.simulation.worker import Worker
-from tests.simulation.world import Violation, World
+from tests.simulation.world import DEADLINE, Violation, World
 from tests.simulation.wrong_hosts import TieSchedule
 from unbroken.events import Evicted
 from unbroken.numerics.data_order import HeldOut
@@ -121,9 +123,24 @@ class TieRun(Run):
     _faults = TieSchedule
 
 
+class PoolRun(Run):
+    _checks = PoolChecks
+
+    def __init__(self, seed: int, verbose: bool) -> None:
+        super().__init__(seed, verbose, pool_scenario(seed))
+        self._keep_the_pool_large_enough()
+
+    def _keep_the_pool_large_enough(self) -> None:
+        """A lost host's replacement may be smaller. So if the hosts that remain cannot hold the model, one is added."""
+        memories = [self.scenario.kind_of(host.name).memory for host in self.hosts if host.alive]
+        if not some_pipeline_fits(self.profile, self.scenario.layout_config, memories):
+            self.add_host(1)
+        self.world.after(3 * DEADLINE, None, self._keep_the_pool_large_enough)
+
+
 def simulate(seed: int, verbose: bool = False) -> Result:
     kind = NewcomerRun if seed in NEWCOMERS else RelayedRun if seed in RELAYED else Run
-    kind = TieRun if seed in WRONG_HOSTS else kind
+    kind = TieRun if seed in WRONG_HOSTS else PoolRun if seed in POOLS else kind
     run, check, detail = kind(seed, verbose), "", ""
     try:
         run.play()

@@ -139,6 +139,14 @@ VARYING_SPEEDS = range(3005, min(TARGETED), 6)
 
 
 @dataclass(frozen=True)
+class HostKind:
+    memory: int
+    """Of each worker, in bytes."""
+    speed: float = 1.0
+    rack: str = ""
+
+
+@dataclass(frozen=True)
 class Scenario:
     """The job, the hosts and the kinds of fault of one run."""
 
@@ -168,6 +176,11 @@ class Scenario:
     defect: str = ""
     """What goes wrong on the first host. In a run with no last step, that host is mended, and must get back in."""
     wrong_hosts: int = 0
+    pool: tuple[HostKind, ...] = ()
+    """For unequal hosts: what each host is like, in turn. See pools.py."""
+
+    def kind_of(self, host: str) -> HostKind:
+        return self.pool[int(host.rpartition("h")[2]) % len(self.pool)] if self.pool else HostKind(self.memory)
 
 
 def workers_for(seed: int) -> int:

@@ -24,8 +24,8 @@ from unbroken.checkpoint.ledger.state import LedgerState, apply
 from unbroken.checkpoint.records.results import binding_results
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
+from unbroken.plan import planner
 from unbroken.plan.layout import LayoutConfig
-from unbroken.plan.planner import Planner
 
 _SHAPE = Shape(4, False, 6)
 jitters = pytest.mark.parametrize("seed", JITTERS)
@@ -251,7 +251,7 @@ def test_a_failure_ends_no_tie() -> None:
 def test_an_outvoted_host_keeps_no_update_of_that_step_in_another_stage(
     hosts: tuple[int, ...], monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(Planner, "_mix_hosts", lambda _, candidate, __: candidate)  # A repair can leave such groups.
+    monkeypatch.setattr(planner, "spread", lambda candidate, *_: candidate)  # A repair can leave such groups.
     script = long_after_a_checkpoint(hosts, LayoutConfig(2, 2))
     assert sorted(len({worker.host for worker in group}) for group in script.dp_groups()) == [1, 3]
     go_wrong_in_step_9(f"h{hosts.index(4)}", monkeypatch)

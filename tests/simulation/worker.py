@@ -37,13 +37,15 @@ class Worker(Process):
     def __init__(self, run: "Run", name: str, host: str) -> None:
         super().__init__(run.world, name, host)
         self.run = run
-        self.protocol = WorkerProtocol(m.Peer(name, host, 0, name, run.scenario.memory), takes_head_starts=True)
+        self.kind = run.scenario.kind_of(host)
+        peer = m.Peer(name, host, 0, name, self.kind.memory, rack=self.kind.rack)
+        self.protocol = WorkerProtocol(peer, takes_head_starts=True)
         self.line: Leader | None = None
         self.tell_host_of_death: Callable[[], None] = lambda: None
         self.transport = Transport(self)
         self.clock = Stopwatch(DEADLINE)
         self.misses_commands = self.crashed = self.dismissed = False
-        self.speed = self.speed_factor = 1.0
+        self.speed, self.speed_factor = 1.0, self.kind.speed
         """Faults set `speed`, and a scenario with varying speeds sets `speed_factor`."""
         self.partner = ""
         """The other worker that was involved at the last failpoint that this one reached."""

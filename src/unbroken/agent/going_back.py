@@ -3,14 +3,13 @@
 A scheduler runs the same line again whenever a host comes back, so the flag is obeyed once and is then *spent*.
 """
 
-import socket
 from contextlib import suppress
 from functools import reduce
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from unbroken.agent.worker_processes import machine_name
+from unbroken.agent.worker_processes import own_machine
 from unbroken.checkpoint import catalog, forgotten, ledger, resumes
 from unbroken.checkpoint.ledger import Ledger, LedgerState, older_hosts
 from unbroken.checkpoint.ledger import changes as c
@@ -38,7 +37,7 @@ class FromSave(NamedTuple):
     accept_doubt: bool = False
 
 
-def check(store: Store, flags: FromSave | None) -> bool:
+def check(store: Store, flags: FromSave | None, machine: str = "") -> bool:
     """Whether the flag has yet to be obeyed. Refuses a start that would leave steps in doubt, or a barred machine."""
     state = ledger.read(store, with_history=True)
     if flags and _is_due(state, flags):
@@ -52,7 +51,7 @@ def check(store: Store, flags: FromSave | None) -> bool:
             f"been obeyed already, so resume with --timeline {state.timeline + 1} --from-save {flags.step}."
         )
     in_doubt.refuse_to_keep_doubt(state, None)
-    if bar := in_doubt.describe_bar(state, machine_name(socket.gethostname())):
+    if bar := in_doubt.describe_bar(state, own_machine(machine)):
         raise Refused(bar)
     return False
 
@@ -138,10 +137,10 @@ def describe_spent(store: Store, step: int, retract: bool = False) -> str:
     return f"--from-save {step} has been obeyed already, so it is ignored. To go back there again, use {again}."
 
 
-def refuse_to_follow_after_a_finding(store: Store, timeline: int, was_away: bool = True) -> None:
+def refuse_to_follow_after_a_finding(store: Store, timeline: int, was_away: bool = True, machine: str = "") -> None:
     """For a host that was left behind on `timeline`. Unless the finding named another, it may be the faulty one."""
     state = ledger.read(store)
-    if bar := in_doubt.describe_bar(state, machine_name(socket.gethostname())):
+    if bar := in_doubt.describe_bar(state, own_machine(machine)):
         raise JobFailed(bar)
     missed = [one for one in state.timelines[timeline:] if not one.is_user_s or (was_away and not one.is_pending)]
     if found := [later.start for later in missed if later.start.retracts_from and not later.barred]:

@@ -66,7 +66,7 @@ def check_job(host: Host) -> CheckedJob:
     preflight = preflight_job(host.fork_client, host.settings, saved, verdicts=verdicts + inherited)
     verdict, preflight = preflight.verdict, replace(preflight, verdict=b"")
     checker = CheckerRole(host.settings, preflight, read_sources(preflight))
-    _fitting_profile(preflight, like_footprint(footprints, preflight.profile.footprint), host.settings)
+    _fitting_profile(preflight, like_footprint(footprints, preflight.profile.footprint), host)
     return CheckedJob(preflight, saved, checker, b"" if verdict in verdicts else verdict)
 
 
@@ -119,7 +119,7 @@ def _copy_parent_s_checkpoint(host: Host, preflight: PreflightResult, flag: Init
 def agree_with_other_hosts(host: Host, preflight: PreflightResult) -> PreflightResult:
     """The preflight's result, with the run's values in place of those measurements that all hosts must share."""
     footprint = agree_on_footprint(host.store, preflight.profile.footprint)
-    profile = _fitting_profile(preflight, footprint, host.settings)
+    profile = _fitting_profile(preflight, footprint, host)
     profile = replace(profile, hashing_is_agreed=not has_old_hashes(host.store))
     return replace(preflight, profile=profile, data=host.data_plan)
 
@@ -171,8 +171,8 @@ def _saved_step(store: Store) -> int:
     return 0
 
 
-def _fitting_profile(preflight: PreflightResult, footprint: int, settings: Settings) -> JobProfile:
+def _fitting_profile(preflight: PreflightResult, footprint: int, host: Host) -> JobProfile:
     """The job's profile with this footprint. Raises `Refused` if the job then does not fit this host's workers."""
     profile = replace(preflight.profile, footprint=footprint)
-    Planner(profile, settings.layout_config).check(settings.memory)
+    Planner(profile, host.settings.layout_config).check(host.settings.memory, among_others=not host.is_local)
     return profile

@@ -238,7 +238,8 @@ def _supervise(host: Host, supervisor: Supervisor) -> int:
             return 128 + signals.received
         left_behind = supervisor.candidacy.timeline, supervisor.watch.was_away
         host.fork_client.close()
-        host.retry(partial(going_back.refuse_to_follow_after_a_finding, host.store, *left_behind))
+        refuse = going_back.refuse_to_follow_after_a_finding
+        host.retry(partial(refuse, host.store, *left_behind, machine=host.settings.machine))
         supervisor.watch.look()  # A coordinator that has been fenced cannot tell its host why.
         host.feed.warn(str(supervisor.watch.error or error))
         set_urgent(False)

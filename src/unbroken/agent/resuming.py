@@ -38,7 +38,7 @@ def check_from_save(host: Host) -> None:
     """Takes a spent --from-save out of the settings, and refuses to resume from steps that are in doubt."""
     if host.settings.retract and host.settings.from_save is not None:
         host.settings = replace(host.settings, retracts_to=host.settings.from_save)
-    if not going_back.check(host.store, _from_save(host)):
+    if not going_back.check(host.store, _from_save(host), host.settings.machine):
         host.settings = replace(host.settings, from_save=None)
 
 

@@ -71,6 +71,11 @@ def machine_name(host_name: str) -> str:
     return f"{plain[:31] or 'host'}-{zlib.crc32(host_name.encode(errors='replace')):08x}"
 
 
+def own_machine(flag: str) -> str:
+    """The name by which the run knows this machine, given the value of `--machine`."""
+    return machine_name(flag or socket.gethostname())
+
+
 class WorkerProcesses:
     """All of a host's workers. `name` identifies the host, and is the prefix of their names."""
 
@@ -81,7 +86,7 @@ class WorkerProcesses:
         role: Callable[[str], WorkerRole],
         warn: Callable[[str], None] = lambda _: None,
     ) -> None:
-        self.name = f"{machine_name(socket.gethostname())}-{secrets.token_hex(3)}"
+        self.name = f"{own_machine(settings.machine)}-{secrets.token_hex(3)}"
         self._settings, self._fork_client, self._role, self._warn = settings, fork_client, role, warn
         self._slots = [_Slot(f"{self.name}-{index}") for index in range(settings.workers)]
         self._route: Route | None = None

@@ -43,7 +43,7 @@ def format_event(event: msgspec.Struct) -> str:
         case events.Evicted():
             return f"evicted {event.worker}: {event.reason}"
         case events.Paused():
-            return f"paused: one pipeline needs {event.need} workers, and the run has {event.have}"
+            return f"paused: one pipeline needs {event.need} workers, and the run has {event.have}. {event.remedy}"
         case events.Restored():
             return f"restored the checkpoint of step {event.step}" if event.step else "restored the initial weights"
         case events.Finished():

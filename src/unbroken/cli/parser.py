@@ -13,6 +13,8 @@ _MAX_INTEGER, _MAX_SECONDS = 2**64 - 1, 1e9
 """The most that a message can carry, and that a thread can be told to wait. A longer time counts as that."""
 _MIN_DEADLINE, _MAX_DEADLINE = 0.01, 12 * 24 * 3600.0
 """In seconds. No heartbeat is in time for a shorter deadline, and sockets count two deadlines in 31 bits of ms."""
+_LONGEST_NAME = 253
+"""That of a host in the DNS."""
 
 
 class Parser(ArgumentParser):
@@ -62,6 +64,16 @@ def local_path(text: str) -> str:
 def location(text: str) -> str:
     """Where a run is kept. A mistyped URL must not become a folder on the local disk, which may die with its host."""
     return text if text.startswith("s3://") and text == text.strip() else local_path(text)
+
+
+def place_name(text: str) -> str:
+    """Names a machine or a rack. It is empty where a scheduler knows none, which counts as no flag."""
+    name = text.strip()
+    if name.startswith("$"):
+        raise ArgumentTypeError(f"{text!r} has a variable that nothing has expanded, so all hosts would get one name")
+    if len(name) > _LONGEST_NAME or not name.isprintable():
+        raise ArgumentTypeError(f"{text!r} is not a name of up to {_LONGEST_NAME} printable characters")
+    return name
 
 
 def at_least(minimum: int) -> Callable[[str], int]:

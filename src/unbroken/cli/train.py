@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from unbroken.cli import IMPORTED, flags
 from unbroken.cli.display import display
-from unbroken.cli.parser import AddCommand, at_least, location
+from unbroken.cli.parser import AddCommand, at_least, location, place_name
 from unbroken.cli.watched import watched
 from unbroken.comm.etcd import plain_endpoints
 from unbroken.comm.secret import given_token
@@ -41,6 +41,10 @@ def register(add_command: AddCommand) -> None:
         parser.switch("--changed-layers", "let a fork's layers have other code or settings than its parent's")
     for parser in (run, join):
         flags.add_host_flags(parser)
+        about = "this machine's name, if the host name is not that, as in a pod"
+        parser.option("--machine NAME", place_name, about, "", unset="the host name")
+        about = "hosts with one name may fail together, so each layer is kept in two racks"
+        parser.option("--rack NAME", place_name, about, "", unset="none")
         flags.add_dashboard_flag(parser, optional=True)
         # --tensorboard keeps TensorBoard's curves current during the run; that gain was not measured. It is off because
         # it needs an optional package and adds many small files to the store. With the dashboard it took at most 0.4%

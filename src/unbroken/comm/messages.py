@@ -569,6 +569,8 @@ class Peer(msgspec.Struct, frozen=True, array_like=True):
     """Whether its host was given `--checks all`."""
     preflight_seconds: float = 0.0
     """What a typical layer's forward pass took in its host's preflight."""
+    rack: str = ""
+    """Its host's `--rack`."""
 
 
 class Progress(msgspec.Struct, frozen=True):

@@ -83,6 +83,9 @@ class Settings(msgspec.Struct, frozen=True):
     """Whether `from_save` may be a checkpoint that a spot check has put in doubt."""
     forget_run: str | None = None
     """The id of a run that was deleted from the directory on purpose. It names one run, so it is safe to leave on."""
+    machine: str = ""
+    """Empty if the host name is the machine's name."""
+    rack: str = ""
 
 
 class Credentials(msgspec.Struct, frozen=True):

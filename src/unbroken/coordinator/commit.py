@@ -547,10 +547,11 @@ class CommitProtocol:
         self.stop.lacks_a_layout()
         self._step_timer.reset()
         self.rendezvous.paused(state_is_held=state is not None)
-        have = len(self.round.members - self.membership.leaving)
-        need = max(self.balancer.min_workers(), have + 1)
-        if self.paused is None or (self.paused.have, self.paused.need) != (have, need):
-            self.paused = events.Paused(self.out.wall, have, need)
+        present = self.round.members - self.membership.leaving
+        missing, memory = self.balancer.shortfall(present)
+        lack = len(present), len(present) + missing, memory
+        if self.paused is None or (self.paused.have, self.paused.need, self.paused.memory) != lack:
+            self.paused = events.Paused(self.out.wall, *lack)
             self.out.emit(self.paused)
 
     # Assign: lay the workers out, and load their state.

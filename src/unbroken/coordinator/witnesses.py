@@ -2,6 +2,8 @@
 
 A witness is a worker of another stage that also holds this one. It runs none of the stage's passes, but it takes part
 in the all-reduce and applies every update. So its sums and hashes are compared like those of any replica.
+
+A stage that is all in one rack gets a witness in another, which keeps its state if that rack is lost.
 """
 
 from collections import Counter
@@ -25,16 +27,23 @@ def add_witnesses(layout: Layout, costs: Costs, reports: Mapping[str, m.Report],
     The machines that are `disputing` a result come last, since only a third machine can break a tie.
     """
     layout = replace(layout, witnesses=())
+    racks = {worker: reports[worker].peer.rack for worker in layout.workers}
+    has_racks = len(set(racks.values())) > 1
     for stage, group in enumerate(layout.dp_groups):
-        machines = set(map(m.machine_of, group))
-        if len(machines) > 1:
+        machines, own_racks = set(map(m.machine_of, group)), {racks[worker] for worker in group}
+        if len(machines) > 1 and not (has_racks and len(own_racks) == 1):
             continue
         duties = Counter(witness for _, witness in layout.witnesses)
         layers = set(map(str, layout.layers_of(stage)))
         ranks = {
-            w: (m.machine_of(w) in disputing, duties[w], len(layers - reports[w].state_hashes.digests.keys()))
+            w: (
+                m.machine_of(w) in disputing,
+                racks[w] in own_racks,
+                duties[w],
+                len(layers - reports[w].state_hashes.digests.keys()),
+            )
             for w in _workers_after(layout, stage)
-            if m.machine_of(w) not in machines
+            if m.machine_of(w) not in machines and (len(machines) == 1 or racks[w] not in own_racks)
         }
         for worker in sorted(ranks, key=ranks.__getitem__):
             witnessed = replace(layout, witnesses=(*layout.witnesses, (stage, worker)))

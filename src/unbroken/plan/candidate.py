@@ -1,7 +1,7 @@
 """A candidate layout: the cuts and data-parallel groups that the planner is considering, without in-flight limits."""
 
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import cached_property
 from itertools import pairwise
 from typing import NamedTuple
@@ -26,6 +26,18 @@ class WorkerSpec(NamedTuple):
     """Equal for workers between which messages are cheap."""
     host_name: str = ""
     """Equal for workers that may share a mistake."""
+    rack: str = ""
+    """Equal for workers that may fail together."""
+
+
+class Exposure(NamedTuple):
+    """How many layers one loss could take the last copy of, which would send the run back to a checkpoint."""
+
+    on_one_worker: int
+    in_one_rack: int
+
+    def exceeds(self, other: "Exposure") -> bool:
+        return any(own > others for own, others in zip(self, other, strict=True))
 
 
 class CandidateGroup:
@@ -42,10 +54,9 @@ class CandidateGroup:
         self.makespan = max(quota / speed for quota, speed in zip(self.quotas, speeds, strict=True))
         """How long the group takes for a step, in units of one micro-batch on a typical worker."""
 
-    @property
-    def is_on_one_host(self) -> bool:
-        """Whether its replicas, of which it has several, could all get the same update wrong."""
-        return self.size > 1 and all(worker.host_name == self.workers[0].host_name for worker in self.workers)
+    @cached_property
+    def is_in_one_rack(self) -> bool:
+        return all(worker.rack == self.workers[0].rack for worker in self.workers)
 
     @cached_property
     def holdings(self) -> Counter[frozenset[str]]:
@@ -69,6 +80,22 @@ class CandidateLayout:
     def chunks(self) -> Iterator[tuple[int, tuple[int, int]]]:
         """Each model chunk's stage, with the start and stop of its layers."""
         return zip(self.chunk_stages, pairwise(self.cuts), strict=True)
+
+    @property
+    def workers(self) -> list[WorkerSpec]:
+        return [worker for dp_group in self.dp_groups for worker in dp_group.workers]
+
+    @property
+    def exposure(self) -> Exposure:
+        chunks = [(stop - start, self.dp_groups[stage]) for stage, (start, stop) in self.chunks()]
+        on_one_worker = sum(layers for layers, dp_group in chunks if dp_group.size == 1)
+        return Exposure(on_one_worker, sum(layers for layers, dp_group in chunks if dp_group.is_in_one_rack))
+
+    def regrouped(self, workers_by_stage: Mapping[int, Sequence[WorkerSpec]]) -> "CandidateLayout":
+        dp_groups = list(self.dp_groups)
+        for stage, workers in workers_by_stage.items():
+            dp_groups[stage] = CandidateGroup(workers, sum(dp_groups[stage].quotas))
+        return CandidateLayout(self.cuts, dp_groups)
 
 
 def chunks_by_stage(cuts: Sequence[int], stages: int) -> list[StageChunks]:

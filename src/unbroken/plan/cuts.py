@@ -1,4 +1,4 @@
-"""First guesses at where to cut the model and how large to make the data-parallel groups, for identical workers."""
+"""First guesses at where to cut the model and how large to make the data-parallel groups."""
 
 import bisect
 import heapq
@@ -15,7 +15,7 @@ from unbroken.plan.candidate import chunks_by_stage
 from unbroken.plan.costs import Costs, Floats
 from unbroken.plan.schedule import stage_of_chunk
 
-_PLACES = 64
+PLACES = 64
 """A deeper model is searched at only about this many places. The planner's local search then moves single cuts."""
 
 
@@ -30,7 +30,7 @@ class CutSearch:
         """`lowest_limit` is the lowest in-flight limit that the schedule can run with."""
         self._costs, self._memory, self._lowest_limit, self._min_stages = costs, memory, lowest_limit, min_stages
         tightest = self._fewest_cuts()
-        spread = _spread_places(costs.bytes_at_cut, max(_PLACES, 2 * min_stages, len(tightest)))
+        spread = spread_places(costs.bytes_at_cut, max(PLACES, 2 * min_stages, len(tightest)))
         self._places = sorted({*tightest, *spread})
         self._chunks = costs.chunks_between(self._places)
         self._fitting = cache(self._fitting_chunks)
@@ -61,7 +61,8 @@ class CutSearch:
             time_limit = high if best is None else (low + high) / 2
             quota = numpy.minimum(time_limit // seconds, micro_batches)
             replicas = numpy.where(quota > 0, numpy.ceil(micro_batches / numpy.maximum(quota, 1)), numpy.inf)
-            cuts, workers_needed = _cheapest_cuts(numpy.maximum(replicas, smallest) + tie_break, options)
+            chunk_costs = numpy.maximum(replicas, smallest) + tie_break
+            cuts, workers_needed = _cheapest_cuts([chunk_costs] * len(options), options)
             if workers_needed < workers + 1:
                 high, best = time_limit, tuple(self._places[cut] for cut in cuts)
             elif best is None:
@@ -92,6 +93,17 @@ class CutSearch:
         while cuts[-1] > 0:
             cuts.append(int(reached_from[cuts[-1]]))
         return cuts[::-1] if cuts[-1] == 0 else []
+
+
+def cuts_for_groups(seconds: Floats, fitting: Sequence[NDArray[numpy.bool]], speeds: Sequence[float]) -> list[int]:
+    """Cuts one chunk for each group, as nearly in proportion to their `speeds` as fits. Empty if no cuts fit.
+
+    `seconds` and each group's table in `fitting` are indexed by two places, and the cuts are places too.
+    """
+    options = _options([numpy.triu(fits, k=1) for fits in fitting])
+    # The sum of this power is least if all groups take equally long, and is dominated by the busiest otherwise.
+    power = (seconds / max(seconds.max(), 1e-12)) ** 4
+    return _cheapest_cuts([power / speed**3 for speed in speeds], options)[0] if options else []
 
 
 def dp_group_sizes(costs: Costs, cuts: Sequence[int], stages: int, workers: int, micro_batches: int) -> tuple[int, ...]:
@@ -128,7 +140,7 @@ def smallest_dp_group(workers: int, stages: int) -> int:
     return 2 if workers >= 2 * stages else 1
 
 
-def _spread_places(bytes_at_cut: Sequence[int], count: int) -> list[int]:
+def spread_places(bytes_at_cut: Sequence[int], count: int) -> list[int]:
     """The model's two ends, and the place with the smallest tensor in each of `count` equally long stretches."""
     layers = len(bytes_at_cut) - 1
     edges = sorted({layers * stretch // count for stretch in range(count + 1)})
@@ -157,14 +169,14 @@ def _options(fitting: Sequence[NDArray[numpy.bool]]) -> list[_Options]:
     return [_Options(*ends, fits[ends]) for ends, fits in zip(pairwise(spans), fitting, strict=True)]
 
 
-def _cheapest_cuts(chunk_costs: Floats, options: Sequence[_Options]) -> tuple[list[int], float]:
+def _cheapest_cuts(chunk_costs: Sequence[Floats], options: Sequence[_Options]) -> tuple[list[int], float]:
     """The places of the cuts with the least total cost, and that cost, by dynamic programming over the chunks."""
     best, choices = numpy.zeros(1), []
-    for starts, stops, fits in options:
-        totals = best[:, None] + numpy.where(fits, chunk_costs[starts, stops], numpy.inf)
+    for table, (starts, stops, fits) in zip(chunk_costs, options, strict=True):
+        totals = best[:, None] + numpy.where(fits, table[starts, stops], numpy.inf)
         best = totals.min(axis=0)
         choices.append(totals.argmin(axis=0))
-    cuts = [len(chunk_costs) - 1]
+    cuts = [len(chunk_costs[0]) - 1]
     for (starts, stops, _), choice in zip(reversed(options), reversed(choices), strict=True):
         cuts.append(starts.start + choice[cuts[-1] - stops.start])
     return cuts[::-1], float(best[0])

@@ -2,7 +2,7 @@
 
 import heapq
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import lru_cache
 
 import msgspec
@@ -98,6 +98,10 @@ class Layout(msgspec.Struct, frozen=True):
         for stage, witness in self.witnesses:
             groups[stage] += (witness,)
         return groups
+
+    def groups_within_one(self, domain_of: Callable[[str], str]) -> int:
+        """How many data-parallel groups have all their workers in one domain, such as a machine or a rack."""
+        return sum(len(set(map(domain_of, dp_group))) == 1 for dp_group in self.dp_groups)
 
     def stages_witnessed_by(self, worker: str) -> list[int]:
         return [stage for stage, witness in self.witnesses if witness == worker]

@@ -3,21 +3,25 @@
 import math
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from functools import cache, lru_cache, partial
-from itertools import chain, islice, pairwise, product, starmap
+from functools import cache, cached_property, lru_cache, partial
+from itertools import chain, pairwise, product, starmap
+from statistics import median_low
 from typing import NamedTuple
 
 import numpy
 
 from unbroken.errors import Refused
 from unbroken.numerics.names import layer_name
-from unbroken.plan.candidate import CandidateGroup, CandidateLayout, WorkerSpec, chunks_by_stage
+from unbroken.plan.candidate import CandidateGroup, CandidateLayout, Exposure, WorkerSpec, chunks_by_stage
 from unbroken.plan.cost_model import REMOTE_BYTES_PER_SECOND, CostModel
 from unbroken.plan.costs import Costs, quiesce_seconds
 from unbroken.plan.cuts import CutSearch, dp_group_sizes, proportional_cuts, smallest_dp_group
 from unbroken.plan.layout import GOLDEN, Layout, LayoutConfig
 from unbroken.plan.objective import SINGLE_REPLICA_PENALTY, TRANSFER_BYTES_PER_SECOND, Objective
+from unbroken.plan.packing import Packing, Shortfall
 from unbroken.plan.schedule import TRAITS
+from unbroken.plan.spreading import domains_of, spread
+from unbroken.plan.unequal import IN_FLIGHT_SHARES, UnequalGuesses, teams_by_memory
 from unbroken.preflight.profile import JobProfile
 
 VERY_SLOW = 0.3
@@ -56,6 +60,12 @@ class Plan(NamedTuple):
     """The predicted step time."""
 
 
+class _Option(NamedTuple):
+    score: float
+    """By the `Objective` of the candidate's own workers."""
+    candidate: CandidateLayout
+
+
 class Planner:
     """Plans the layouts of one job. `plan` is the entry point."""
 
@@ -70,8 +80,19 @@ class Planner:
         self._cut_search = lru_cache(maxsize=2)(self._new_cut_search)
         self._cuts, self.least_stages = cache(self._balanced_cuts), cache(self._least_stages)
 
-    def check(self, memory: int) -> None:
-        """Raises `Refused` if no number of workers with `memory` bytes each could satisfy the config."""
+    @cached_property
+    def _packing(self) -> Packing:
+        return Packing(self._costs, self._lowest_limit, self._config.stages, self._max_stages)
+
+    @cached_property
+    def _unequal(self) -> UnequalGuesses:
+        return UnequalGuesses(self._costs, self._packing, self._traits, self._micro_batches)
+
+    def check(self, memory: int, among_others: bool = False) -> None:
+        """Raises `Refused` if no number of workers with `memory` bytes each could satisfy the config.
+
+        `among_others`, who may be larger, it is enough that such a worker has room for some layer.
+        """
         layers, stages = self._profile.layers, self._config.stages
         if stages > len(layers):
             raise Refused(f"--stages {stages} is more than the job's {len(layers)} layers.")
@@ -81,6 +102,8 @@ class Planner:
             return  # Two layers may need less than either alone, if a large tensor passes between them.
         limit = self._lowest_limit
         alone = numpy.array([self._costs.worker_memory([(i, i + 1, limit)], limit == 1) for i in range(len(layers))])
+        if among_others and alone.min() <= memory:
+            return
         if alone.max() > memory:
             name = layer_name(int(alone.argmax()), layers[alone.argmax()].kind)
             raise Refused(
@@ -96,36 +119,66 @@ class Planner:
         return stages if stages and stages <= self._max_stages else None
 
     def usable(self, workers: Sequence[WorkerSpec]) -> list[WorkerSpec]:
-        """All the workers but those whose memory is too small to form a pipeline. Empty if none can be formed."""
-        for memory in sorted({worker.memory for worker in workers}):
-            large = [worker for worker in workers if worker.memory >= memory]
-            if (self.least_stages(memory) or math.inf) <= len(large):
-                return large
-        return []
+        """The workers, if some of them can form a pipeline. Empty otherwise. `plan` decides which stay spares."""
+        memories = [worker.memory for worker in workers]
+        fits = self._fit_as_equals(workers) or (len(set(memories)) > 1 and self._packing.find(memories))
+        return list(workers) if fits else []
 
-    def plan(self, workers: Sequence[WorkerSpec], previous: Layout | None = None, keep_shape: bool = False) -> Plan:
+    def _fit_as_equals(self, workers: Sequence[WorkerSpec]) -> bool:
+        """Whether the workers could form a pipeline even if all were as small as the smallest."""
+        return bool(workers) and (self.least_stages(min(w.memory for w in workers)) or math.inf) <= len(workers)
+
+    def fewest_stages(self, workers: Sequence[WorkerSpec]) -> int | None:
+        """Of a pipeline of these workers."""
+        memories = [worker.memory for worker in workers]
+        if len(set(memories)) == 1:
+            return self.least_stages(memories[0])
+        pipeline = self._packing.find_shortest(memories)
+        return len(pipeline.memories) if pipeline else None
+
+    def shortfall(self, memories: Sequence[int], usual: int) -> Shortfall:
+        """What workers with these `memories` lack for a pipeline. Further workers should have the `usual` memory."""
+        if set(memories) <= {usual} and (stages := self.least_stages(usual)):
+            return Shortfall(stages - len(memories), usual)
+        return self._packing.shortfall(memories, usual)
+
+    def plan(
+        self,
+        workers: Sequence[WorkerSpec],
+        previous: Layout | None = None,
+        keep_shape: bool = False,
+        fewest_spares: bool = False,
+    ) -> Plan:
         """The best layout for `usable` workers. It stays close to the `previous` layout unless a change pays.
 
         With `keep_shape`, other numbers of stages or chunks are tried only if the previous ones no longer work.
+        With `fewest_spares`, a small worker gets a place if any can be found, even if the run is better off without it.
         """
         distinct: dict[frozenset[str], frozenset[str]] = {}  # Equal sets compare at once only if they are one object.
         workers = [w._replace(layer_states=distinct.setdefault(w.layer_states, w.layer_states)) for w in workers]
-        best = self._best(workers, previous, keep_shape)
+        best = self._best(workers, previous, keep_shape, fewest_spares)
         if not keep_shape and (halved := self._with_faster_half(best, workers, previous)):
             return halved
         # Even with no micro-batch, a worker has to all-reduce and update, so a very slow worker holds up the rest.
         rest = [worker for worker in workers if worker.speed > VERY_SLOW]
-        if len(rest) < len(workers) and len(self.usable(rest)) == len(rest) > 0:
-            plans = best, self._best(rest, previous, keep_shape)
-            return min(plans, key=lambda plan: plan.seconds * (1 + SINGLE_REPLICA_PENALTY * (_replicas(plan) == 1)))
+        if len(rest) < len(workers) and self.usable(rest):
+            without = self._best(rest, previous, keep_shape, fewest_spares)
+            if not _loses_a_rack(best, without, workers):
+                return min(best, without, key=lambda p: p.seconds * (1 + SINGLE_REPLICA_PENALTY * (_replicas(p) == 1)))
         return best
 
     def predict(self, layout: Layout, workers: Sequence[WorkerSpec]) -> float:
         """The step time of an existing layout in seconds, if its quotas were balanced for the workers' speeds."""
+        return self._step_seconds(self._as_candidate(layout, workers))
+
+    def _as_candidate(self, layout: Layout, workers: Sequence[WorkerSpec]) -> CandidateLayout:
         by_id = {worker.id: worker for worker in workers}
         dp_groups = [CandidateGroup([by_id[w] for w in dp_group], self._micro_batches) for dp_group in layout.dp_groups]
-        placed = [by_id[worker] for worker in layout.workers]  # An idle worker's machine adds no network to the step.
-        return self._cost_model(placed).step_seconds(CandidateLayout(layout.cuts, dp_groups))
+        return CandidateLayout(layout.cuts, dp_groups)
+
+    def _step_seconds(self, candidate: CandidateLayout) -> float:
+        """An idle worker's machine adds no network to the step."""
+        return self._cost_model(candidate.workers).step_seconds(candidate)
 
     def change_seconds(self, plan: Plan, workers: Sequence[WorkerSpec]) -> float:
         """The time that a run loses when it changes to this plan between two steps."""
@@ -136,26 +189,108 @@ class Planner:
                 largest = max(largest, self._profile.state_bytes(needed - own))
         return quiesce_seconds(len(workers)) + largest / TRANSFER_BYTES_PER_SECOND + _COLD_STEP * plan.seconds
 
-    def _best(self, workers: Sequence[WorkerSpec], previous: Layout | None, keep_shape: bool) -> Plan:
-        """The best layout that uses all these workers."""
-        cost_model = self._cost_model(workers)
-        objective = Objective(self._profile, self._costs, cost_model, workers, previous)
+    def _best(
+        self, workers: Sequence[WorkerSpec], previous: Layout | None, keep_shape: bool, fewest_spares: bool
+    ) -> Plan:
+        """The best layout that uses all these workers, except those that are too small to help."""
+        largest = max(worker.memory for worker in workers)
+        if all(worker.memory == largest for worker in workers):
+            return self._to_plan(self._search(workers, previous, keep_shape).candidate)
+        # Sizes often differ by too little to matter. The best layout for equals then suits these workers just as well.
+        for_equals = self._search([worker._replace(memory=largest) for worker in workers], previous, keep_shape)
+        same = self._as_candidate(self._to_plan(for_equals.candidate).layout, workers)
+        is_intact = previous and set(previous.workers) <= {worker.id for worker in workers}
+        present = self._as_candidate(previous, workers) if previous and is_intact else None
+        is_as_safe = not (present and same.exposure.exceeds(present.exposure))
+        if is_as_safe and self._objective(workers, previous)(same) <= for_equals.score:
+            return self._to_plan(same)
+        options = self._unequal_options(workers, previous, keep_shape)
+        if present and (seconds := self._step_seconds(present)) < math.inf:
+            # A layout that still has all its workers gives way only to one that is neither slower nor less safe.
+            options = [option for option in options if self._is_as_good(option.candidate, present.exposure, seconds)]
+            options.append(_Option(self._objective(present.workers, previous)(present), present))
+        return self._to_plan(min(options, key=partial(self._rank, fewest_spares=fewest_spares)).candidate)
+
+    def _is_as_good(self, candidate: CandidateLayout, exposure: Exposure, seconds: float) -> bool:
+        """A second rack is worth some speed."""
+        own = candidate.exposure
+        gains_a_rack = own.in_one_rack < exposure.in_one_rack
+        return not own.exceeds(exposure) and (gains_a_rack or self._step_seconds(candidate) <= seconds)
+
+    def _rank(self, option: _Option, fewest_spares: bool = False) -> tuple[float, ...]:
+        """No gain from a small worker is worth the run's replicas, or the schedule that the user has asked for."""
+        candidate = option.candidate
+        if self._traits.bidirectional:
+            is_as_asked = self._cost_model(candidate.workers).is_bidirectional(candidate)
+        else:
+            is_as_asked = candidate.chunks_per_stage in self._traits.chunks_per_stage
+        return -candidate.world_size * fewest_spares, *map(bool, candidate.exposure), not is_as_asked, option.score
+
+    def _unequal_options(
+        self, workers: Sequence[WorkerSpec], previous: Layout | None, keep_shape: bool
+    ) -> list[_Option]:
+        """The previous layout adapted, the best layouts for the larger workers as equals, and some with fitted cuts."""
+        options = []
+        if previous:
+            sizes = [len(dp_group) for dp_group in previous.dp_groups]
+            needs = dict.fromkeys(tuple(self._unequal.needs(previous.cuts, sizes, s)) for s in IN_FLIGHT_SHARES)
+            options += self._improve_best(filter(None, (self._adapt(previous, workers, n) for n in needs)), previous)
+        if options and keep_shape:
+            return options
+        fewest, ranks = self.fewest_stages(workers) or 1, _ranks(previous)
+        typical = max(self.least_stages(median_low(worker.memory for worker in workers)) or 2 * fewest, fewest)
+        depths = range(fewest, min(self._max_stages, len(workers), _deepest(typical)) + 1)
+        for team in filter(self._fit_as_equals, teams_by_memory(workers)):
+            # A large run could not gain from a far deeper pipeline, and would take long to search for one.
+            if len(team) <= _MANY_WORKERS or self._depths(team).start < depths.stop:
+                options.append(self._search(team, previous, keep_shape=False))
+        guesses = self._unequal.guesses(workers, depths, self._objective(workers, previous).reusable_bytes)
+        fitted = (CandidateLayout(cuts, [self._keep_ranks(g, ranks) for g in groups]) for cuts, groups in guesses)
+        return options + self._improve_best(fitted, previous)
+
+    def _improve_best(self, candidates: Iterable[CandidateLayout], previous: Layout | None) -> list[_Option]:
+        """Improves the best few of the `candidates` that fit. Each may have other workers."""
+        options = []
+        for candidate in candidates:
+            objective = self._objective(candidate.workers, previous)
+            if objective(candidate) < math.inf:
+                in_two_racks = _in_two_racks(candidate, objective)
+                options.append((_Option(objective(in_two_racks), in_two_racks), objective))
+        options.sort(key=lambda pair: self._rank(pair[0]))
+        return [self._improve([one.candidate], objective) for one, objective in options[:_FINALISTS]]
+
+    def _to_plan(self, candidate: CandidateLayout) -> Plan:
+        cost_model = self._cost_model(candidate.workers)
+        return Plan(cost_model.to_layout(candidate), cost_model.step_seconds(candidate))
+
+    def _objective(self, workers: Sequence[WorkerSpec], previous: Layout | None) -> Objective:
+        return Objective(self._profile, self._costs, self._cost_model(workers), workers, previous)
+
+    def _search(self, workers: Sequence[WorkerSpec], previous: Layout | None, keep_shape: bool) -> _Option:
+        """The best layout that uses all these workers. New cuts are made for the smallest of them."""
+        cost_model, objective = self._cost_model(workers), self._objective(workers, previous)
         adapted = self._adapt(previous, workers) if previous else None
         finalists = [adapted] if adapted and objective(adapted) < math.inf else []
         if not (finalists and keep_shape):
             place = partial(self._place, _speeds_mixed(workers), objective, _ranks(previous))
             tapered = self._tapered_guesses(workers, objective, _ranks(previous))
             guesses = [*starmap(place, self._two_way_guesses(workers)), *self._guesses(workers, place), *tapered]
-            guesses.sort(key=objective)
+            guesses = sorted((_in_two_racks(guess, objective) for guess in guesses), key=objective)
             requested = filter(cost_model.is_bidirectional, guesses) if self._traits.bidirectional else ()
             if feasible := [candidate for candidate in requested if objective(candidate) < math.inf]:
                 finalists, guesses = list(filter(cost_model.is_bidirectional, finalists)), feasible
             finalists += guesses[:_FINALISTS]
+        return self._improve(finalists, objective)
+
+    def _improve(self, finalists: Sequence[CandidateLayout], objective: Objective) -> _Option:
+        """The best that local search makes of these candidates, which have the same workers."""
+        workers = finalists[0].workers
+        cost_model, domains = self._cost_model(workers), domains_of(workers)
         found = [self._local_search(candidate, cost_model, objective) for candidate in finalists]
-        if len({worker.host_name for worker in workers}) > 1:  # Mixing can undo what the search has gained.
-            found = [self._mix_hosts(candidate, objective) for candidate in dict.fromkeys([*found, *finalists])]
+        if domains:  # Spreading can undo what the search has gained.
+            found = [spread(candidate, domains, objective) for candidate in dict.fromkeys([*found, *finalists])]
         best = min(found, key=objective)
-        return Plan(cost_model.to_layout(best), cost_model.step_seconds(best))
+        return _Option(objective(best), best)
 
     def _with_faster_half(self, best: Plan, workers: Sequence[WorkerSpec], previous: Layout | None) -> Plan | None:
         """A plan for the faster half of many hosts, if a step is mostly communication and enough replicas remain."""
@@ -165,10 +300,10 @@ class Planner:
         ranked = sorted(workers, key=lambda worker: (-worker.speed, not worker.layer_states))
         faster, slower = ranked[: len(ranked) // 2], ranked[len(ranked) // 2 :]
         held = frozenset[str]().union(*(worker.layer_states for worker in faster))
-        if len(self.usable(faster)) < len(faster) or any(worker.layer_states - held for worker in slower):
+        if not self.usable(faster) or any(worker.layer_states - held for worker in slower):
             return None
         halved = self.plan(faster, previous)
-        safe = _replicas(halved) >= _MIN_REPLICAS_AFTER_HALVING
+        safe = _replicas(halved) >= _MIN_REPLICAS_AFTER_HALVING and not _loses_a_rack(best, halved, workers)
         return halved if safe and halved.seconds < (1 - _MIN_HALVING_GAIN) * best.seconds else None
 
     def _cost_model(self, workers: Sequence[WorkerSpec]) -> CostModel:
@@ -208,7 +343,7 @@ class Planner:
 
     def _depths(self, workers: Sequence[WorkerSpec]) -> range:
         least = self.least_stages(min(worker.memory for worker in workers)) or 1
-        depths = range(least, min(self._max_stages, len(workers), least + 2 + least // 2) + 1)
+        depths = range(least, min(self._max_stages, len(workers), _deepest(least)) + 1)
         return depths[:: min(math.ceil(sum(depths) / _STAGES_TRIED), math.ceil(len(depths) / 2))]
 
     def _tapered_guesses(
@@ -264,8 +399,13 @@ class Planner:
     def _group_sizes(self, cuts: Sequence[int], stages: int, workers: int) -> tuple[int, ...]:
         return dp_group_sizes(self._costs, cuts, stages, workers, self._micro_batches)
 
-    def _adapt(self, previous: Layout, workers: Sequence[WorkerSpec]) -> CandidateLayout | None:
-        """The previous layout without the workers that have left, and with each new worker where it helps most."""
+    def _adapt(
+        self, previous: Layout, workers: Sequence[WorkerSpec], needs: Sequence[float] = ()
+    ) -> CandidateLayout | None:
+        """The previous layout without the workers that have left, and with each new worker where it helps most.
+
+        A worker goes only to a stage for which it has the memory that `needs` gives, and otherwise stays a spare.
+        """
         if not self._config.stages <= previous.stages <= min(self._max_stages, len(workers)):
             return None
         unplaced, stages = {worker.id: worker for worker in workers}, range(len(previous.dp_groups))
@@ -273,12 +413,18 @@ class Planner:
         work = [sum(self._profile.layers[index].seconds for index in previous.layers_of(stage)) for stage in stages]
         needed = [set(map(str, previous.layers_of(stage))) for stage in stages]
         speeds = [sum(worker.speed for worker in dp_group) for dp_group in dp_groups]
-        for worker in unplaced.values():
-            stage = max(stages, key=lambda s: (needed[s] <= worker.layer_states, work[s] / (speeds[s] or 1e-9)))
-            dp_groups[stage].append(worker)
-            speeds[stage] += worker.speed
-        while len(smallest := min(dp_groups, key=len)) < smallest_dp_group(len(workers), len(dp_groups)):
-            smallest.append(max(dp_groups, key=len).pop())
+        needs = needs or [0.0] * len(stages)
+        for worker in sorted(unplaced.values(), key=lambda worker: worker.memory):  # The smallest have least choice.
+            if possible := [stage for stage in stages if needs[stage] <= worker.memory]:
+                stage = max(possible, key=lambda s: (needed[s] <= worker.layer_states, work[s] / (speeds[s] or 1e-9)))
+                dp_groups[stage].append(worker)
+                speeds[stage] += worker.speed
+        placed = sum(map(len, dp_groups))
+        for least in range(1, smallest_dp_group(placed, len(dp_groups)) + 1):
+            while _move_a_worker(dp_groups, needs, least):
+                pass
+        if not all(dp_groups) or placed < previous.stages:
+            return None
         ranks = _ranks(previous)
         return CandidateLayout(previous.cuts, [self._keep_ranks(dp_group, ranks) for dp_group in dp_groups])
 
@@ -345,44 +491,47 @@ class Planner:
             if fast.speed > slow.speed:
                 swap = {slow.id: fast, fast.id: slow}
                 swapped = {s: [swap.get(w.id, w) for w in dp_groups[s].workers] for s in (stage, busiest)}
-                yield self._regroup(candidate, swapped)
+                yield candidate.regrouped(swapped)
             if len(idle) > smallest_dp_group(candidate.world_size, len(dp_groups)):
                 spare = min(reversed(idle), key=lambda worker: (bool(worker.layer_states), worker.speed))
-                moved = self._regroup(candidate, {stage: [w for w in idle if w is not spare], busiest: [*busy, spare]})
+                moved = candidate.regrouped({stage: [w for w in idle if w is not spare], busiest: [*busy, spare]})
                 yield from (moved, self._recut(moved))
         yield self._recut(candidate)
-
-    def _mix_hosts(self, candidate: CandidateLayout, objective: Objective) -> CandidateLayout:
-        """Gives each group that is on one host a worker of another, where one can be spared, to check its updates."""
-        for stage in range(len(candidate.dp_groups)):
-            if candidate.dp_groups[stage].is_on_one_host:
-                swaps = islice(self._swaps_with_other_hosts(candidate, stage), _MAX_MOVES)
-                candidate = next((swap for swap in swaps if objective(swap) < math.inf), candidate)
-        return candidate
-
-    def _swaps_with_other_hosts(self, candidate: CandidateLayout, stage: int) -> Iterator[CandidateLayout]:
-        """Those come first that mix two groups at once, then those that move the least state and speed."""
-        groups, options = candidate.dp_groups, []
-        own = min(reversed(groups[stage].workers), key=lambda worker: bool(worker.layer_states))
-        for other, group in enumerate(groups):
-            foreign = [worker for worker in reversed(group.workers) if worker.host_name != own.host_name]
-            for worker in foreign if len(foreign) > 1 or group.size == 1 else ():
-                rank = not group.is_on_one_host, bool(worker.layer_states), round(abs(worker.speed - own.speed), 1)
-                options.append((rank, other, worker))
-        for _, other, worker in sorted(options, key=lambda option: option[0]):
-            swap = {own.id: worker, worker.id: own}
-            yield self._regroup(candidate, {s: [swap.get(w.id, w) for w in groups[s].workers] for s in (stage, other)})
-
-    def _regroup(self, candidate: CandidateLayout, workers_by_stage: dict[int, list[WorkerSpec]]) -> CandidateLayout:
-        dp_groups = list(candidate.dp_groups)
-        for stage, workers in workers_by_stage.items():
-            dp_groups[stage] = CandidateGroup(workers, self._micro_batches)
-        return CandidateLayout(candidate.cuts, dp_groups)
 
     def _recut(self, candidate: CandidateLayout) -> CandidateLayout:
         speeds = [dp_group.total_speed for dp_group in candidate.dp_groups]
         cuts = proportional_cuts(self._layer_seconds, speeds, candidate.chunks_per_stage)
         return CandidateLayout(cuts, candidate.dp_groups)
+
+
+def _deepest(least: int) -> int:
+    """The most stages that are worth trying, if the model needs at `least` so many."""
+    return least + 2 + least // 2
+
+
+def _in_two_racks(guess: CandidateLayout, objective: Objective) -> CandidateLayout:
+    """Whether its groups can be spread over racks decides much of a guess's score, so that is tried at once."""
+    if objective.has_racks and objective(guess) < math.inf:
+        return spread(guess, domains_of(guess.workers), objective)
+    return guess
+
+
+def _loses_a_rack(plan: Plan, smaller: Plan, workers: Sequence[WorkerSpec]) -> bool:
+    """Whether a plan for fewer of the `workers` has a group in one rack, which the plan for all of them has not."""
+    racks = {worker.id: worker.rack for worker in workers}
+    return plan.layout.groups_within_one(racks.__getitem__) == 0 < smaller.layout.groups_within_one(racks.__getitem__)
+
+
+def _move_a_worker(dp_groups: Sequence[list[WorkerSpec]], needs: Sequence[float], least: int) -> bool:
+    """Moves a worker that has the memory to a group of fewer than `least`, from one with more. False if none can go."""
+    by_size = sorted(range(len(dp_groups)), key=lambda stage: len(dp_groups[stage]))
+    donors = sorted((dp_group for dp_group in dp_groups if len(dp_group) > least), key=len, reverse=True)
+    for stage, donor in product((stage for stage in by_size if len(dp_groups[stage]) < least), donors):
+        if able := [worker for worker in donor if worker.memory >= needs[stage]]:
+            donor.remove(able[-1])
+            dp_groups[stage].append(able[-1])
+            return True
+    return False
 
 
 def _ranks(layout: Layout | None) -> dict[str, int]:

@@ -105,6 +105,7 @@ def work(
         _machine_id(),
         settings.checks == "all",
         preflight_seconds=preflight.typical_seconds,
+        rack=settings.rack,
     )
     protocol, inbox = WorkerProtocol(peer, takes_head_starts=isinstance(backend, ZeroMQBackend)), Inbox()
     timer = CallTimer(deadline, settings.call_timeout, preflight.call_times, restarted)

@@ -171,11 +171,15 @@ class EvictionCheck:
         return len(present) <= sum(run.world.now - term.reported_at.get(name, math.inf) < DEADLINE for name in lost)
 
     def _check_witnesses(self, attempt: m.SequenceNumber) -> None:
-        """After a decision the run needs both workers of a group of two, so both must just have been in touch."""
+        """After a decision the run needs both workers of a group of two, so both must just have been in touch.
+
+        It does not if they are on two machines, and a witness in another rack holds their stage too.
+        """
+        layout = self._leader.machine.balancer.layout
         for worker in (
             worker
-            for dp_group in self._leader.machine.balancer.layout.dp_groups
-            if len(dp_group) == 2
+            for dp_group, holders in zip(layout.dp_groups, layout.replica_groups, strict=True)
+            if len(dp_group) == 2 and len(set(map(m.machine_of, holders))) < 3
             for worker in dp_group
         ):
             if (worker, attempt) not in self._listened:

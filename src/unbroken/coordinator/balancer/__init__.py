@@ -30,6 +30,7 @@ from unbroken.plan.candidate import WorkerSpec
 from unbroken.plan.cost_model import REMOTE_BYTES_PER_SECOND
 from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout, Quotas, balance_quotas
+from unbroken.plan.packing import Shortfall
 from unbroken.plan.planner import VERY_SLOW, Plan, Planner
 from unbroken.preflight.profile import JobProfile
 
@@ -93,12 +94,18 @@ class Balancer:
         return self._after_eviction or self._proposal_is_faster
 
     def usable(self, workers: Iterable[str]) -> list[str]:
-        """The `workers` that a layout can use. Empty if they are too few for a pipeline."""
+        """The `workers`, if they are enough for a pipeline. Empty otherwise."""
         return [worker.id for worker in self.planner.usable([self._candidate(w) for w in sorted(workers)])]
 
     def min_workers(self) -> int:
         memory = max((report.peer.memory for report in self._membership.live.values()), default=self._config.memory)
         return self.planner.least_stages(memory) or 0
+
+    def shortfall(self, workers: Set[str]) -> Shortfall:
+        """What `workers` lack for a pipeline. If that is nothing, they wait for another machine to check them."""
+        memories = [self._membership.live[worker].peer.memory for worker in workers]
+        largest = max(memories, default=self._config.memory)
+        return Shortfall(1, largest) if self.usable(workers) else self.planner.shortfall(memories, largest)
 
     def fits(self, layout: Layout) -> bool:
         """Whether every worker has the memory. Larger quotas keep more micro-batches in flight."""
@@ -227,13 +234,14 @@ class Balancer:
     def plan_shallow(self, held: Mapping[str, frozenset[str]]) -> Layout:
         """A plan with the fewest stages, and so with the most replicas."""
         candidates = [self._candidate(*pair) for pair in held.items()]
-        stages = self.planner.least_stages(min(candidate.memory for candidate in candidates))
+        stages = self.planner.fewest_stages(candidates)
         config = msgspec.structs.replace(self._config.layout_config, max_stages=stages)
         return Planner(self.profile, config, self._link).plan(candidates).layout
 
     def plan_as_equals(self, held: Mapping[str, frozenset[str]]) -> Layout:
-        """A plan that leaves out no worker for being slow."""
-        return self.planner.plan([self._candidate(*pair)._replace(speed=1.0) for pair in held.items()]).layout
+        """A plan that leaves out no worker for being slow, and as few as it can for being small."""
+        candidates = [self._candidate(*pair)._replace(speed=1.0) for pair in held.items()]
+        return self.planner.plan(candidates, fewest_spares=True).layout
 
     def has_planned_for(self, workers: Set[str]) -> bool:
         return workers == self.planned_for and not self._plan_is_stale
@@ -264,8 +272,8 @@ class Balancer:
             return self.layout
         placed = set(plan.layout.workers)
         faster = placed <= members and self._challenge(plan, seconds, candidates, foreseeable)
-        # A repair may have left a group on one host.
-        safer = placed == members and not keep_shape and _on_one_host(plan.layout) < _on_one_host(self.layout)
+        # A repair may have left a group on one host, or in one rack.
+        safer = placed == members and not keep_shape and self._confined(plan.layout) < self._confined(self.layout)
         self.must_mix = self._is_repaired and not keep_shape and self._can_mix(members, held)
         self._proposal_is_faster = faster or safer
         self._promise = 1 - plan.seconds / seconds if faster and not safer else 0.0
@@ -319,6 +327,12 @@ class Balancer:
         self._restarted, self._restart_gain = restart, 0.0
         return True
 
+    def _confined(self, layout: Layout) -> tuple[int, int]:
+        """How many groups are on one machine, and how many in one rack, where the layout has several."""
+        racks = {worker: self._membership.live[worker].peer.rack for worker in layout.workers}
+        in_one_rack = layout.groups_within_one(racks.__getitem__) if len(set(racks.values())) > 1 else 0
+        return _on_one_host(layout), in_one_rack
+
     def _can_mix(self, members: Set[str], held: Mapping[str, frozenset[str]]) -> bool:
         assert self.layout is not None
         unmixed = _on_one_host(self.layout)
@@ -341,7 +355,7 @@ class Balancer:
 
     def _candidate(self, worker: str, layer_states: frozenset[str] = frozenset()) -> WorkerSpec:
         peer, speed = self._membership.live[worker].peer, self.speeds.of(worker)
-        return WorkerSpec(worker, peer.memory, layer_states, speed, machine(peer), m.machine_of(worker))
+        return WorkerSpec(worker, peer.memory, layer_states, speed, machine(peer), m.machine_of(worker), peer.rack)
 
 
 def _layer_seconds(vote: m.Vote, quota: int, local: bool) -> dict[int, float]:

@@ -1,0 +1,54 @@
+"""Spreads each data-parallel group over two machines and two racks, by letting workers change places.
+
+A second machine checks the group's updates. A second rack keeps its state when a whole rack is lost.
+"""
+
+import math
+from collections.abc import Callable, Iterator, Sequence
+from itertools import islice
+from operator import attrgetter
+
+from unbroken.plan.candidate import CandidateLayout, WorkerSpec
+
+Domain = Callable[[WorkerSpec], str]
+"""Names what a worker shares with others: its machine, or its rack."""
+_DOMAINS: tuple[Domain, ...] = attrgetter("host_name"), attrgetter("rack")
+_SWAPS_TRIED = 8
+
+
+def domains_of(workers: Sequence[WorkerSpec]) -> list[Domain]:
+    """The kinds of domain of which these workers have several, from the narrowest to the widest."""
+    return [domain for domain in _DOMAINS if len(set(map(domain, workers))) > 1]
+
+
+def spread(
+    candidate: CandidateLayout, domains: Sequence[Domain], score: Callable[[CandidateLayout], float]
+) -> CandidateLayout:
+    """Gives each group that is in one domain a worker of another, where one can be spared and the `score` is finite."""
+    for domain in domains:
+        for stage in range(len(candidate.dp_groups)):
+            if _is_confined(candidate.dp_groups[stage].workers, domain):
+                swaps = islice(_swaps(candidate, stage, domain), _SWAPS_TRIED)
+                candidate = next((swap for swap in swaps if score(swap) < math.inf), candidate)
+    return candidate
+
+
+def _is_confined(workers: Sequence[WorkerSpec], domain: Domain) -> bool:
+    first = domain(workers[0])
+    return len(workers) > 1 and all(domain(worker) == first for worker in workers)
+
+
+def _swaps(candidate: CandidateLayout, stage: int, domain: Domain) -> Iterator[CandidateLayout]:
+    """Those come first that surely fit, then those that mix two groups at once, then those that move the least."""
+    groups, options = candidate.dp_groups, []
+    own = min(reversed(groups[stage].workers), key=lambda worker: (-worker.memory, bool(worker.layer_states)))
+    for other, group in enumerate(groups):
+        foreign = [worker for worker in reversed(group.workers) if domain(worker) != domain(own)]
+        is_mixed = not _is_confined(group.workers, domain)
+        for worker in foreign if len(foreign) > 1 or group.size == 1 else ():
+            may_not_fit = worker.memory < groups[stage].memory or own.memory < group.memory
+            rank = may_not_fit, is_mixed, bool(worker.layer_states), round(abs(worker.speed - own.speed), 1)
+            options.append((rank, other, worker))
+    for _, other, worker in sorted(options, key=lambda option: option[0]):
+        swap = {own.id: worker, worker.id: own}
+        yield candidate.regrouped({s: [swap.get(w.id, w) for w in groups[s].workers] for s in (stage, other)})
