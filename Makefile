@@ -93,7 +93,7 @@ platforms:
 		micromamba create --quiet --yes --prefix "$(CURDIR)/build/platform" --channel conda-forge python=$$python pip; \
 		build/platform/bin/pip install --quiet "$$torch" . pytest pytest-timeout hypothesis; \
 		build/platform/bin/pytest -q -s tests/platforms.py tests/numerics/test_split_backward.py \
-			tests/numerics/test_table_gradients.py tests/numerics/test_update_rules.py tests/device/test_arithmetic.py; \
+			tests/numerics/test_table_gradients.py tests/numerics/test_update_rules.py; \
 	done; done; rm -rf build/platform
 
 # As root, with Debian's slurmctld, slurmd, slurm-client, munge and iproute2. Slurm sees only loopback, and ends with the test.

@@ -30,6 +30,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [spot-checks.md](spot-checks.md) | A fresh process recomputes samples of each step, to find inexact jobs and faulty machines. |
 | [chain-check.md](chain-check.md) | A spot check also runs a layer together with the next ones, if they could tell its outputs from copies. |
 | [portable-arithmetic.md](portable-arithmetic.md) | How to get the same bits on Intel and AMD processors, and what it costs. |
+| [platforms.md](platforms.md) | What broke on other Pythons, PyTorches and S3 set-ups, and how each is tested. |
 
 ## Surviving faults
 
