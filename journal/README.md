@@ -173,6 +173,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [coordinator-structure.md](coordinator-structure.md) | The coordinator as separate state machines, with one liveness state for each worker. |
 | [tidying.md](tidying.md) | An earlier reading of all the code as a newcomer would read it, and the bugs that it found. |
 | [manual.md](manual.md) | The manual has the usual case and one table a page. [details/](details/) has the passages that were cut. |
+| [reading-the-manual.md](reading-the-manual.md) | An independent reader, a model, trained its own job from the manual alone, and noted where it got lost. |
 
 ## Open questions
 

@@ -52,7 +52,10 @@ def load_export(model: nn.Module, folder: str | os.PathLike[str]) -> None:
         *(f"has {name}" for name in unexpected),
         *(f"has another shape of {name}" for name, tensor in trained.items() if tensor.shape != held[name].shape),
     ]:
-        raise Refused(f"The export in {folder} does not fit this model: it {problems[0]}. Build the job's own layers.")
+        raise Refused(
+            f"The export in {folder} does not fit this model: it {problems[0]}. "
+            "Pass an nn.Sequential of the job's layers, or of your module's parts in that order."
+        )
     for name, tensor in trained.items():
         held[name].detach().copy_(tensor)
 

@@ -147,7 +147,8 @@ def test_a_resume_notices_a_setting_that_acts_only_later(forks: Forks, tmp_path:
 
 def test_a_refused_resume_names_the_fork_only_if_that_would_be_accepted(forks: Forks, tmp_path: Path) -> None:
     run = forks.parent(tmp_path / "run")
-    assert f"`--init-from {run}`" in forks.reference(run, status=2, **LOWER).errors
+    advice = forks.reference(run, status=2, **LOWER).errors
+    assert f"`--init-from {run}`" in advice and "add @STEP to that path, in place of --from-save" in advice
     assert f"`--init-from {run} --weights-only`" in forks.reference(run, status=2, optimizer="SGD").errors
     assert f"`--init-from {run} --changed-layers`" in forks.reference(run, status=2, dropout=0.1).errors
     assert "--init-from" not in forks.reference(run, status=2, width=5).errors

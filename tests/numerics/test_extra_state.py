@@ -61,7 +61,7 @@ def test_every_export_loads_strictly(tmp_path: Path) -> None:
     loaded = load_strictly("subtle", tmp_path, load_export, case="a sparse buffer")
     trained = nn.Sequential(*train(load("subtle", case="a sparse buffer"))[1].layers.values())
     torch.testing.assert_close(loaded.state_dict(), trained.state_dict())
-    with pytest.raises(Refused, match=r"lacks \d+\.weight"):
+    with pytest.raises(Refused, match=r"lacks \d+\.weight\. Pass an nn\.Sequential"):
         load_export(loaded.append(nn.Linear(1, 1)), tmp_path / "out")
 
 

@@ -217,7 +217,7 @@ def catches_tampering(honest: Path, tmp_path: Path) -> None:
         tamper(copy)
         result = verify(str(copy))
         assert any(words in finding for finding in result.findings[promise]), f"{number}: {words}\n{result}"
-    assert "FAIL  Saves are whole" in unbroken("verify", copy, status=1).output
+    assert "FAIL  Checkpoints are whole" in unbroken("verify", copy, status=1).output
 
 
 def counts_lost_evidence_and_compares_runs(honest: Path, tmp_path: Path) -> None:

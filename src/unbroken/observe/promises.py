@@ -7,7 +7,7 @@ _MAX_SHOWN = 10  # Findings printed per promise.
 
 
 class Promise(Enum):
-    CHECKPOINTS = "Saves are whole"
+    CHECKPOINTS = "Checkpoints are whole"
     REPLICAS = "Replicas agree"
     EXACT = "The run is exact"
     MEMBERSHIP = "Nobody waits for the dead"

@@ -77,7 +77,7 @@ def _verify(directory: str, against: str | None) -> Verification:
         if save.step not in given_up:
             found += _check_checkpoint(store, run, save, evidence.after[save.step])
     checked = {
-        Promise.CHECKPOINTS: f"rehashed the saves of steps {checkpoints}" if checkpoints else "no checkpoint yet",
+        Promise.CHECKPOINTS: f"rehashed the checkpoints of steps {checkpoints}" if checkpoints else "no checkpoint yet",
         Promise.REPLICAS: f"{pairs} pairs of hashes compared" if (pairs := evidence.comparisons) else "none to compare",
         Promise.EXACT: f"{len(steps)} steps",
         Promise.MEMBERSHIP: f"{evidence.updates} updates checked against the layout, but not eviction times",

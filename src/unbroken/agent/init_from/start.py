@@ -128,7 +128,7 @@ def _advice_to_fork(flag: InitFrom | None, store: Store, directory: str, preflig
     older = "The run began with an older arithmetic, which may be the cause. " * (run.job.revision == 1)
     return (
         f"\n{older}To carry on from its newest checkpoint with this job, fork it: run this command with a new --dir "
-        f"and `{flags}`{_without(spent)}."
+        f"and `{flags}`{_without(spent)}. For an older checkpoint, add @STEP to that path, in place of --from-save."
     )
 
 
