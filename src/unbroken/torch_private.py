@@ -451,3 +451,9 @@ def saved_by_convolution(node: Any) -> tuple[Tensor, tuple[Any, ...]] | None:
     weight = node._saved_weight.detach(), node._saved_bias_sym_sizes_opt
     geometry = node._saved_stride, node._saved_padding, node._saved_dilation, node._saved_transposed
     return node._saved_input, (*weight, *geometry, node._saved_output_padding, node._saved_groups)
+
+
+def cpu_attention_operators() -> tuple[Any, Any]:
+    """What `scaled_dot_product_attention` runs on a CPU, forward and backward."""
+    aten = torch.ops.aten
+    return aten._scaled_dot_product_flash_attention_for_cpu, aten._scaled_dot_product_flash_attention_for_cpu_backward

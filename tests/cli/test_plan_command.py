@@ -69,6 +69,48 @@ def test_a_large_job_is_planned_from_one_pass_of_each_kind_of_layer(tmp_path: Pa
     assert json.loads(done.output)["stages"][0]["state"] == pytest.approx(4 * parameters, rel=1e-4)
 
 
+_ATTENTION_JOB = """
+import torch, unbroken
+
+class Block(torch.nn.Linear):
+    def __init__(self):
+        super().__init__(64, 64)
+
+    def forward(self, x):
+        x = super().forward(x)
+        return torch.nn.functional.scaled_dot_product_attention(x, x, x)
+
+def job():
+    return unbroken.Job(
+        layers=[Block] * 3,
+        dataset=[(torch.ones(1, 256, 64), torch.ones(1, 256, 64))] * 8,
+        loss=lambda output, target: ((output - target).square().sum(), len(target)),
+        optimizer=lambda named: torch.optim.SGD(named),
+        global_batch=4, micro_batch=2, steps=1,
+    )
+"""
+
+
+def test_a_job_file_is_planned_for_the_described_flops(tmp_path: Path) -> None:
+    (job := tmp_path / "job.py").write_text(_ATTENTION_JOB)
+    (hardware := tmp_path / "slow.toml").write_text("[hardware]\nflops = 1e6")
+    plan = json.loads(unbroken("plan", job, "--hardware", hardware, "--json").output)
+    # Each product has two more in the backward pass. Attention repeats one, and the model's input needs no gradient.
+    linear, attention = 2 * 256 * 64 * 64, 2 * 256 * 256 * 64
+    assert plan["ideal_step"] == pytest.approx(4 * ((3 * 3 - 1) * linear + 3 * 7 * attention) / 1e6)
+
+
+def test_a_pool_is_shown_with_the_hosts_of_each_stage(tmp_path: Path) -> None:
+    kinds = [("large", 20, 141e9, "a"), ("small", 20, 60e9, "b"), ("tiny", 2, 4e9, "b")]
+    hosts = (f"[[hardware.hosts]]\nname='{n}'\ncount={c}\nworkers=2\nmemory={m}\nrack='{r}'\n" for n, c, m, r in kinds)
+    (pool := tmp_path / "pool.toml").write_text(DESCRIPTION.read_text() + "".join(hosts))
+    plan = json.loads(unbroken("plan", pool, "--json").output)
+    assert plan["spares"] == {"tiny in b": 4}
+    for stage in plan["stages"]:
+        assert stage["hosts"].keys() == {"large in a", "small in b"} and stage["memory"] <= 60e9
+    assert "spares     4 of tiny in b\n" in unbroken("plan", pool).output
+
+
 def test_faults_and_checkpoints_cost_goodput() -> None:
     def goodput(*flags: object) -> float:
         return json.loads(unbroken("plan", DESCRIPTION, "--workers", 64, "--json", *flags).output)["goodput"]
@@ -84,8 +126,10 @@ def test_faults_and_checkpoints_cost_goodput() -> None:
         ("[hardware]", "--hardware"),
         ("hardware", "is not a valid description"),
         (DESCRIPTION.read_text(), "A run would pause"),
+        ("[[hardware.hosts]]\nflops = 1e12\n[[hardware.hosts]]", "only some hosts have `flops`"),
+        ("[[hardware.hosts]]", "leave out --workers"),
     ],
-    ids=["unknown", "zero", "no-model", "no-toml", "too-few"],
+    ids=["unknown", "zero", "no-model", "no-toml", "too-few", "some-flops", "pool-and-workers"],
 )
 def test_what_cannot_be_planned_is_refused(tmp_path: Path, text: str, advice: str) -> None:
     (tmp_path / "pool.toml").write_text(text)

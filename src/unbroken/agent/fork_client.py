@@ -55,6 +55,7 @@ class PreflightRole(msgspec.Struct, frozen=True, tag="ub-preflight"):
     only_plans: bool = False  # If not, the process tells the agent how long the job took to load.
     saved_step: int = 0  # The rates are hashed at least as far as this.
     verdicts: list[bytes] = []  # See preflight_runner/passed_checks.py.
+    flops: float | None = None  # With `only_plans`, the layers' times are for a worker that sustains so many.
 
 
 class DataCheckRole(msgspec.Struct, frozen=True, tag="ub-data-check"):

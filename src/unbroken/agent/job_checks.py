@@ -135,9 +135,10 @@ def preflight_job(
     saved_step: int = 0,
     only_plans: bool = False,
     verdicts: Sequence[bytes] = (),
+    flops: float | None = None,
 ) -> PreflightResult:
     """Runs the preflight in a child process, and raises the error that stopped it, if any."""
-    if not (data := fork_client.run(PreflightRole(settings, only_plans, saved_step, list(verdicts)))):
+    if not (data := fork_client.run(PreflightRole(settings, only_plans, saved_step, list(verdicts), flops))):
         raise Refused(f"The job file {settings.job.path} ended its process while it was loaded.")
     return msgspec.msgpack.decode(data, type=Answer[PreflightResult]).result()
 

@@ -2,8 +2,9 @@
 
 import math
 from argparse import Namespace
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import closing
+from itertools import product
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -17,6 +18,8 @@ from unbroken.plan.layout import LayoutConfig
 from unbroken.preflight.profile import JobProfile
 
 if TYPE_CHECKING:
+    from unbroken.plan.candidate import WorkerSpec
+    from unbroken.plan.description import Hardware
     from unbroken.plan.forecast import Forecast
 
 
@@ -25,7 +28,7 @@ def register(add_command: AddCommand) -> None:
     parser = add_command("plan", _plan, about)
     flags.add_job_flags(parser)
     option = parser.option
-    option("--workers N", at_least(1), "total number of workers on all hosts", 1)
+    option("--workers N", at_least(1), "total number of workers on all hosts", unset="1, or the described pool's")
     option("--hosts N", at_least(1), "number of hosts", unset="1, or one per worker if the hardware is described")
     flags.add_layout_flags(parser)
     option("--hardware FILE.toml", local_path, "the hardware, as in docs/projection.toml", unset="like this machine")
@@ -36,51 +39,88 @@ def register(add_command: AddCommand) -> None:
 
 
 def _plan(args: Namespace) -> int:
-    from unbroken.agent.memory_limit import memory_share
-    from unbroken.plan.description import Description, read_description
+    from unbroken.plan.description import ONE_CORE_FLOPS, Description, read_description
     from unbroken.plan.forecast import RunConditions, forecast
 
     described = args.job.endswith(".toml")
     description = read_description(args.job) if described else Description()
     hardware = (read_description(args.hardware) if args.hardware else description).hardware
-    hosts = args.hosts or (args.workers if described or args.hardware else 1)
-    memory = args.memory or int(hardware.memory or memory_share(math.ceil(args.workers / hosts)))
+    workers, kinds = _pool(args, hardware) if hardware.hosts else (_equal_workers(args, hardware), {})
+    memory = max(worker.memory for worker in workers)
     layout_config, cadence = LayoutConfig(args.stages, args.max_stages, args.schedule), args.save_every
     if not described:
         settings = Settings(flags.job_file(args), "", 1, layout_config, memory, args.deadline, cadence, "zeromq")
-        profile = _profile_job(msgspec.structs.replace(settings, call_timeout=args.call_timeout))
+        profile = _profile_job(msgspec.structs.replace(settings, call_timeout=args.call_timeout), hardware)
     elif description.model:
-        profile = description.model.profile(hardware.flops)
+        profile = description.model.profile(hardware.profiled_flops or ONE_CORE_FLOPS)
     else:
         raise Refused(f"{args.job} describes no model. Give a job file, and pass this file as --hardware.")
     conditions = RunConditions(
-        args.workers, hosts, memory, hardware, args.deadline, cadence.steps, cadence.seconds, args.fault_every
+        workers, kinds, hardware, args.deadline, cadence.steps, cadence.seconds, args.fault_every
     )
     prediction = forecast(profile, layout_config, conditions)
     print(msgspec.json.encode(prediction).decode() if args.json else "\n".join(_table(prediction)))
     return 0
 
 
-def _profile_job(settings: Settings) -> JobProfile:
+def _equal_workers(args: Namespace, hardware: "Hardware") -> list["WorkerSpec"]:
+    from unbroken.plan.candidate import WorkerSpec
+
+    count = args.workers or 1
+    hosts = args.hosts or (count if args.job.endswith(".toml") or args.hardware else 1)
+    memory = _usual_memory(args, hardware, math.ceil(count / hosts))
+    return [WorkerSpec(f"{n:05}", memory, speed=hardware.speed, host=str(n % hosts)) for n in range(count)]
+
+
+def _pool(args: Namespace, hardware: "Hardware") -> tuple[list["WorkerSpec"], dict[str, str]]:
+    """The workers of the described hosts, and the name of each one's kind."""
+    from unbroken.plan.candidate import WorkerSpec
+
+    if args.workers or args.hosts:
+        raise Refused("The description lists the hosts, so leave out --workers and --hosts.")
+    workers, kinds = list[WorkerSpec](), {}
+    for number, kind in enumerate(hardware.hosts, start=1):
+        memory = int(kind.memory or _usual_memory(args, hardware, kind.workers))
+        for host, _ in product(range(kind.count), range(kind.workers)):
+            name, machine = f"{len(workers):05}", f"{number}.{host}"
+            workers.append(WorkerSpec(name, memory, frozenset(), hardware.speed_of(kind), machine, machine, kind.rack))
+            kinds[name] = (kind.name or f"kind {number}") + (f" in {kind.rack}" if kind.rack else "")
+    return workers, kinds
+
+
+def _usual_memory(args: Namespace, hardware: "Hardware", workers_per_host: int) -> int:
+    from unbroken.agent.memory_limit import memory_share
+
+    return int(args.memory or hardware.memory or memory_share(workers_per_host))
+
+
+def _profile_job(settings: Settings, hardware: "Hardware") -> JobProfile:
     from unbroken.agent.fork_client import ForkClient
     from unbroken.agent.job_checks import preflight_job
     from unbroken.agent.linux import adopt_orphans
 
     adopt_orphans()
     with closing(ForkClient(settings.job.arithmetic)) as fork_client:
-        return preflight_job(fork_client, settings, only_plans=True).profile
+        return preflight_job(fork_client, settings, only_plans=True, flops=hardware.profiled_flops).profile
 
 
 def _table(plan: "Forecast") -> Iterator[str]:
     yield f"stage  workers  {'state':>9}  gradients  {'total':>9}  {'+repairs':>9}  layers ({plan.schedule})"
     for index, stage in enumerate(plan.stages):
         sizes = "  ".join(f"{_size(size):>9}" for size in (stage.state, stage.sums, stage.memory, stage.repairs))
-        yield f"{index:5}  {stage.workers:7}  {sizes}  {format_layers(stage.layers)}"
+        where = f" on {_kinds(stage.hosts)}" if stage.hosts else ""
+        yield f"{index:5}  {stage.workers:7}  {sizes}  {format_layers(stage.layers)}{where}"
+    if plan.spares:
+        yield f"spares     {_kinds(plan.spares)}"
     yield f"step time  {_time(plan.step)}, against an ideal of {_time(plan.ideal_step)}"
     faults = f"{_time(plan.crash)} per crash, at most {_time(plan.stall)} per stall"
     yield f"time lost  {faults}, {_time(plan.join)} per join, {_time(plan.checkpoint)} per checkpoint"
     yield f"goodput    {plan.goodput:.1%} of the ideal, {plan.examples_per_second:,.1f} examples/s"
     yield f"run time   {_time(plan.run)}"
+
+
+def _kinds(counts: Mapping[str, int]) -> str:
+    return ", ".join(f"{count} of {kind}" for kind, count in counts.items())
 
 
 def _size(size: int) -> str:

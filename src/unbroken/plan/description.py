@@ -14,15 +14,32 @@ from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
 Count = Annotated[int, msgspec.Meta(gt=0)]
 Amount = Annotated[float, msgspec.Meta(gt=0)]
 
+ONE_CORE_FLOPS = 50e9
+"""For a described model on hardware without `flops`."""
+_MOST_WORKERS = 100_000
+
+
+class HostDescription(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """`count` identical hosts of a pool. Their workers are as in `Hardware`, except for what is given here."""
+
+    name: str = ""
+    count: Count = 1
+    workers: Count = 1
+    """On each host."""
+    memory: Amount | None = None
+    flops: Amount | None = None
+    speed: Amount | None = None
+    rack: str = ""
+
 
 class Hardware(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """One worker's hardware. Sizes are in bytes, and rates in bytes a second. The defaults describe a one-core host."""
 
     memory: Amount | None = None
-    flops: Amount = 50e9
-    """Operations a second, sustained in a pass. Only a described model needs this."""
+    flops: Amount | None = None
+    """Operations a second, sustained in a pass. Without it, a job file's passes are timed on this machine."""
     speed: Amount = 1.0
-    """Multiplies the speed of every pass. For a job file, 1 is this machine."""
+    """Multiplies the speed of every pass. For a job file without `flops`, 1 is this machine."""
     link: Amount = REMOTE_BYTES_PER_SECOND
     """The rate of sending or receiving tensors. Updates and hashes are assumed to be faster in proportion."""
     copy: Amount = 800e6
@@ -31,6 +48,24 @@ class Hardware(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The rate of writing to the store, or reading from it."""
     replacement_seconds: Amount = 60.0
     """How long it takes to replace a lost host."""
+    hosts: tuple[HostDescription, ...] = ()
+    """A pool of unequal hosts. Without it, --workers and --hosts say how many there are."""
+
+    def __post_init__(self) -> None:
+        if not self.flops and len({host.flops is None for host in self.hosts}) > 1:
+            raise ValueError("only some hosts have `flops`, so give the others' under [hardware]")
+        if sum(host.count * host.workers for host in self.hosts) > _MOST_WORKERS:
+            raise ValueError(f"the pool has more than {_MOST_WORKERS:,} workers")
+
+    @property
+    def profiled_flops(self) -> float | None:
+        """Of the worker for which the layers' times are worked out."""
+        return self.flops or (self.hosts[0].flops if self.hosts else None)
+
+    def speed_of(self, host: HostDescription) -> float:
+        """Relative to the worker for which the layers' times are worked out."""
+        profiled = self.profiled_flops
+        return (host.speed or self.speed) * (host.flops / profiled if host.flops and profiled else 1.0)
 
 
 class LayerDescription(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -1,4 +1,4 @@
-"""Profiles a large model for `unbroken plan`, from one pass of each kind of layer and with few of the checks."""
+"""Profiles a model for `unbroken plan` from one layer of each kind, if it is large or meant for other hardware."""
 
 import sys
 from collections.abc import Callable, Iterator
@@ -6,6 +6,7 @@ from contextlib import closing, suppress
 from dataclasses import replace
 from functools import partial
 
+import msgspec
 import psutil
 import torch
 from torch import nn
@@ -22,6 +23,7 @@ from unbroken.preflight.checks.single_graph import ties_of
 from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.preflight.model_library import library_of
 from unbroken.preflight.profiling.assembly import assemble
+from unbroken.preflight.profiling.operations import timed_by_operations
 from unbroken.preflight.profiling.passes import Activations
 from unbroken.preflight.profiling.probe import probe_layer
 from unbroken.preflight.profiling.signatures import builder_signature, type_of, types_of
@@ -41,22 +43,19 @@ def is_large(job: Job, limits: Limits) -> bool:
     return parameters * len(job.layers) >= _LARGE_PARAMETERS
 
 
-def estimate(job: Job, file: JobFile, limits: Limits) -> PreflightResult:
-    """Only the result's profile is of use."""
-    print(
-        "This model is large, so `plan` times one layer of each kind. It leaves most checks of the job to the run.",
-        file=sys.stderr,
-        flush=True,
-    )
+def estimate(job: Job, file: JobFile, limits: Limits, flops: float | None) -> PreflightResult:
+    """Only the result's profile is of use. With `flops`, its times are those of a worker that sustains so many."""
+    method = "`plan` counts the operations of" if flops else "This model is large, so `plan` times"
+    print(f"{method} one layer of each kind. It leaves most checks of the job to the run.", file=sys.stderr, flush=True)
     loaded = psutil.Process().memory_info()
     with closing(CallLog()) as log:
         model, limits = empty_model(job, log.announce), replace(limits, log=log)
-        found = list(limits.subprocess("layer {}".format, partial(_probe_each_kind, model), Probed).items())
+        found = list(limits.subprocess("layer {}".format, partial(_probe_each_kind, model, flops), Probed).items())
     probes = [probed.probe for probed in found]
     return assemble(model, file, probes, {}, {}, {}, worker_footprint(loaded, found, limits.memory))
 
 
-def _probe_each_kind(model: Model) -> Iterator[Probed]:
+def _probe_each_kind(model: Model, flops: float | None) -> Iterator[Probed]:
     builders, known = model.job.layers, dict[str, tuple[Probed, Activations]]()
     inputs: Activations = ((), ())
     for index, builder in enumerate(builders):
@@ -65,6 +64,9 @@ def _probe_each_kind(model: Model) -> Iterator[Probed]:
         if kind not in known:
             drop_layers(model)
             probe, outputs = probe_layer(model, index, inputs, only_measures=True)
+            if flops:
+                profile = timed_by_operations(probe.profile, model, index, inputs[0], flops)
+                probe = msgspec.structs.replace(probe, profile=profile)
             known[kind] = Probed(probe, [], psutil.Process().memory_info().shared, resident_code()), outputs
         probed, inputs = known[kind]
         yield probed
