@@ -7,7 +7,7 @@ SEEDS ?= 1
 # Five tests for every eight cores. Each starts up to a dozen processes, but mostly waits, and must pass on two cores.
 JOBS ?= $(shell echo $$(( ($$(nproc) * 5 + 3) / 8 )))
 
-.PHONY: setup audit rehearse demo bench report bench-setup cluster-bundle storm storm-scale simulate fuzz platforms slurm test network-tools lint format
+.PHONY: setup audit rehearse demo bench report bench-setup cluster-bundle storm storm-scale simulate fuzz platforms slurm test test-cuda network-tools lint format
 
 setup: $(READY)
 
@@ -105,6 +105,12 @@ slurm: $(READY)
 
 test: lint network-tools
 	$(BIN)/pytest -n $(JOBS) --dist worksteal
+
+# All that needs a real GPU. The benchmark needs one with 120 GB. BIN is the folder of a Python that has Unbroken's
+# dev extra and PyTorch's build for CUDA.
+test-cuda:
+	UNBROKEN_TEST_REAL_GPU=1 $(BIN)/python -m pytest -n 5 --dist worksteal --timeout 170 tests/device/test_cuda.py
+	$(BIN)/python benchmarks/gpu.py
 
 # As root, the tests that cut the network must run, and they need iproute2.
 network-tools:

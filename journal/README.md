@@ -41,6 +41,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [step-costs.md](step-costs.md) | Why the spot checks' budget of time was undone, and what the integer sum, the hashes and Python cost a step. |
 | [cold-code.md](cold-code.md) | An account of all that a worker spends beyond a plain loop, and the most that a leaner executor can gain. |
 | [checks-all.md](checks-all.md) | With `--checks all`, another machine repeats every pass before the vote. |
+| [cuda.md](cuda.md) | Training on GPUs, built and tested without one. |
 | [cuda-probes.md](cuda-probes.md) | A throwaway port on a real GPU: which bits repeat, and what exactness costs. |
 | [evidence.md](evidence.md) | An update counts only with both replicas' hashes, and a run that finds a faulty machine goes back by itself. |
 | [bad-machines.md](bad-machines.md) | Telling a bad machine from a bad job, in recomputed steps and in ties. |

@@ -9,7 +9,7 @@ import pytest
 BENCHMARKS = Path(__file__).parents[1] / "benchmarks"
 
 
-@pytest.mark.parametrize("script", ["local.py", "cluster.py", "storm.py", "report.py"])
+@pytest.mark.parametrize("script", ["local.py", "cluster.py", "storm.py", "report.py", "gpu.py"])
 def test_each_entry_point_starts(script: str) -> None:
     subprocess.run([sys.executable, BENCHMARKS / script, "--help"], check=True)
 

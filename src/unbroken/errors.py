@@ -8,6 +8,8 @@ from pathlib import Path
 
 OUT_OF_MEMORY = os.EX_OSERR
 """The exit status of a process in which an essential thread raised MemoryError."""
+DEVICE_FAILED = os.EX_IOERR
+"""Likewise for `DeviceFailed`."""
 DATA_STORE = "a read from the store of the data"
 """Stands for any call that has raised `DataAway`."""
 _MAX_TEXT = 20_000  # Characters of the user's traceback. It travels in every report of its worker.
@@ -41,6 +43,17 @@ class CallRaised(JobFailed):
         self.call = DATA_STORE if isinstance(error, DataAway) else f"{name}, {where}"
         summary = "".join(traceback.format_exception_only(error)[-1:]).strip().partition("\n")[0][:200]
         self.summary = _sendable(summary)
+
+
+class DeviceFailed(Exception):
+    """This process can no longer use its GPU, and must end. A new process may well succeed."""
+
+    def __init__(self, error: BaseException) -> None:
+        first_line = str(error).strip().partition("\n")[0]
+        super().__init__(
+            f"The GPU has failed: {first_line}. If that recurs, the cause may be an index that is out of range in the "
+            "job. With CUDA_LAUNCH_BLOCKING=1, the traceback shows the operation."
+        )
 
 
 class Damaged(UnbrokenError):
@@ -78,7 +91,8 @@ def vital(work: Callable[[], object]) -> None:
             signal.alarm(3)
             traceback.print_exc()
         finally:
-            os._exit(OUT_OF_MEMORY if isinstance(error, MemoryError) else os.EX_SOFTWARE)
+            statuses = ((MemoryError, OUT_OF_MEMORY), (DeviceFailed, DEVICE_FAILED))
+            os._exit(next((status for kind, status in statuses if isinstance(error, kind)), os.EX_SOFTWARE))
 
 
 def user_traceback(error: BaseException) -> str:

@@ -6,6 +6,7 @@ The rest has no public counterpart and exactness depends on it, so `check_versio
 
 import ctypes
 import importlib
+import os
 import sys
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
@@ -272,6 +273,16 @@ def raise_recompile_limit() -> None:
 
 
 @cache
+def leave_triton_unloaded() -> None:
+    """If no GPU is visible, keeps the compiler from importing Triton. That would add 60 MiB to every process."""
+    if os.environ.get("CUDA_VISIBLE_DEVICES") == "" and "triton" not in sys.modules:
+        sys.modules["triton"] = None  # type: ignore[assignment]
+        try:
+            importlib.import_module("torch._dynamo")
+        finally:
+            del sys.modules["triton"]
+
+
 def correct_compiler(on_random_float: Callable[[bool], None]) -> None:
     """Removes two ways in which `torch.compile` computes something else than the code that it is given.
 

@@ -411,7 +411,10 @@ def test_the_history_catches_a_faulty_side_that_is_left_alone(wrong: str, monkey
         script.run.faults.mistake = lambda worker, of, _: worker is faulty and of == "sum"
     elif wrong == "the optimizer's state":
         real = faulty.trainer.model.digests
-        faulty.trainer.model.digests = lambda: {name: replace(one, state="x") for name, one in real().items()}
+        # Only the hashes after an update are wrong. `Replica.verify` names its layer states.
+        faulty.trainer.model.digests = lambda *names: (
+            real(*names) if names else {name: replace(one, state="x") for name, one in real().items()}
+        )
     script.wait(10 * DEADLINE)
     assert script.leader.machine.commit.paused and not script.events(events.Failed)
     assert (script.events(events.Stepped)[-1].step == 6) == (wrong != "only the disputed update")

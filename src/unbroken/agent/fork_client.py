@@ -91,7 +91,11 @@ class WorkerRole(msgspec.Struct, frozen=True, tag="ub-worker"):
     credentials: Credentials
     preflight: PreflightResult
     sources: dict[str, bytes]  # See spot_checks/source_snapshot.py.
-    name: str  # Ends in the number of earlier starts in the worker's slot.
+    name: str  # Ends in the worker's slot, and the number of earlier starts in that.
+
+    @property
+    def slot(self) -> int:
+        return int(self.name.split("-")[-2])
 
     @property
     def restarted(self) -> bool:
@@ -104,6 +108,7 @@ class CheckerRole(msgspec.Struct, frozen=True, tag="ub-checker"):
     settings: Settings
     preflight: PreflightResult
     sources: dict[str, bytes]  # See spot_checks/source_snapshot.py.
+    turn: int = 0  # How many checkers the host has started before. They take turns on its GPUs.
 
 
 class CandidateRole(msgspec.Struct, frozen=True, tag="ub-candidate"):

@@ -5,6 +5,7 @@ import random
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
+from itertools import count
 
 from msgspec.structs import replace
 
@@ -193,7 +194,8 @@ def _assemble(
     if membership.coordinator:
         client.try_first(membership.coordinator)
     checker = job_checks.with_data_plan(checker, host)
-    checkers = CheckDispatcher(partial(fork_client.start, checker), connections.poller, settings, warn)
+    roles = (replace(checker, turn=turn) for turn in count())
+    checkers = CheckDispatcher(lambda: fork_client.start(next(roles)), connections.poller, settings, warn)
     finish = FinishWatcher(host.store, settings, preflight.profile.steps)
     if not host.is_local:
         finish.watch(lambda: client.silence)

@@ -17,7 +17,7 @@ from unbroken.agent.init_from.copying import copy_checkpoint
 from unbroken.agent.init_from.forked_job import as_forked
 from unbroken.agent.init_from.forked_preflight import for_run
 from unbroken.agent.init_from.mixtures import record_mixture
-from unbroken.agent.memory_limit import memory_share
+from unbroken.agent.memory_limit import worker_share
 from unbroken.agent.preflight_runner.runner import open_profiled, preflight
 from unbroken.agent.preflight_runner.subprocesses import NoAnswer, in_child
 from unbroken.agent.startup_checks import claim_directory
@@ -77,7 +77,9 @@ def reference(
         _refuse_a_run_s_directory(store, directory)
         preflight = older_runs.guarded(preflight, store, directory)
         data = LoneWatch(directory)
-        job = open_profiled(file, preflight, math.inf, memory_share(1), restarted=False, watch=data)
+        job = open_profiled(
+            file, preflight, math.inf, worker_share(file.arithmetic.device, 1), restarted=False, watch=data
+        )
         forbid_eager_fallback(stop=True)
         copy = partial(copy_checkpoint, job, preflight, directory, _STORE_DEADLINE, loading=data.loading)
         register = partial(register_run, store, preflight, True, None)
@@ -173,7 +175,7 @@ def _refuse_a_run_s_directory(store: Store, directory: str) -> None:
 
 def preflight_in_child(file: JobFile) -> PreflightResult:
     """The preflight, for a command that has no fork server and has computed nothing yet. It runs in a child."""
-    run = partial(preflight, file, math.inf, memory_share(1))
+    run = partial(preflight, file, math.inf, worker_share(file.arithmetic.device, 1))
     warm_up()
     try:
         (result,) = in_child(lambda: "the job file", lambda: [run()], PreflightResult, 1, math.inf)

@@ -35,6 +35,12 @@ class Origin(msgspec.Struct, frozen=True):
     """`DataOrder.sources`."""
     dropped: tuple[Source, ...] = ()
     """The ancestors' sources that the fork lacks, for a later fork that takes one back. Each `offset` is its place."""
+    own_hash: str | msgspec.UnsetType = msgspec.UNSET
+    """`hash` in the fork, if that has another kind of device, and so another hash function."""
+
+    @property
+    def hash_in_fork(self) -> str:
+        return self.hash if self.own_hash is msgspec.UNSET else self.own_hash
 
     def applied_to(self, order: DataOrder) -> DataOrder:
         return msgspec.structs.replace(order, offset=self.offset, sources=self.sources)

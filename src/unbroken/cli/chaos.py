@@ -46,14 +46,15 @@ def register(add_command: AddCommand) -> None:
 
 
 def _chaos(args: Namespace) -> int:
-    from unbroken.agent.memory_limit import memory_share
+    from unbroken.agent.memory_limit import worker_share
     from unbroken.chaos.experiment import ChaosConfig, run_experiment
 
+    args.workers = flags.workers(args)
     if not args.workers or args.workers % args.per_host:
         raise Refused(f"--workers must be a positive multiple of --per-host, which is {args.per_host}.")
     if args.workers < args.stages:
         raise Refused(f"--stages {args.stages} needs at least as many --workers, or the run would only pause.")
-    settings = flags.host_settings(args, memory_share(args.workers))
+    settings = flags.host_settings(args, worker_share(args.device, args.workers))
     config = flags.from_flags(
         ChaosConfig,
         args,

@@ -89,9 +89,9 @@ def _pool(args: Namespace, hardware: "Hardware") -> tuple[list["WorkerSpec"], di
 
 
 def _usual_memory(args: Namespace, hardware: "Hardware", workers_per_host: int) -> int:
-    from unbroken.agent.memory_limit import memory_share
+    from unbroken.agent.memory_limit import worker_share
 
-    return int(args.memory or hardware.memory or memory_share(workers_per_host))
+    return int(args.memory or hardware.memory or worker_share(args.device, workers_per_host))
 
 
 def _profile_job(settings: Settings, hardware: "Hardware") -> JobProfile:

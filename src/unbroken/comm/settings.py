@@ -48,7 +48,7 @@ class Settings(msgspec.Struct, frozen=True):
     workers: int
     layout_config: LayoutConfig
     memory: int
-    """Bytes that each worker may use."""
+    """Bytes that each worker may use, of its GPU if it has one."""
     deadline: float
     cadence: Cadence
     exchange: BackendName
@@ -83,6 +83,10 @@ class Settings(msgspec.Struct, frozen=True):
     """Whether `from_save` may be a checkpoint that a spot check has put in doubt."""
     forget_run: str | None = None
     """The id of a run that was deleted from the directory on purpose. It names one run, so it is safe to leave on."""
+    gpus: int = 0
+    """How many this host's processes take turns on."""
+    host_memory: int = 0
+    """With GPUs, the bytes of the host's memory that each worker may use beside its `memory`."""
     machine: str = ""
     """Empty if the host name is the machine's name."""
     rack: str = ""

@@ -9,9 +9,9 @@ from typing import Any
 import torch
 
 from unbroken.device.arithmetic import OlderRun
-from unbroken.device.interface import Device, use_device
+from unbroken.device.interface import Device, default_device, use_device
 from unbroken.device.older_bits import OlderBits
-from unbroken.errors import CallRaised, UnbrokenError
+from unbroken.errors import CallRaised, DeviceFailed, UnbrokenError
 from unbroken.job import Job, load_job
 from unbroken.numerics.digests import keyed, keyed_by_number
 from unbroken.numerics.job_file import JobFile
@@ -30,7 +30,8 @@ def open_job(file: JobFile, threads: bool = True, older_run: OlderRun | None = N
     if older_run:
         device.older_bits.guard(older_run)
     device.older_bits.seeder(device.seed)(0)
-    job = load_job(Path(file.path), file.arguments)
+    with device.loading_job():
+        job = load_job(Path(file.path), file.arguments)
     if older_run:
         device.older_bits.check()
     torch.set_num_threads(file.arithmetic.threads if threads else 1)
@@ -88,8 +89,7 @@ class MicroBatchCall:
         try:
             return function(*arguments)
         except BaseException as error:
-            if _is_user_error(error):
-                raise CallRaised(self.name, self.where(micro_batch), error) from None
+            _blame(error, self.name, self.where(micro_batch))
             raise
         finally:
             self.announce("")
@@ -111,8 +111,8 @@ class _CallScope:
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
         self.announce("")
-        if error is not None and _is_user_error(error):
-            raise CallRaised(self.name, self.where, error) from None
+        if error is not None:
+            _blame(error, self.name, self.where)
 
 
 def _announce_and_check(announce: Callable[[str], None], older_bits: OlderBits, name: str) -> None:
@@ -121,5 +121,8 @@ def _announce_and_check(announce: Callable[[str], None], older_bits: OlderBits, 
         older_bits.check()
 
 
-def _is_user_error(error: BaseException) -> bool:
-    return isinstance(error, Exception | SystemExit) and not isinstance(error, UnbrokenError | MemoryError)
+def _blame(error: BaseException, name: str, where: str) -> None:
+    """Raises another error in the place of one that the user's code or the device has caused."""
+    if isinstance(error, Exception | SystemExit) and not isinstance(error, UnbrokenError | MemoryError | DeviceFailed):
+        default_device().raise_if_at_fault(error)
+        raise CallRaised(name, where, error) from None

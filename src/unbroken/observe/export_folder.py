@@ -62,7 +62,7 @@ class EarlierExport:
         earlier = self._weights.values()
         unknown = {(metadata["step"], metadata["hash"]) for metadata in earlier} - {(str(manifest.step), manifest.hash)}
         if run.origin and run.first_step and all(metadata.get("run", run.id) == run.id for metadata in earlier):
-            unknown.discard((str(run.first_step), run.origin.hash))
+            unknown.discard((str(run.first_step), run.origin.hash_in_fork))
         for event in read_steps_backwards(store) if unknown else ():
             unknown.discard((str(event.step), event.hash))
             if not unknown:

@@ -137,7 +137,7 @@ def _check_checkpoint(store: Store, run: RunRecord, save: Save, witnessed: Mappi
         problems = [str(error)]
     else:
         reported = [report.hash for report in read_steps(store, range(step, step + 1))]
-        reported = [run.origin.hash] if run.origin and step == run.first_step else reported
+        reported = [run.origin.hash_in_fork] if run.origin and step == run.first_step else reported
         problems = list(_check_manifest(manifest, witnessed, reported))
         for shard in manifest.shards:
             try:

@@ -155,7 +155,7 @@ def job_differences(run: JobIdentity, here: JobIdentity, trained: float = math.i
     """
     if run.format > here.format:
         yield "it has been trained by a later version of Unbroken; go on with that version"
-    flags = {"mode": "--arithmetic", "threads": "--threads", "size": "the length of the data set"}
+    flags = {"mode": "--arithmetic", "threads": "--threads", "device": "--device", "size": "the length of the data set"}
     for in_run, on_host in ((run.arithmetic, here.arithmetic), (run.order, here.order)):
         for name, was, now in _unequal(msgspec.structs.asdict(in_run), msgspec.structs.asdict(on_host)):
             if name not in ("global_batch", "ramp"):

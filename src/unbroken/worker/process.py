@@ -72,6 +72,8 @@ _SWITCH_SECONDS_IF_URGENT = 0.004
 _LOADS_PER_CORE, _FIRST_LOAD_SECONDS = 12, 0.1
 """With more first loads than these on a core, they are spread out. Each takes about so long, with its handshakes."""
 _LONGEST_WAIT_SECONDS = 4.0
+_KERNEL_MARGIN, _KERNEL_OVERRUN = 10, 0.93
+"""A GPU may take so many times the slowest layer's time for one call, and is reported at this share of its timeout."""
 _GIVE_UP_LOAD = signal.SIGRTMIN
 
 
@@ -141,7 +143,15 @@ def work(
     signal.set_wakeup_fd(thread.signal_pipe)  # Python's handlers run on the training thread, which may be busy.
     sys.setswitchinterval(_SWITCH_SECONDS)
     REAL_SYSTEM.start("network", thread.run)
-    vital(partial(training.run, trainer, protocol, inbox))
+
+    def train() -> None:
+        try:
+            training.run(trainer, protocol, inbox)
+        except RuntimeError as error:
+            device.raise_if_at_fault(error)
+            raise
+
+    vital(train)
 
 
 class _TrainingThread:
@@ -244,6 +254,9 @@ class _NetworkThread:
         self._courier = Courier(self._transport, self._deadline, self._writer.lend)
         self._shortest_timeout = min(self._deadline, trainer.settings.call_timeout or math.inf)
         self._stall_timer = StallTimer(max(self._deadline, trainer.settings.call_timeout or 0))
+        self._device = trainer.replica.model.device
+        slowest = max(layer.seconds for layer in trainer.replica.profile.layers)
+        self._kernel_timeout = trainer.settings.call_timeout or max(self._deadline, _KERNEL_MARGIN * slowest)
         self._signals, self.signal_pipe = os.pipe2(os.O_NONBLOCK)
         self._clock, self._heartbeat_due, self._ping_due = Metronome(self._deadline), 0.0, 0.0
         self._reported_health: object = None
@@ -348,13 +361,17 @@ class _NetworkThread:
         call, overrun = self._watchdog.read(), self._timer.overrun(now)
         # A call has its own timeout, so any time in one counts as progress here.
         overrun += self._stall_timer.overrun(now, now if call.name else (call.serial, self._transport.checks))
-        self._watchdog.tick(call.serial, overrun)
+        # The host may wait for a hung kernel anywhere, or queue more work meanwhile. So the device is watched itself.
+        hung_kernel = int(self._device.stalled_seconds(now) / (_KERNEL_OVERRUN * self._kernel_timeout))
+        self._watchdog.tick(call.serial, max(overrun, hung_kernel))
         self._protocol.slow_call = self._timer.slowest
         if self._protocol.leaving and call.name in LOADING and self._timer.in_long_call:
             # The same SIGTERM may have ended a process of the job that the load waits for. The state must be saved.
             signal.pthread_kill(threading.main_thread().ident or 0, _GIVE_UP_LOAD)
         if self._spot_checks.is_held_up(now, self._watchdog.polls, self._deadline):
             return "a wait for its host's main process, which does not run"
+        if hung_kernel:
+            return "a kernel on its GPU"
         return (call.name or BETWEEN_CALLS) if overrun else ""
 
     def _collect_problems(self) -> None:

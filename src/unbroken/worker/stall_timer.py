@@ -16,6 +16,7 @@ from unbroken.comm.timings import FIRST_CALL
 _OVERRUN = 0.93
 """The fraction of the timeout at which the thread counts as stalled. A stall is first seen up to a tick late."""
 _OURS = {*sys.stdlib_module_names, "__main__", "unbroken", "torch", "numpy", "safetensors", "zmq", "msgspec", "psutil"}
+_OURS.add("triton")
 """The packages that our own work runs in."""
 
 

@@ -62,7 +62,7 @@ class Trainer:
 
     def __post_init__(self) -> None:
         self.trace = Trace()
-        self.earlier_state = EarlierState(self.settings.deadline)
+        self.earlier_state = EarlierState(self.settings.deadline, self.settings.host_memory // 2)
         self.data = DataWatch()
         """A real worker replaces it with one that has begun."""
         self.stage: StageRuntime | None = None
@@ -236,6 +236,7 @@ class Trainer:
         held = self.replica.state_hashes
         states = {name: self.replica.model.layer_states[name].state() for name in writers}
         saved = m.StateHashes(held.step, {name: held.digests[name] for name in writers})
+        room = self.settings.host_memory // 2 or room  # A GPU's spare memory is of no use to shards.
         self.writer.save(task.seq, saved, groups_of(states, writers, self.transport.me), room, task.copy_first)
 
     def _load(self, command: m.Assign) -> None:

@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 
 from unbroken.agent.host import retry_until_available
-from unbroken.agent.init_from import parts, recipe, saved_record
+from unbroken.agent.init_from import devices, parts, recipe, saved_record
 from unbroken.agent.init_from.adopting import adopt
 from unbroken.agent.init_from.mixtures import sources_of_a_fork
 from unbroken.agent.init_from.parent import Parent, Pruned, find_parent, reading, refusal, refuse_if_in_doubt
@@ -30,7 +30,7 @@ from unbroken.comm.settings import InitFrom
 from unbroken.errors import Damaged
 from unbroken.job import Job
 from unbroken.numerics import extra_state
-from unbroken.numerics.digests import Digests, digest
+from unbroken.numerics.digests import Digests, digest, model_hash
 from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.names import describe_state, layer_name
 from unbroken.numerics.state import State
@@ -94,6 +94,8 @@ class _Copy:
         refuse_if_in_doubt(parent)
         if not (parent.definitions or parent.flag.changed_layers or parent.layers == self.preflight.bits.layers):
             print(_NOT_COMPARED, file=sys.stderr, flush=True)
+        is_rehashed = self._changes_device and not flag.weights_only
+        own_hash = model_hash(parts.joined(self.store, tuple(work)).layer_states) if is_rehashed else msgspec.UNSET
         return Origin(
             directory=parent.flag.directory,
             run=parent.run.id,
@@ -109,7 +111,12 @@ class _Copy:
             weights_only=flag.weights_only,
             sources=sources,
             dropped=dropped,
+            own_hash=own_hash,
         )
+
+    @property
+    def _changes_device(self) -> bool:
+        return self.parent.run.job.arithmetic.device != self.preflight.job.arithmetic.device
 
     def _refuse_another_job(self) -> None:
         parent, steps = self.parent, self.preflight.profile.steps
@@ -122,7 +129,7 @@ class _Copy:
                 f"that checkpoint is of another model: {changed} has other code or settings there. If you have changed "
                 "it on purpose, add --changed-layers.",
             )
-        has_same_draws = parent.run.job.order.seed == self.preflight.job.order.seed
+        has_same_draws = parent.run.job.order.seed == self.preflight.job.order.seed and not self._changes_device
         buffer = next(recipe.changed_buffers(parent.definitions, self.preflight.definitions), None)
         if buffer and has_same_draws and not parent.flag.changed_layers:
             raise refusal(
@@ -214,7 +221,10 @@ class _Copy:
         layer_state = self.model.layer_states[name]
         saved = saved_record.converted(self.model, layer_state, saved, recipe.has_one_group(parent.run.job))
         adopt(layer_state, saved, parent.step, change)
-        if (hashes := layer_state.digests()).weights != parent.manifest.layer_states[name].weights:
+        devices.place_optimizer_state(layer_state, parent.run.job.arithmetic.device)
+        hashes = layer_state.digests()
+        weights = devices.weights_hash_as_in(parent.manifest, layer_state) if self._changes_device else hashes.weights
+        if weights != parent.manifest.layer_states[name].weights:
             raise damaged(parent.manifest.path, f"lists a hash that {describe_state(name)} does not have")
         return layer_state.state(), hashes
 

@@ -7,12 +7,15 @@ from typing import Any
 from unbroken.agent.preflight_runner.code_pages import BLOCK, Block
 from unbroken.agent.preflight_runner.layer_probes import Probed
 from unbroken.agent.preflight_runner.subprocesses import RESERVED_BYTES
+from unbroken.device.interface import default_device
 
 _RUNTIME_BYTES = 40 << 20  # What a worker's sockets, threads and kernels add to a process that has loaded the job.
 
 
 def worker_footprint(loaded: Any, found: Sequence[Probed], memory: int) -> int:
     """`JobProfile.footprint`. `loaded` is the `memory_info` of a process that has just loaded the job."""
+    if (device := default_device()).runs_ahead:
+        return device.process_bytes
     libraries = max(loaded.shared, *(probed.libraries for probed in found))
     further_blocks = len(code_blocks(found)) - max(len(probed.code) for probed in found)
     resident = loaded.rss - loaded.shared + _RUNTIME_BYTES + libraries + further_blocks * BLOCK

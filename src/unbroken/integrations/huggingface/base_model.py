@@ -9,7 +9,7 @@ from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records.model_record import read_model_record
 from unbroken.checkpoint.records.run import RunRecord
-from unbroken.device.host import tensor_digest
+from unbroken.device.host import hash_like
 from unbroken.errors import Refused, UnbrokenError
 from unbroken.integrations.huggingface.model import new_skeleton
 from unbroken.integrations.huggingface.record import ModelRecord, other_settings
@@ -50,7 +50,7 @@ def _holds_the_base(folder: Path, record: ModelRecord, manifest: Manifest, skele
     frozen = (hashes.keys() & record.whole.names.keys()) - record.adapter_names.keys()
     expected, types = {record.whole.names[name]: hashes[name] for name in frozen}, skeleton.state_dict()
     stored = Weights(folder, skeleton).read(sorted(expected))
-    return all(tensor_digest(tensor.to(types[name].dtype)) == expected[name] for name, tensor in stored)
+    return all(hash_like(tensor.to(types[name].dtype), expected[name]) == expected[name] for name, tensor in stored)
 
 
 def _has_same_base(record: ModelRecord, ancestor: Origin) -> bool:

@@ -1,0 +1,137 @@
+"""`--device cuda` keeps the reference's bits through faults. These run on the stand-in, and in `make test-cuda`."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from safetensors.torch import load_file
+
+from tests.device import gpu
+from tests.support.harness import JOBS, ROOT, Command, sets, unbroken
+from unbroken.device.arithmetic import Arithmetic, environment
+
+CUDA = ("--device", "cuda", "--json")
+SKIPPED = "Spot checks are being skipped"
+FORKABLE = JOBS / "forkable.py"
+
+
+def test_in_one_process(tmp_path: Path) -> None:
+    variables = os.environ | environment(Arithmetic(device="cuda")) | gpu.environment()
+    variables |= {} if gpu.IS_REAL else {"TRITON_INTERPRET": "1"}
+    command = [sys.executable, "-m", "pytest", "-q", f"--basetemp={tmp_path}", "tests/device/on_gpu.py"]
+    done = subprocess.run(command, env=variables, cwd=ROOT, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+EXAMPLES = {
+    "gpt": "blocks=2, width=32, sequence=16, dropout=0.1, tied=True",
+    "llama": "sequence=8, held_out=2, eval_every=5",  # It is a `CausalLM`.
+}
+PACED = """
+import dataclasses, os, sys, time
+sys.path.insert(0, {folder!r})
+import {example}
+from unbroken import current_step
+
+class Paced(list):
+    def __getitem__(self, index):
+        time.sleep(0.2 if current_step() > 2 and not os.path.exists({hurry!r}) else 0)
+        return super().__getitem__(index)
+
+def job():
+    plain = {example}.job(steps=16, batch=8, micro_batch=2, {arguments})
+    return dataclasses.replace(plain, dataset=Paced(plain.dataset[index] for index in range(100)))
+"""
+
+
+@pytest.mark.parametrize("example", EXAMPLES)
+def test_an_example_keeps_its_bits_under_chaos_on_two_hosts_with_two_gpus_each(tmp_path: Path, example: str) -> None:
+    names = {"folder": str(ROOT / "examples"), "hurry": str(tmp_path / "hurry")}
+    (job := tmp_path / "paced.py").write_text(PACED.format(example=example, arguments=EXAMPLES[example], **names))
+    faults = [
+        {"at": 0, "kind": "freeze", "hosts": [0], "seconds": 2},
+        {"at": 3, "kind": "crash", "hosts": [1], "seconds": 1},
+        {"at": 7, "kind": "power", "seconds": 1},
+    ]
+    (tmp_path / "faults").write_text("".join(json.dumps(fault) + "\n" for fault in faults))
+    flags = ["--workers=4", "--per-host=2", "--stages=2", "--save-every=2", "--faults", tmp_path / "faults"]
+    with Command("chaos", job, *CUDA, "--dir", tmp_path / "run", *flags, env=gpu.environment(2)) as chaos:
+        chaos.wait_for("fault", lambda fault: fault["kind"] == "power")
+        (tmp_path / "hurry").touch()
+        (verdict,) = chaos.wait().all("verdict")
+    assert verdict["passed"] and verdict["faults"] == {"freeze": 1, "crash": 1, "power": 1} and chaos.all("restored")
+    assert SKIPPED not in (tmp_path / "run/chaos/hosts.log").read_text() + chaos.output
+
+
+@pytest.mark.parametrize("fault", ["spoil", "hang", "memory"])
+def test_a_fault_of_a_gpu_costs_only_its_worker(tmp_path: Path, fault: str) -> None:
+    (traps := tmp_path / "traps").mkdir()
+    (traps / f"5 {fault}").touch()
+    job, variables = (JOBS / "gpu_faults.py", *CUDA), gpu.environment(2)
+    flags = "--workers=2", "--max-stages=1", "--save-every=100"
+    with Command("reference", *job, "--dir", tmp_path / "reference", env=variables) as reference:
+        run = unbroken("run", *job, "--dir", tmp_path / "run", *flags, env=variables | {"TRAPS": str(traps)})
+        assert run.bits() == reference.wait().bits()
+    (fired,) = traps.glob("fired *")
+    pids = {worker["id"]: worker["pid"] for layout in run.all("layout") for worker in layout["workers"]}
+    assert [pids[event["worker"]] for event in run.all("evicted")] in ([int(fired.name.split()[-1])], []), run.story()
+    assert int(fired.name.split()[-1]) not in [worker["pid"] for worker in run.all("layout")[-1]["workers"]]
+    assert [event["step"] for event in run.all("restored")] in ([], [0]) and SKIPPED not in run.output
+    assert {"spoil": "The GPU has failed", "memory": "out of memory"}.get(fault, "") in run.errors
+
+
+def test_the_only_worker_is_started_again_after_its_kernel_has_hung(tmp_path: Path) -> None:
+    (tmp_path / "5 hang").touch()
+    flags, variables = ("--workers=1", "--save-every=2"), gpu.environment() | {"TRAPS": str(tmp_path)}
+    run = unbroken("run", JOBS / "gpu_faults.py", *CUDA, "--dir", tmp_path / "run", *flags, env=variables)
+    assert "a kernel on its GPU" in run.all("evicted")[0]["reason"] and run.all("finished")
+
+
+def test_a_compiled_job_in_bfloat16_has_the_reference_s_bits_through_a_stop(tmp_path: Path) -> None:
+    job, variables = (JOBS / "recipe.py", *sets(compile=True, steps=12), *CUDA), gpu.environment()
+    command = "run", *job, "--dir", tmp_path / "run"
+    with Command("reference", *job, "--dir", tmp_path / "reference", env=variables) as reference:
+        with Command(*command, "--workers=2", "--stages=2", env=variables) as first:
+            first.wait_for("step", lambda event: event["step"] == 2)
+            first.process.send_signal(signal.SIGTERM)
+            first.wait(status=None)
+        second = unbroken(*command, "--workers=1", env=variables)
+        reference.wait()
+    assert first.all("saved") and first.bits() | second.bits() == reference.bits()
+
+    def evaluations(*commands: Command) -> dict[int, object]:
+        return {event["step"]: (event["loss"], event["metrics"]) for one in commands for event in one.all("evaluated")}
+
+    assert evaluations(first, second) == evaluations(reference) != {}
+    assert SKIPPED not in first.output + second.output
+
+
+def test_forks_go_both_ways_and_a_host_without_a_gpu_reads_their_checkpoints(tmp_path: Path) -> None:
+    def train(name: str, steps: int, *flags: object) -> Command:
+        job = FORKABLE, *sets(steps=steps, dropout=0.0), "--dir", tmp_path / name, "--json"
+        return unbroken("reference", *job, *flags, env=gpu.environment())
+
+    def exported(name: str, step: int) -> dict[str, list[float]]:
+        unbroken("export", tmp_path / name, out := tmp_path / f"{name} {step}", "--step", step, env=no_gpu)
+        return {key: one.tolist() for file in out.glob("*.safetensors") for key, one in load_file(file).items()}
+
+    no_gpu = {"CUDA_VISIBLE_DEVICES": ""}
+    train("cpu", 3)
+    on_gpu = train("gpu", 6, "--device=cuda", "--init-from", tmp_path / "cpu")
+    back = train("back", 9, "--init-from", tmp_path / "gpu")
+    control = train("cpu", 9).bits()
+    for step, (loss, *_) in (on_gpu.bits() | back.bits()).items():  # They have kept Adam's state.
+        assert loss == pytest.approx(control[step][0], rel=1e-4)
+    for name in ("gpu", "back"):
+        unbroken("verify", tmp_path / name, env=no_gpu)
+    assert exported("gpu", 6) == exported("back", 6) != {}
+
+
+def test_a_job_that_uses_the_gpu_while_it_loads_is_refused(tmp_path: Path) -> None:
+    job = JOBS / "gpu_faults.py", *sets(uses_gpu_on="cuda" if gpu.IS_REAL else "standin")
+    refused = unbroken("reference", *job, *CUDA, "--dir", tmp_path / "run", status=2, env=gpu.environment())
+    assert "uses the GPU while it is loaded" in refused.errors and "Traceback" not in refused.errors

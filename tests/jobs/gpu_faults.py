@@ -1,0 +1,52 @@
+"""forkable.py, whose worker has a fault of its GPU at each step for which the folder in TRAPS has a file.
+
+The file `4 hang` makes one worker's kernel hang in step 4. Each process also leaves a file that names its GPU.
+"""
+
+import os
+from contextlib import suppress
+from dataclasses import replace
+from pathlib import Path
+
+import forkable
+import torch
+from torch import Tensor, nn
+
+from unbroken import Job, current_step
+
+
+def _spoil(x: Tensor) -> None:
+    if x.is_cuda:
+        x.view(-1)[torch.full((1,), 10**9, device=x.device)]
+    else:
+        torch.ops.standin.spoil()
+
+
+def _hang(x: Tensor) -> None:
+    if x.is_cuda:
+        torch.cuda._sleep(10**11)  # Cycles, for about a minute.
+    else:
+        torch.ops.standin.hang()
+
+
+FAULTS = {"spoil": _spoil, "hang": _hang, "memory": lambda x: x.new_empty(1 << 48)}
+
+
+class Trapped(nn.Linear):
+    def forward(self, x: Tensor) -> Tensor:
+        role = Path("/proc/self/comm").read_text().strip()
+        if role == "ub-worker" and (traps := os.environ.get("TRAPS")):
+            gpu = torch.cuda.get_device_properties(0).uuid if x.is_cuda else torch.ops.standin.gpu()
+            Path(traps, f"gpu {gpu} {os.getpid()}").touch()
+            for name, fault in FAULTS.items():
+                with suppress(FileNotFoundError):
+                    os.rename(f"{traps}/{current_step()} {name}", f"{traps}/fired {name} {os.getpid()}")
+                    fault(x)
+        return super().forward(x)
+
+
+def job(steps: int = 12, uses_gpu_on: str = "") -> Job:
+    if uses_gpu_on:
+        torch.ones(1, device=uses_gpu_on)
+    usual = forkable.job(steps)
+    return replace(usual, layers=[*usual.layers[:2], lambda: Trapped(4, 4)], global_batch=8)
