@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from unbroken.cli import IMPORTED, flags
 from unbroken.cli.display import display
-from unbroken.cli.parser import AddCommand, at_least, location
+from unbroken.cli.parser import AddCommand, at_least, location, place_name
 from unbroken.cli.watched import watched
 from unbroken.comm.etcd import plain_endpoints
 from unbroken.comm.secret import given_token
@@ -41,6 +41,10 @@ def register(add_command: AddCommand) -> None:
         parser.switch("--changed-layers", "let a fork's layers have other code or settings than its parent's")
     for parser in (run, join):
         flags.add_host_flags(parser)
+        about = "this machine's name, if the host name is not that, as in a pod"
+        parser.option("--machine NAME", place_name, about, "", unset="the host name")
+        about = "hosts with one name may fail together, so each layer is kept in two racks"
+        parser.option("--rack NAME", place_name, about, "", unset="none")
         flags.add_dashboard_flag(parser, optional=True)
         # --tensorboard keeps TensorBoard's curves current during the run; that gain was not measured. It is off because
         # it needs an optional package and adds many small files to the store. With the dashboard it took at most 0.4%
@@ -105,10 +109,10 @@ def _start_time() -> float:
 def _run_agent(args: Namespace, token: str) -> int:
     began, args.init_from = _start_time(), _with_fork_flags(args)
     from unbroken.agent.main import run_agent
-    from unbroken.agent.memory_limit import memory_share
+    from unbroken.agent.memory_limit import worker_share
     from unbroken.observe.sidecars import sidecars
 
-    settings = flags.host_settings(args, memory_share(args.workers))
+    settings = flags.host_settings(args, worker_share(args.device, flags.workers(args)))
     stdout = os.dup(sys.stdout.fileno())  # `display` redirects it.
     with (
         suppress(MustStartAgain),

@@ -77,7 +77,7 @@ def _verify(directory: str, against: str | None) -> Verification:
         if save.step not in given_up:
             found += _check_checkpoint(store, run, save, evidence.after[save.step])
     checked = {
-        Promise.CHECKPOINTS: f"rehashed the saves of steps {checkpoints}" if checkpoints else "no checkpoint yet",
+        Promise.CHECKPOINTS: f"rehashed the checkpoints of steps {checkpoints}" if checkpoints else "no checkpoint yet",
         Promise.REPLICAS: f"{pairs} pairs of hashes compared" if (pairs := evidence.comparisons) else "none to compare",
         Promise.EXACT: f"{len(steps)} steps",
         Promise.MEMBERSHIP: f"{evidence.updates} updates checked against the layout, but not eviction times",
@@ -137,7 +137,7 @@ def _check_checkpoint(store: Store, run: RunRecord, save: Save, witnessed: Mappi
         problems = [str(error)]
     else:
         reported = [report.hash for report in read_steps(store, range(step, step + 1))]
-        reported = [run.origin.hash] if run.origin and step == run.first_step else reported
+        reported = [run.origin.hash_in_fork] if run.origin and step == run.first_step else reported
         problems = list(_check_manifest(manifest, witnessed, reported))
         for shard in manifest.shards:
             try:
