@@ -55,6 +55,7 @@ class PreflightRole(msgspec.Struct, frozen=True, tag="ub-preflight"):
     only_plans: bool = False  # If not, the process tells the agent how long the job took to load.
     saved_step: int = 0  # The rates are hashed at least as far as this.
     verdicts: list[bytes] = []  # See preflight_runner/passed_checks.py.
+    flops: float | None = None  # With `only_plans`, the layers' times are for a worker that sustains so many.
 
 
 class DataCheckRole(msgspec.Struct, frozen=True, tag="ub-data-check"):
@@ -90,7 +91,11 @@ class WorkerRole(msgspec.Struct, frozen=True, tag="ub-worker"):
     credentials: Credentials
     preflight: PreflightResult
     sources: dict[str, bytes]  # See spot_checks/source_snapshot.py.
-    name: str  # Ends in the number of earlier starts in the worker's slot.
+    name: str  # Ends in the worker's slot, and the number of earlier starts in that.
+
+    @property
+    def slot(self) -> int:
+        return int(self.name.split("-")[-2])
 
     @property
     def restarted(self) -> bool:
@@ -103,6 +108,7 @@ class CheckerRole(msgspec.Struct, frozen=True, tag="ub-checker"):
     settings: Settings
     preflight: PreflightResult
     sources: dict[str, bytes]  # See spot_checks/source_snapshot.py.
+    turn: int = 0  # How many checkers the host has started before. They take turns on its GPUs.
 
 
 class CandidateRole(msgspec.Struct, frozen=True, tag="ub-candidate"):
