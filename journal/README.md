@@ -81,6 +81,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [schedules.md](schedules.md) | 1F1B, interleaved and zero-bubble schedules, compared. |
 | [two-way.md](two-way.md) | A two-way pipeline, and orders of passes compared on 64 hosts. |
 | [planner.md](planner.md) | Fitting the cost model that chooses the stages, the cuts and the data-parallel groups. |
+| [unequal-hosts.md](unequal-hosts.md) | Cuts follow each stage's own memory, a small host may stay a spare, and each layer is kept in two racks. |
 | [balancing.md](balancing.md) | Moving work off slow workers between steps, and back. |
 | [steady-layouts.md](steady-layouts.md) | Why calm runs changed their layout, and what a new layout must now earn. |
 | [idle-hosts.md](idle-hosts.md) | Designs against waiting on one-core hosts, ranked in a model and tried on 64. |

@@ -13,6 +13,7 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
+from msgspec import structs
 
 from tests.support.harness import PATIENCE
 from tests.support.launches import RUN, STEPS, TOKEN, StandInCoordinator, enter, host_of, memory_of
@@ -513,6 +514,14 @@ def test_a_restart_after_a_failure_does_not_join_a_host_that_has_missed_it(
 def test_a_machine_that_was_barred_during_its_start_stays_out(founder: Host) -> None:
     start = Started(0, None, 0, None, STEPS, True, timeline=1, retracts_from=1)
     Ledger(founder.store).append(GoBack(start, barred=machine_name(socket.gethostname()), why="It erred."))
+    with pytest.raises(Refused, match="It erred"):
+        enter(founder)
+
+
+def test_a_bar_follows_the_name_that_machine_gives(founder: Host) -> None:
+    start = Started(0, None, 0, None, STEPS, True, timeline=1, retracts_from=1)
+    Ledger(founder.store).append(GoBack(start, barred="node-7", why="It erred."))
+    founder.settings = structs.replace(founder.settings, machine="node-7")
     with pytest.raises(Refused, match="It erred"):
         enter(founder)
 

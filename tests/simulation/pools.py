@@ -82,6 +82,8 @@ class PoolChecks(Checks):
         memories = [self._memory_of(worker) for worker in membership.live.keys() - membership.leaving]
         if some_pipeline_fits(profile, config, memories):
             raise Violation("pause", f"the run paused, although workers with {memories} bytes can hold a pipeline")
+        if len(memories) < pause.have:  # The report that led to the pause has also said that its worker leaves.
+            memories = [self._memory_of(worker) for worker in membership.live]
         if not some_pipeline_fits(profile, config, [*memories, *[pause.memory] * (pause.need - pause.have)]):
             raise Violation("pause", f"the workers that {pause} asks for would not complete a pipeline")
 

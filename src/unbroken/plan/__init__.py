@@ -1,9 +1,9 @@
 """Decides which worker holds which layers, and in which order it runs its passes. There is no I/O and no PyTorch here.
 
 When workers come, go or change speed, the coordinator turns the job's profile and a `LayoutConfig` into a `Layout`:
-    1. planner.py     proposes candidate layouts (candidate.py, cuts.py) and improves the best by local search
-                      For workers of unequal memory, packing.py says whether a pipeline fits, and unequal.py proposes.
-                      spreading.py spreads each group over two machines and two racks.
+    1. planner.py     proposes candidate layouts (candidate.py, cuts.py, placement.py) and improves the best
+                      (local_search.py), with each group on two machines and in two racks (spreading.py)
+       packing.py     says whether workers of unequal memory can form a pipeline; unequal.py proposes layouts for them
     2. cost_model.py  predicts a candidate's step time, from the per-layer time and memory in costs.py
     3. objective.py   adds penalties for risk and for moving state; the lowest total wins
     4. layout.py      the result: model chunks, data-parallel groups and the micro-batch assignment

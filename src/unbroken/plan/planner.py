@@ -1,10 +1,9 @@
 """Chooses the stages, cuts and data-parallel groups for a set of workers: a few first guesses, then local search."""
 
 import math
-from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import cache, cached_property, lru_cache, partial
-from itertools import chain, pairwise, product, starmap
+from itertools import pairwise, product, starmap
 from statistics import median_low
 from typing import NamedTuple
 
@@ -12,13 +11,15 @@ import numpy
 
 from unbroken.errors import Refused
 from unbroken.numerics.names import layer_name
-from unbroken.plan.candidate import CandidateGroup, CandidateLayout, Exposure, WorkerSpec, chunks_by_stage
+from unbroken.plan.candidate import CandidateGroup, CandidateLayout, Exposure, WorkerSpec
 from unbroken.plan.cost_model import REMOTE_BYTES_PER_SECOND, CostModel
 from unbroken.plan.costs import Costs, quiesce_seconds
-from unbroken.plan.cuts import CutSearch, dp_group_sizes, proportional_cuts, smallest_dp_group
+from unbroken.plan.cuts import CutSearch, dp_group_sizes, proportional_cuts
 from unbroken.plan.layout import GOLDEN, Layout, LayoutConfig
+from unbroken.plan.local_search import local_search
 from unbroken.plan.objective import SINGLE_REPLICA_PENALTY, TRANSFER_BYTES_PER_SECOND, Objective
 from unbroken.plan.packing import Packing, Shortfall
+from unbroken.plan.placement import Placement, ranks_in
 from unbroken.plan.schedule import TRAITS
 from unbroken.plan.spreading import domains_of, spread
 from unbroken.plan.unequal import IN_FLIGHT_SHARES, UnequalGuesses, teams_by_memory
@@ -39,14 +40,12 @@ _TAPERS = (), (0.75,), (0.5, 0.75, 0.75), (0.5, 0.5, 0.75, 0.75)
 _MIN_TAPERED_REPLICAS = 4
 _COLD_STEP = 0.5
 """The first step of a new layout takes this share longer, since it touches new memory."""
-_FINALISTS, _MAX_MOVES = 3, 8
-"""Local search starts from this many of the best guesses, and makes at most this many moves from each."""
+_FINALISTS = 3
+"""Local search starts from this many of the best guesses."""
 _STAGES_TRIED = 128
 """The numbers of stages that are tried add up to about this at most, which bounds the time of a search."""
 _MANY_WORKERS = 128
 """With more, each guess takes long to place. So those with the most chunks, which have never won, are left out."""
-_MOVE_SHARE = 1 / 32
-"""A move takes this share of a chunk's layers, and at least one."""
 
 _Shape = tuple[tuple[int, ...], tuple[int, ...]]
 """The cuts of a candidate, and the sizes of its groups."""
@@ -77,6 +76,7 @@ class Planner:
         self._max_stages = min(config.max_stages or len(profile.layers), len(profile.layers))
         self._cost_models = {local: CostModel(profile, self._costs, config, local, link) for local in (False, True)}
         self._lowest_limit = self._traits.in_flight_limit(self._micro_batches, 1)
+        self._placement = Placement(profile, config.stages, self._max_stages)
         self._cut_search = lru_cache(maxsize=2)(self._new_cut_search)
         self._cuts, self.least_stages = cache(self._balanced_cuts), cache(self._least_stages)
 
@@ -234,10 +234,12 @@ class Planner:
         if previous:
             sizes = [len(dp_group) for dp_group in previous.dp_groups]
             needs = dict.fromkeys(tuple(self._unequal.needs(previous.cuts, sizes, s)) for s in IN_FLIGHT_SHARES)
-            options += self._improve_best(filter(None, (self._adapt(previous, workers, n) for n in needs)), previous)
+            options += self._improve_best(
+                filter(None, (self._placement.adapt(previous, workers, n) for n in needs)), previous
+            )
         if options and keep_shape:
             return options
-        fewest, ranks = self.fewest_stages(workers) or 1, _ranks(previous)
+        fewest, ranks = self.fewest_stages(workers) or 1, ranks_in(previous)
         typical = max(self.least_stages(median_low(worker.memory for worker in workers)) or 2 * fewest, fewest)
         depths = range(fewest, min(self._max_stages, len(workers), _deepest(typical)) + 1)
         for team in filter(self._fit_as_equals, teams_by_memory(workers)):
@@ -245,7 +247,9 @@ class Planner:
             if len(team) <= _MANY_WORKERS or self._depths(team).start < depths.stop:
                 options.append(self._search(team, previous, keep_shape=False))
         guesses = self._unequal.guesses(workers, depths, self._objective(workers, previous).reusable_bytes)
-        fitted = (CandidateLayout(cuts, [self._keep_ranks(g, ranks) for g in groups]) for cuts, groups in guesses)
+        fitted = (
+            CandidateLayout(cuts, [self._placement.keep_ranks(g, ranks) for g in groups]) for cuts, groups in guesses
+        )
         return options + self._improve_best(fitted, previous)
 
     def _improve_best(self, candidates: Iterable[CandidateLayout], previous: Layout | None) -> list[_Option]:
@@ -269,11 +273,11 @@ class Planner:
     def _search(self, workers: Sequence[WorkerSpec], previous: Layout | None, keep_shape: bool) -> _Option:
         """The best layout that uses all these workers. New cuts are made for the smallest of them."""
         cost_model, objective = self._cost_model(workers), self._objective(workers, previous)
-        adapted = self._adapt(previous, workers) if previous else None
+        adapted = self._placement.adapt(previous, workers) if previous else None
         finalists = [adapted] if adapted and objective(adapted) < math.inf else []
         if not (finalists and keep_shape):
-            place = partial(self._place, _speeds_mixed(workers), objective, _ranks(previous))
-            tapered = self._tapered_guesses(workers, objective, _ranks(previous))
+            place = partial(self._placement.place, _speeds_mixed(workers), objective, ranks_in(previous))
+            tapered = self._tapered_guesses(workers, objective, ranks_in(previous))
             guesses = [*starmap(place, self._two_way_guesses(workers)), *self._guesses(workers, place), *tapered]
             guesses = sorted((_in_two_racks(guess, objective) for guess in guesses), key=objective)
             requested = filter(cost_model.is_bidirectional, guesses) if self._traits.bidirectional else ()
@@ -286,7 +290,7 @@ class Planner:
         """The best that local search makes of these candidates, which have the same workers."""
         workers = finalists[0].workers
         cost_model, domains = self._cost_model(workers), domains_of(workers)
-        found = [self._local_search(candidate, cost_model, objective) for candidate in finalists]
+        found = [local_search(candidate, cost_model, objective, self._layer_seconds) for candidate in finalists]
         if domains:  # Spreading can undo what the search has gained.
             found = [spread(candidate, domains, objective) for candidate in dict.fromkeys([*found, *finalists])]
         best = min(found, key=objective)
@@ -362,7 +366,7 @@ class Planner:
             cuts = proportional_cuts(seconds, [*taper, *[1.0] * stages][:stages], 1)
             edges = proportional_cuts(speeds, [seconds[start:stop].sum() for start, stop in pairwise(cuts)], 1)
             if min(sizes := [stop - start for start, stop in pairwise(edges)]) >= _MIN_TAPERED_REPLICAS:
-                yield self._place(fastest_first, objective, ranks, cuts, sizes)
+                yield self._placement.place(fastest_first, objective, ranks, cuts, sizes)
 
     def _two_way_guesses(self, workers: Sequence[WorkerSpec]) -> Iterator[_Shape]:
         """Bidirectional pipelines. They have fewer messages and wider groups than a V, but need more memory.
@@ -399,110 +403,6 @@ class Planner:
     def _group_sizes(self, cuts: Sequence[int], stages: int, workers: int) -> tuple[int, ...]:
         return dp_group_sizes(self._costs, cuts, stages, workers, self._micro_batches)
 
-    def _adapt(
-        self, previous: Layout, workers: Sequence[WorkerSpec], needs: Sequence[float] = ()
-    ) -> CandidateLayout | None:
-        """The previous layout without the workers that have left, and with each new worker where it helps most.
-
-        A worker goes only to a stage for which it has the memory that `needs` gives, and otherwise stays a spare.
-        """
-        if not self._config.stages <= previous.stages <= min(self._max_stages, len(workers)):
-            return None
-        unplaced, stages = {worker.id: worker for worker in workers}, range(len(previous.dp_groups))
-        dp_groups = [[unplaced.pop(w) for w in dp_group if w in unplaced] for dp_group in previous.dp_groups]
-        work = [sum(self._profile.layers[index].seconds for index in previous.layers_of(stage)) for stage in stages]
-        needed = [set(map(str, previous.layers_of(stage))) for stage in stages]
-        speeds = [sum(worker.speed for worker in dp_group) for dp_group in dp_groups]
-        needs = needs or [0.0] * len(stages)
-        for worker in sorted(unplaced.values(), key=lambda worker: worker.memory):  # The smallest have least choice.
-            if possible := [stage for stage in stages if needs[stage] <= worker.memory]:
-                stage = max(possible, key=lambda s: (needed[s] <= worker.layer_states, work[s] / (speeds[s] or 1e-9)))
-                dp_groups[stage].append(worker)
-                speeds[stage] += worker.speed
-        placed = sum(map(len, dp_groups))
-        for least in range(1, smallest_dp_group(placed, len(dp_groups)) + 1):
-            while _move_a_worker(dp_groups, needs, least):
-                pass
-        if not all(dp_groups) or placed < previous.stages:
-            return None
-        ranks = _ranks(previous)
-        return CandidateLayout(previous.cuts, [self._keep_ranks(dp_group, ranks) for dp_group in dp_groups])
-
-    def _place(
-        self,
-        workers: Sequence[WorkerSpec],
-        objective: Objective,
-        ranks: Mapping[str, int],
-        cuts: Sequence[int],
-        sizes: Sequence[int],
-    ) -> CandidateLayout:
-        """Fills groups of these `sizes` so that the workers can reuse as much as possible of the state they hold."""
-        unplaced: dict[frozenset[str], deque[int]] = defaultdict(deque)
-        for index, worker in enumerate(workers):
-            unplaced[worker.layer_states].append(index)
-        by_reuse = defaultdict(list)
-        for stage, chunks in enumerate(chunks_by_stage(cuts, len(sizes))):
-            for held, indices in unplaced.items():
-                by_reuse[-objective.reusable_bytes(held, chunks), stage].append(indices)
-        dp_groups: list[list[WorkerSpec]] = [[] for _ in sizes]
-        for (_, stage), queues in sorted(by_reuse.items()):
-            for index in sorted(chain(*queues))[: sizes[stage] - len(dp_groups[stage])]:
-                dp_groups[stage].append(workers[index])
-                unplaced[workers[index].layer_states].popleft()
-        return CandidateLayout(cuts, [self._keep_ranks(dp_group, ranks) for dp_group in dp_groups])
-
-    def _keep_ranks(self, workers: Sequence[WorkerSpec], ranks: Mapping[str, int]) -> CandidateGroup:
-        """Orders a group so that workers keep their previous `ranks`, and so their pipeline neighbours."""
-        kept: dict[int, WorkerSpec] = {}
-        size = len(workers)
-        rest = [w for w in workers if ranks.get(w.id, size) >= size or kept.setdefault(ranks[w.id], w) is not w]
-        return CandidateGroup([kept.get(rank) or rest.pop(0) for rank in range(size)], self._micro_batches)
-
-    def _local_search(self, start: CandidateLayout, cost_model: CostModel, objective: Objective) -> CandidateLayout:
-        """Descends on step time alone, since a move may pay only after another. The objective picks from the path."""
-        path, seconds = [start], cost_model.step_seconds(start)
-        for _ in range(_MAX_MOVES):
-            moves = sorted(self._moves(path[-1], cost_model), key=cost_model.seconds_ignoring_memory)
-            better = next((move for move in moves[:8] if cost_model.step_seconds(move) < 0.999 * seconds), None)
-            if better is None:
-                break
-            path.append(better)
-            seconds = cost_model.step_seconds(better)
-        return min(path, key=objective)
-
-    def _moves(self, candidate: CandidateLayout, cost_model: CostModel) -> Iterator[CandidateLayout]:
-        """Ways to relieve the busiest stage: give layers away, swap its slowest worker, take a worker, or cut anew."""
-        loads, cuts, dp_groups = cost_model.loads(candidate)[0], candidate.cuts, candidate.dp_groups
-        *others, busiest = sorted(range(len(loads)), key=loads.__getitem__)
-        idlest = others[:3]
-        for giver, (stage, (start, stop)) in enumerate(candidate.chunks()):
-            if stage == busiest and stop - start > 1:
-                count = max(int(_MOVE_SHARE * (stop - start)), 1)
-                for taker in (chunk for chunk, other in enumerate(candidate.chunk_stages) if other in idlest):
-                    shifted = [
-                        cut + count * ((taker < i <= giver) - (giver < i <= taker)) for i, cut in enumerate(cuts)
-                    ]
-                    yield CandidateLayout(shifted, dp_groups)
-        busy = dp_groups[busiest].workers
-        slow = min(busy, key=lambda worker: worker.speed)
-        for stage in idlest:
-            idle = dp_groups[stage].workers
-            fast = max(idle, key=lambda worker: worker.speed)
-            if fast.speed > slow.speed:
-                swap = {slow.id: fast, fast.id: slow}
-                swapped = {s: [swap.get(w.id, w) for w in dp_groups[s].workers] for s in (stage, busiest)}
-                yield candidate.regrouped(swapped)
-            if len(idle) > smallest_dp_group(candidate.world_size, len(dp_groups)):
-                spare = min(reversed(idle), key=lambda worker: (bool(worker.layer_states), worker.speed))
-                moved = candidate.regrouped({stage: [w for w in idle if w is not spare], busiest: [*busy, spare]})
-                yield from (moved, self._recut(moved))
-        yield self._recut(candidate)
-
-    def _recut(self, candidate: CandidateLayout) -> CandidateLayout:
-        speeds = [dp_group.total_speed for dp_group in candidate.dp_groups]
-        cuts = proportional_cuts(self._layer_seconds, speeds, candidate.chunks_per_stage)
-        return CandidateLayout(cuts, candidate.dp_groups)
-
 
 def _deepest(least: int) -> int:
     """The most stages that are worth trying, if the model needs at `least` so many."""
@@ -520,22 +420,6 @@ def _loses_a_rack(plan: Plan, smaller: Plan, workers: Sequence[WorkerSpec]) -> b
     """Whether a plan for fewer of the `workers` has a group in one rack, which the plan for all of them has not."""
     racks = {worker.id: worker.rack for worker in workers}
     return plan.layout.groups_within_one(racks.__getitem__) == 0 < smaller.layout.groups_within_one(racks.__getitem__)
-
-
-def _move_a_worker(dp_groups: Sequence[list[WorkerSpec]], needs: Sequence[float], least: int) -> bool:
-    """Moves a worker that has the memory to a group of fewer than `least`, from one with more. False if none can go."""
-    by_size = sorted(range(len(dp_groups)), key=lambda stage: len(dp_groups[stage]))
-    donors = sorted((dp_group for dp_group in dp_groups if len(dp_group) > least), key=len, reverse=True)
-    for stage, donor in product((stage for stage in by_size if len(dp_groups[stage]) < least), donors):
-        if able := [worker for worker in donor if worker.memory >= needs[stage]]:
-            donor.remove(able[-1])
-            dp_groups[stage].append(able[-1])
-            return True
-    return False
-
-
-def _ranks(layout: Layout | None) -> dict[str, int]:
-    return {worker: rank for group in (layout.dp_groups if layout else ()) for rank, worker in enumerate(group)}
 
 
 def _speeds_mixed(workers: Sequence[WorkerSpec]) -> Sequence[WorkerSpec]:
