@@ -129,9 +129,9 @@ class _BusyTimer:
         return self._total - before
 
 
-def _config(candidacy: Candidacy, generation: int, store: Store) -> CoordinatorConfig:
+def _config(candidacy: Candidacy, generation: int, last: Status | None) -> CoordinatorConfig:
+    """`last` is the status from before the run's start, if this is its first coordinator since."""
     s = candidacy.settings
-    last = _ask(None, partial(read_status, store), s.deadline / 10) if candidacy.started else None
     return CoordinatorConfig(
         profile=candidacy.profile,
         layout_config=s.layout_config,
@@ -159,7 +159,8 @@ class _Server:
         self, candidacy: Candidacy, claim: Claim, listener: Listener, store: Store, lease: Lease, agent: socket.socket
     ) -> None:
         self._candidacy, self._lease, self._agent = candidacy, lease, agent
-        self._coordinator = Coordinator(_config(candidacy, claim.generation, store))
+        last = _ask(None, partial(read_status, store), candidacy.settings.deadline / 10) if candidacy.started else None
+        self._coordinator = Coordinator(_config(candidacy, claim.generation, last))
         self._inbox, self._listener, self._poller = Inbox(), listener, zmq.Poller()
         self._store = BorrowedStore(store, self._send_request, request_seconds(candidacy.settings.deadline))
         self._storage = StorageThread(
@@ -181,7 +182,7 @@ class _Server:
         self._resumed_at = time.monotonic()
         """The election, or the end of the last freeze. For a deadline after either, a rival may have won too."""
         if candidacy.started and not candidacy.started.timeline:  # One that began a timeline is in the history already.
-            self._storage.record(replace(candidacy.started, from_save=False))
+            self._storage.record(replace(candidacy.started, from_save=False, down_since=last.time if last else 0.0))
 
     def run(self) -> None:
         coordinator, poller, listener = self._coordinator, self._poller, self._listener

@@ -85,6 +85,7 @@ class Status(msgspec.Struct, frozen=True):
     stepped_at: float = 0.0  # The Unix time of the last step that this coordinator knows of.
     failure: Failed | None = None  # Not set for a failed spot check, which has its own mark.
     leaving: int = 0  # How many workers belong to hosts that are stopping.
+    left: tuple[str, ...] = ()  # The workers of `layout` whose hosts have stopped. Only a new layout drops them.
 
     @property
     def live(self) -> bool:
