@@ -9,8 +9,8 @@ import torch
 
 torch.set_num_threads(1)
 
-_MAY_SKIP = ("support/browser.py", "test_deploy.py", "test_recipes.py")
-"""They need a browser, systemd or a model hub, and inject no fault."""
+_MAY_SKIP = ("support/browser.py", "test_deploy.py", "test_recipes.py", "suite/quick.py")
+"""They need a browser, systemd or a model hub, and inject no fault. A quick run leaves tests to the full one."""
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)
