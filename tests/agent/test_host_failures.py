@@ -6,7 +6,6 @@ import signal
 import subprocess
 import sys
 import threading
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -17,6 +16,7 @@ import pytest
 from tests.support.fault_trial import Trial, boss, evicted_in_time, pids, settled
 from tests.support.harness import PATIENCE
 from tests.support.servers import EtcdCluster, eventually
+from tests.support.waiting import let_run
 from unbroken.chaos.network import why_no_cuts
 from unbroken.checkpoint.catalog import newest_checkpoint
 from unbroken.checkpoint.records.run import read_run, read_status
@@ -152,7 +152,7 @@ def test_a_coordinator_that_wakes_to_a_silent_etcd_still_evicts_in_time(tmp_path
         (etcd,) = (child for child in psutil.Process(run.process.pid).children() if child.name() == "etcd")
         etcd.suspend()
         os.kill(boss(layout), signal.SIGSTOP)
-        time.sleep(0.6 * deadline)  # The length of the fault.
+        let_run(0.6 * deadline)  # The length of the fault.
         os.kill(boss(layout), signal.SIGCONT)
         reached = run.all("step")[-1]["step"] + 2
         run.wait_for("step", lambda step: step["step"] > reached)
@@ -166,8 +166,11 @@ def test_a_coordinator_that_wakes_to_a_silent_etcd_still_evicts_in_time(tmp_path
 _ASKS_BY_NAME = """
 import socket
 from pathlib import Path
+from tests.support.waiting import let_run
 from unbroken.agent.etcd_server import EtcdServer
+from tests.support.waiting import let_run
 from unbroken.agent.host import retry_until_available
+from tests.support.waiting import let_run
 from unbroken.comm.etcd import Etcd, EtcdAway
 
 etcd = Etcd(EtcdServer().endpoint.replace("127.0.0.1", "etcd.test"))
@@ -205,6 +208,7 @@ def test_running_out_of_threads_does_not_end_the_search_for_a_coordinator(endpoi
 
 _FAILS_IN_A_THREAD = """
 import sys, threading
+from tests.support.waiting import let_run
 from unbroken.errors import vital
 
 def fail():

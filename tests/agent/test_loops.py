@@ -17,6 +17,7 @@ from tests.support.checkpoint_runs import JOB, UNHURRIED, step_on
 from tests.support.fault_trial import Firing, Trial, pids, settled
 from tests.support.harness import Command, sets, unbroken
 from tests.support.servers import EtcdCluster, eventually
+from tests.support.waiting import wait_until
 from unbroken.agent.setbacks import OutOfMemoryKills, Setbacks
 from unbroken.agent.worker_processes import WorkerProcesses, machine_name
 from unbroken.checkpoint.catalog import newest_checkpoint
@@ -217,6 +218,7 @@ ODD_JOB = """
 import os, signal
 from pathlib import Path
 import torch
+from tests.support.waiting import wait_until
 from unbroken import Job
 
 class Data:
@@ -307,9 +309,8 @@ def test_kills_from_outside_do_not_fail_the_job_even_if_all_strike_one_call(tmp_
         layout = settled(host := trial.run(1), 1)
         trap = trial.arm("forward", "sleep", 3600, again=True)
         for kills_left in reversed(range(14)):
-            (pid,), since, end = pids(layout), host.events.index(layout) + 1, time.monotonic() + 2
-            while time.monotonic() < end and pid not in {firing.pid for firing in trap.firings()}:
-                time.sleep(0.05)
+            (pid,), since = pids(layout), host.events.index(layout) + 1
+            wait_until(lambda pid=pid: pid in {firing.pid for firing in trap.firings()}, seconds=2)
             if not kills_left:
                 trial.disarm("forward")
             os.kill(pid, signal.SIGKILL)

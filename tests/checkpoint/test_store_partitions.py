@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from itertools import count, pairwise
 from pathlib import Path
-from time import sleep, time
+from time import time
 
 import pytest
 
@@ -19,6 +19,7 @@ from tests.support.clusters import Cluster, HealableNetwork
 from tests.support.fault_trial import DEADLINE, Trial, boss, pids, settled
 from tests.support.harness import Command
 from tests.support.servers import S3Server, eventually
+from tests.support.waiting import wait_until
 from unbroken.agent.etcd_server import etcd_binary
 from unbroken.chaos.network import why_no_cuts
 
@@ -98,10 +99,7 @@ def between_checkpoints(trial: Trial, watcher: Command, steps_after: int) -> Ite
 
     def is_saved(due: int) -> bool:
         watcher.wait_for("step", lambda event: event["step"] >= due + steps_after)
-        end = time() + 2 * DEADLINE
-        while watcher.all("saved")[-1]["step"] < due and time() < end:
-            sleep(0.02)
-        return bool(watcher.all("saved")[-1]["step"] >= due)
+        return bool(wait_until(lambda: watcher.all("saved")[-1]["step"] >= due, 2 * DEADLINE))
 
     held = ExitStack()
     for due in count((watcher.all("step")[-1]["step"] // 5 + 2) * 5, 5):

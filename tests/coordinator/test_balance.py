@@ -10,7 +10,7 @@ SHARE = 6
 
 
 def test_a_slow_worker_is_relieved_until_it_recovers(tmp_path: Path) -> None:
-    with Trial(tmp_path, "--max-stages", 1, deadline=60, job=VARIED, micro_batches=3 * SHARE) as trial:
+    with Trial(tmp_path, "--max-stages", 1, deadline=60, job=VARIED, measured=True, micro_batches=3 * SHARE) as trial:
         run = trial.run(3)
         slow = min(pids(settled(run, 3)))
 

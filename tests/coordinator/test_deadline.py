@@ -12,6 +12,7 @@ from tests.support.clusters import cluster
 from tests.support.fault_trial import DEADLINE, LATENESS, Trial, boss, evicted_in_time, evictions, pids, settled
 from tests.support.harness import unbroken
 from tests.support.servers import eventually
+from tests.support.waiting import let_run
 
 _LONG = 10.0
 """A deadline whose last fifth has room for an election even on a busy machine."""
@@ -29,9 +30,9 @@ def test_a_frozen_worker_s_deadline_outlives_the_coordinator(tmp_path: Path, fau
                 while not run.all("evicted"):
                     for number, deadlines in ((signal.SIGSTOP, 0.2), (signal.SIGCONT, 0.02)):
                         os.kill(boss(layout), number)
-                        time.sleep(deadlines * _LONG)
+                        let_run(deadlines * _LONG)
         else:
-            time.sleep(0.74 * _LONG)  # When the second fault comes.
+            let_run(0.74 * _LONG)  # When the second fault comes.
             os.kill(boss(layout), signal.SIGSTOP if fault == "freeze" else signal.SIGKILL)
         assert run.wait_for("evicted")["time"] - frozen < _LONG + LATENESS
         assert evictions(run).keys() == {victim}
@@ -44,7 +45,7 @@ def test_a_stalled_newcomer_is_evicted_although_the_coordinator_dies(tmp_path: P
         trap = trial.arm("building", "freeze", spare=pids(layout))
         os.kill(min(pids(layout)), signal.SIGKILL)
         frozen, placed = trap.fired(), {worker["id"] for worker in layout["workers"]}
-        time.sleep(DEADLINE / 4)  # When the second fault comes.
+        let_run(DEADLINE / 4)  # When the second fault comes.
         os.kill(boss(layout), signal.SIGKILL)
         evicted = run.wait_for("evicted", lambda event: event["worker"] not in placed)
         assert evicted["time"] - frozen.time < DEADLINE + LATENESS
@@ -104,7 +105,7 @@ def test_a_cut_between_two_workers_keeps_its_deadline_in_a_failover(tmp_path: Pa
     with cluster(tmp_path, [0, 1, 1, 1], "--max-stages", 1, deadline=_LONG) as c:
         c.network.cut([1], [2], False)
         struck = time.time()
-        time.sleep(0.55 * _LONG)  # When the second fault comes.
+        let_run(0.55 * _LONG)  # When the second fault comes.
         os.kill(boss(c.layout), signal.SIGKILL)
         assert c.hosts[3].wait_for("evicted")["time"] - struck < _LONG + LATENESS
         assert set(evictions(c.hosts[3])) in ({c.pid(1)}, {c.pid(2)})

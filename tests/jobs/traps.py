@@ -3,6 +3,7 @@
 A job file calls `install`, which wraps one function for each phase. A test arms a trap by writing a file named
 after the phase. The first worker to get there renames the file, which disarms it and is the proof that it fired.
 Workers also log their passes and transfers to the file `diary`, and do not start step N while a file `gate N` exists.
+Before every step they wait for their test, as support/waiting.py explains.
 """
 
 import ctypes
@@ -19,6 +20,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import declared_times
 import psutil
 import torch
 
@@ -181,15 +183,25 @@ ACTIONS: dict[str, Callable[[Any], object]] = {
     "corrupt weights": lambda _: _corrupt(lambda _, parameter: parameter),
     "corrupt optimizer": lambda _: _corrupt(lambda optimizer, parameter: optimizer.state[parameter]["exp_avg"]),
 }
+_DELAYS = ("sleep", "hold the GIL", "compile")
+"""These actions take as many seconds as their argument says, on a declared clock too."""
 
 
 def install(steps: int) -> None:
-    if "TRAPS" not in os.environ or Path("/proc/self/comm").read_text().strip() != "ub-worker":
+    if "TRAPS" not in os.environ:
+        return
+    times = os.environ.get("DECLARED_TIMES")
+    advance_clock = declared_times.declare(*json.loads(times)) if times else lambda _: None
+    if Path("/proc/self/comm").read_text().strip() != "ub-worker":
         return
     folder = Path(os.environ["TRAPS"])
+    arrivals = os.open(folder / "arrivals", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+    is_admitted = _arrive(folder, arrivals)
+    while not is_admitted():
+        time.sleep(0.01)
     for phase, point in PHASES.items():
-        _wrap(point, functools.partial(_fire_if_armed, folder / phase))
-    _wrap(_EACH_STEP, functools.partial(_slow_down, folder / "hurry", steps))
+        _wrap(point, functools.partial(_fire_if_armed, folder / phase, advance_clock))
+    _wrap(_EACH_STEP, functools.partial(_pace, folder, arrivals, steps))
     _wrap(_EACH_STEP, functools.partial(_wait_at, folder / "gate"))
     diary = os.open(folder / "diary", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
     for point, words in _DIARY.items():
@@ -220,7 +232,7 @@ def _wrap(point: Point, act: Callable[..., None]) -> None:
     setattr(owner, point.function, wrapper)
 
 
-def _fire_if_armed(armed: Path, *_: object) -> None:
+def _fire_if_armed(armed: Path, advance_clock: Callable[[float], object], *_: object) -> None:
     with suppress(FileNotFoundError):
         trap, now = json.loads(armed.read_text()), time.time()
         if trap["only"] not in (None, os.getpid()) or os.getpid() in trap["spare"]:
@@ -231,11 +243,21 @@ def _fire_if_armed(armed: Path, *_: object) -> None:
         else:
             armed.rename(fired)
         ACTIONS[trap["action"]](trap["argument"])
+        if trap["action"] in _DELAYS:
+            advance_clock(trap["argument"])
 
 
-def _slow_down(hurry: Path, steps: int, stage: Any, seq: Any, step: int, *_: object) -> None:
+def _arrive(folder: Path, arrivals: int) -> Callable[[], bool]:
+    """Joins the queue at the test's gate. Returns a function that says whether this worker may pass."""
+    os.write(arrivals, b".")
+    place, admitted = os.lseek(arrivals, 0, os.SEEK_CUR), folder / "admitted"
+    return lambda: not admitted.exists() or admitted.stat().st_size >= place or (folder / "hurry").exists()
+
+
+def _pace(folder: Path, arrivals: int, steps: int, stage: Any, seq: Any, step: int, *_: object) -> None:
     """Steps get slower towards the end, so that no run ends before its test is done, however slow the machine."""
     end = time.monotonic() + 0.1 * (steps / (steps + 1 - step)) ** 2
-    while time.monotonic() < end and not hurry.exists():
+    is_admitted, hurry = _arrive(folder, arrivals), folder / "hurry"
+    while (time.monotonic() < end and not hurry.exists()) or not is_admitted():
         stage._transport.check(seq.generation)
         time.sleep(0.02)

@@ -33,7 +33,7 @@ def test_an_offload_excuses_only_its_owners_forward_pass() -> None:
 
 def test_a_trace_has_each_pass_once_and_changes_no_bit(tmp_path: Path) -> None:
     flags = ("--stages", 2, "--max-stages", 2, "--schedule", "1f1b", "--trace", "2,4")
-    with Trial(tmp_path, *flags, deadline=60, job=VARIED, steps=20) as trial:
+    with Trial(tmp_path, *flags, deadline=60, job=VARIED, measured=True, steps=20) as trial:
         run = trial.run(4)
         workers = {worker["id"] for worker in settled(run, 4)["workers"]}
         trial.finish(run)

@@ -14,6 +14,7 @@ import psutil
 
 from tests.support.harness import JOBS, Bits, Command, Event, bits_of, sets, unbroken
 from tests.support.servers import eventually
+from tests.support.waiting import gate_in
 
 JOB = JOBS / "trapped.py"
 VARIED = JOBS / "varied.py"
@@ -21,6 +22,25 @@ DEADLINE = 4.0
 """Seconds. Long enough that no worker is starved for a full deadline, even on two busy cores."""
 LATENESS = 0.25
 """Seconds that a busy machine may add to an eviction, by scheduling the coordinator late."""
+
+
+class PassTimes(NamedTuple):
+    """Seconds for one micro-batch in any one layer. A run plans and balances by these, whatever its passes take."""
+
+    forward: float
+    backward: float
+    deferred: float
+    """The part of `backward` that a split pass leaves for later."""
+    load: float
+    """What the first and the last layer add to `forward`."""
+
+
+DECLARED = {
+    JOB: PassTimes(0.00025, 0.00035, 0.00009, 0.00055),
+    VARIED: PassTimes(0.0047, 0.0005, 0.000001, 0.0008),
+    JOBS / "roomy.py": PassTimes(0.0002, 0.0004, 0.00014, 0.00045),
+}
+"""About what an idle machine measures. The passes of other jobs are measured."""
 
 
 @functools.cache
@@ -114,12 +134,26 @@ class Entry(NamedTuple):
 
 
 class Trial:
-    """One run with its hosts and traps. Leaving the `with` block kills all its processes."""
+    """One run with its hosts and traps. Leaving the `with` block kills all its processes.
+
+    Until `hurry`, the run goes on only while its test waits for something: see waiting.py.
+    """
 
     def __init__(
-        self, folder: Path, *flags: object, deadline: float = DEADLINE, job: Path = JOB, seed: int = 0, **given: object
+        self,
+        folder: Path,
+        *flags: object,
+        deadline: float = DEADLINE,
+        job: Path = JOB,
+        seed: int = 0,
+        measured: bool = False,
+        **given: object,
     ) -> None:
-        """`flags` go to every host, and the keyword arguments in `given` go to the job."""
+        """`flags` go to every host, and the keyword arguments in `given` go to the job.
+
+        A test of measuring passes `measured`, so that the run times its passes in place of using `DECLARED`.
+        """
+        self._times = None if measured else DECLARED.get(job)
         self.directory, self._traps = folder / "run", folder / "traps"
         self._traps.mkdir(parents=True)
         self._job, self._numbers, self._held = (job, *sets(seed=seed, **given)), itertools.count(), ExitStack()
@@ -127,6 +161,7 @@ class Trial:
         self._flags = [*self._job, "--dir", self.directory, "--json", "--deadline", deadline, *flags]
 
     def __enter__(self) -> Self:
+        self._held.enter_context(gate_in(self._traps))
         return self
 
     def __exit__(self, *error: object) -> None:
@@ -135,10 +170,10 @@ class Trial:
     @property
     def environment(self) -> dict[str, str]:
         """Environment variables that make any command obey the traps."""
-        return {"TRAPS": str(self._traps)}
+        return {"TRAPS": str(self._traps)} | ({"DECLARED_TIMES": json.dumps(self._times)} if self._times else {})
 
     def hurry(self) -> None:
-        """Stops slowing down the steps, so that the run finishes soon."""
+        """Opens the gate and stops slowing down the steps, so that the run finishes soon."""
         (self._traps / "hurry").touch()
 
     def run(self, workers: int, *flags: object) -> Command:

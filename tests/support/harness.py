@@ -15,6 +15,8 @@ from typing import Any, Self
 
 import psutil
 
+from tests.support.waiting import wait_until
+
 Event = dict[str, Any]
 Bits = dict[int, tuple[float, float, float, str]]
 """By step: loss, gradient norm, count and hash."""
@@ -74,14 +76,15 @@ class Command:
             return next((e for e in self.events[since:] if e["event"] == kind and where(e)), None)
 
         with self._changed:
-            self._changed.wait_for(lambda: found() or self._closed, PATIENCE)
+            wait_until(lambda: found() or self._closed, PATIENCE, pause=self._changed.wait)
         event = found()
         assert event is not None, f"no such {kind} event came\n{self.story()}"
         return event
 
     def wait(self, status: int | None = 0) -> Self:
         """Waits for the exit, which must have this status and leave no process behind."""
-        self.process.wait(PATIENCE)
+        if not wait_until(lambda: self.process.poll() is not None, PATIENCE):
+            raise subprocess.TimeoutExpired(self.process.args, PATIENCE)
         self._reader.join(PATIENCE)
         assert status in (None, self.process.returncode), f"exit status {self.process.returncode}\n{self.story()}"
         if self.process.returncode >= 0:
@@ -93,11 +96,11 @@ class Command:
 
     def survivors(self) -> list[psutil.Process]:
         """The running processes that this command started, found by a marker in their environment."""
-        found = []
-        for process in psutil.process_iter():
-            with suppress(psutil.Error):
-                if process.environ().get("UNBROKEN_TEST_MARK") == self._mark:
-                    found.append(process)
+        found, mark = [], f"UNBROKEN_TEST_MARK={self._mark}".encode()
+        for pid in psutil.pids():
+            with suppress(OSError, psutil.Error), open(f"/proc/{pid}/environ", "rb") as variables:
+                if mark in variables.read():
+                    found.append(psutil.Process(pid))
         return found
 
     def signal_all(self, number: int) -> None:

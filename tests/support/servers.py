@@ -9,7 +9,6 @@ import shutil
 import signal
 import subprocess
 import sysconfig
-import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 from contextlib import ExitStack
@@ -20,6 +19,7 @@ from typing import Any, Self, TypeVar
 import psutil
 import pytest
 
+from tests.support.waiting import wait_until
 from unbroken.agent.etcd_server import etcd_binary, reserve_port
 from unbroken.agent.linux import die_with_parent
 from unbroken.comm.etcd import Etcd, EtcdAway
@@ -29,14 +29,18 @@ Result = TypeVar("Result")
 
 def eventually(probe: Callable[[], Result | None], what: str, seconds: float = 120) -> Result:
     """The first true result of `probe`. An unreachable etcd counts as a false result."""
-    deadline, last = time.monotonic() + seconds, ""
-    while time.monotonic() < deadline:
+    last = ""
+
+    def look() -> Result | None:
+        nonlocal last
         try:
-            if result := probe():
-                return result
+            return probe()
         except EtcdAway as error:
             last = str(error)
-        time.sleep(0.02)
+            return None
+
+    if result := wait_until(look, seconds):
+        return result
     raise TimeoutError(f"Waited {seconds} s for {what}. {last}")
 
 
