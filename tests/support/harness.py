@@ -24,6 +24,7 @@ Bits = dict[int, tuple[float, float, float, str]]
 ROOT = Path(__file__).parents[2]
 GPT = ROOT / "examples" / "gpt.py"
 JOBS = ROOT / "tests" / "jobs"
+HOST_COMMANDS = ("run", "join", "chaos")
 PATIENCE = 240.0
 """Seconds after which a wait counts as a hang. Generous, since two cores may be running a dozen workers."""
 
@@ -43,13 +44,16 @@ class Command:
         self._changed = threading.Condition()
         self._errors = tempfile.TemporaryFile()  # noqa: SIM115
         self._closed = False
+        # A host gets its own share of the processor, as if it had its own machine. See suite/priority.py.
+        is_a_host = bool(words) and words[0] in HOST_COMMANDS
         self.process = subprocess.Popen(
             [*prefix, sys.executable, "-m", "unbroken", *map(str, words)],
             stdout=subprocess.PIPE,
             stderr=self._errors,
             text=True,
             env={**os.environ, "UNBROKEN_TEST_MARK": self._mark, **(env or {})},
-            start_new_session=True,
+            start_new_session=is_a_host,
+            process_group=None if is_a_host else 0,
         )
         self._reader = threading.Thread(target=self._read, daemon=True)
         self._reader.start()

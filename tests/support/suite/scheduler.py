@@ -1,0 +1,91 @@
+"""Hands the tests to xdist's workers: the longest first, and only so many at once that depend on the wall clock."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+import pytest
+from xdist.remote import Producer
+from xdist.scheduler import LoadScheduling
+from xdist.workermanage import WorkerController
+
+from tests.support.suite.record import Entry, Need, Record
+
+_BATCH_SECONDS = 40.0
+"""A file's short tests stay together up to this time, so that few workers have to set up its fixtures."""
+_SHORTEST = 0.05
+_UNRECORDED = Entry(Need.CLOCK, 10.0, 60.0)
+"""A new test may need anything. It starts early, in case it is long."""
+
+
+@dataclass
+class Batch:
+    """Tests of one file, by their places in the collection."""
+
+    needs_the_clock: bool
+    tests: list[int] = field(default_factory=list)
+    seconds: float = 0.0
+    longest_seconds: float = 0.0
+
+
+def batches(node_ids: Sequence[str], record: Record) -> list[Batch]:
+    """The longest comes first."""
+    of_file: dict[tuple[str, bool], list[Batch]] = defaultdict(list)
+    for index, node_id in enumerate(node_ids):
+        entry = record.get(node_id) or _UNRECORDED
+        needs_the_clock, seconds = entry.need == Need.CLOCK, max(entry.mean_seconds, _SHORTEST)
+        own = of_file[node_id.partition("::")[0], needs_the_clock]
+        if not own or own[-1].seconds + seconds > _BATCH_SECONDS:
+            own.append(Batch(needs_the_clock))
+        batch = own[-1]
+        batch.tests.append(index)
+        batch.seconds += seconds
+        batch.longest_seconds = max(batch.longest_seconds, entry.longest_seconds)
+    everything = [batch for own in of_file.values() for batch in own]
+    return sorted(everything, key=lambda batch: -max(batch.seconds, batch.longest_seconds))
+
+
+class LongestFirst(LoadScheduling):
+    """The last `background` workers take no test that needs the clock. The others take those before any other."""
+
+    def __init__(self, config: pytest.Config, log: Producer, record: Record, background: int) -> None:
+        super().__init__(config, log)
+        self._record, self._foreground = record, max(self.numnodes - background, 1)
+        self._batches: list[Batch] = []
+
+    def schedule(self) -> None:
+        if self.collection is None:
+            if not self._check_nodes_have_same_collection():
+                return
+            self.collection = next(iter(self.node2collection.values()))
+            self.pending[:] = range(len(self.collection))
+            self._batches = batches(self.collection, self._record)
+            for node in self.nodes:
+                self._send_a_batch(node)
+        for node in reversed(self.nodes):  # The worker with the longest batch gets the shortest second one.
+            self.check_schedule(node)
+
+    def check_schedule(self, node: WorkerController, duration: float = 0) -> None:
+        """A worker begins a test only when it knows the next one, or that there is none."""
+        while not node.shutting_down and len(self.node2pending[node]) < 2:
+            if not self._send_a_batch(node):
+                node.shutdown()
+
+    def remove_node(self, node: WorkerController) -> str | None:
+        """If it has crashed, its other tests go to whoever is free next."""
+        if unfinished := self.node2pending[node][1:]:
+            self._batches.insert(0, Batch(needs_the_clock=False, tests=unfinished))
+        return super().remove_node(node)
+
+    def _send_a_batch(self, node: WorkerController) -> bool:
+        batch = next((batch for batch in self._batches if not batch.needs_the_clock), None)
+        if self.nodes.index(node) < self._foreground:
+            batch = next((batch for batch in self._batches if batch.needs_the_clock), batch)
+        if batch is None:
+            return False
+        self._batches.remove(batch)
+        sent = set(batch.tests)
+        self.pending[:] = [index for index in self.pending if index not in sent]
+        self.node2pending[node] += batch.tests
+        node.send_runtest_some(batch.tests)
+        return True
