@@ -4,10 +4,14 @@ READY := .venv/.ready
 PEERS := build/peers/.ready
 BENCH ?= local-12 --title local-12-own
 SEEDS ?= 1
-# Five tests for every eight cores. Each starts up to a dozen processes, but mostly waits, and must pass on two cores.
+# For every eight cores, five tests that depend on the wall clock run at once. Each starts up to a dozen processes, but
+# mostly waits, and must pass on two cores. Three other tests use the time that is left: see tests/support/suite/.
 JOBS ?= $(shell echo $$(( ($$(nproc) * 5 + 3) / 8 )))
+BACKGROUND ?= $(shell echo $$(( $$(nproc) * 3 / 8 )))
+SUITE := $(BIN)/pytest -n $$(( $(JOBS) + $(BACKGROUND) )) --background $(BACKGROUND)
+QUICK := $(BIN)/pytest -n $$(nproc) --quick -q
 
-.PHONY: setup audit rehearse demo bench report bench-setup cluster-bundle storm storm-scale simulate fuzz platforms slurm test network-tools lint format
+.PHONY: setup audit rehearse demo bench report bench-setup cluster-bundle storm storm-scale simulate fuzz platforms slurm test suite quick record network-tools lint format
 
 setup: $(READY)
 
@@ -101,8 +105,18 @@ slurm: $(READY)
 	PATH="$(CURDIR)/$(BIN):$$PATH" unshare --net --uts --pid --fork --kill-child --mount-proc sh -c \
 		'hostname localhost && ip link set lo up && ip address add 127.0.0.2/8 dev lo && pytest tests/slurm.py; exit $$?'
 
-test: lint network-tools
-	$(BIN)/pytest -n $(JOBS) --dist worksteal
+test: lint suite
+
+suite: $(READY) network-tools
+	$(SUITE)
+
+quick: $(READY)
+	$(QUICK)
+
+# Measures all tests anew. The quick run then finds those that only seemed quick, since another test had filled a cache.
+record: $(READY) network-tools
+	$(SUITE) --record
+	$(QUICK) --record
 
 # As root, the tests that cut the network must run, and they need iproute2.
 network-tools:
