@@ -15,6 +15,7 @@ import psutil
 from tests.support.harness import JOBS, Bits, Command, Event, bits_of, sets, unbroken
 from tests.support.servers import eventually
 from tests.support.waiting import gate_in
+from unbroken.observe.verify import verify
 
 JOB = JOBS / "trapped.py"
 VARIED = JOBS / "varied.py"
@@ -257,8 +258,8 @@ class Trial:
             assert "Traceback" not in host.errors
         assert all(trap.firings() for trap in self._armed)
         assert bits_of(unbroken("history", self.directory).events) == expected
-        result = unbroken("verify", self.directory, status=None)
-        assert result.process.returncode == 0, result.output
+        result = verify(str(self.directory))  # The command would spend seconds on importing PyTorch.
+        assert result.ok, str(result)
 
     def _start(self, *words: object, prefix: Sequence[str] = ()) -> Command:
         env = self.environment | {"UNBROKEN_TOKEN": "a token that is only for the tests"}

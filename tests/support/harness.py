@@ -15,6 +15,7 @@ from typing import Any, Self
 
 import psutil
 
+from tests.support.sessions import own_session_nice, set_session_nice
 from tests.support.waiting import wait_until
 
 Event = dict[str, Any]
@@ -24,7 +25,6 @@ Bits = dict[int, tuple[float, float, float, str]]
 ROOT = Path(__file__).parents[2]
 GPT = ROOT / "examples" / "gpt.py"
 JOBS = ROOT / "tests" / "jobs"
-HOST_COMMANDS = ("run", "join", "chaos")
 PATIENCE = 240.0
 """Seconds after which a wait counts as a hang. Generous, since two cores may be running a dozen workers."""
 
@@ -44,17 +44,16 @@ class Command:
         self._changed = threading.Condition()
         self._errors = tempfile.TemporaryFile()  # noqa: SIM115
         self._closed = False
-        # A host gets its own share of the processor, as if it had its own machine. See suite/priority.py.
-        is_a_host = bool(words) and words[0] in HOST_COMMANDS
         self.process = subprocess.Popen(
             [*prefix, sys.executable, "-m", "unbroken", *map(str, words)],
             stdout=subprocess.PIPE,
             stderr=self._errors,
             text=True,
             env={**os.environ, "UNBROKEN_TEST_MARK": self._mark, **(env or {})},
-            start_new_session=is_a_host,
-            process_group=None if is_a_host else 0,
+            start_new_session=True,
         )
+        if nice := own_session_nice():  # See suite/priority.py.
+            set_session_nice(self.process.pid, nice)
         self._reader = threading.Thread(target=self._read, daemon=True)
         self._reader.start()
 

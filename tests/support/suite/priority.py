@@ -5,31 +5,27 @@ session, with as much right to the processor as any one host that a test has sta
 """
 
 import os
-from contextlib import suppress
-from pathlib import Path
 
 import pytest
 
+from tests.support.sessions import set_session_nice
 from tests.support.suite.record import Need, Record
 
 _YIELDING = 10
 """The nice value that gives a session a tenth of the usual weight."""
-_LONGEST_YIELDING_SECONDS = 30.0
+_LONGEST_YIELDING_SECONDS = 40.0
 """A longer test keeps the usual weight, or a busy machine could make it time out."""
 
 
 class Priority:
-    """For a worker of xdist."""
+    """For a worker of xdist. A `Command` gets the priority of the worker that starts it."""
 
     def __init__(self, record: Record) -> None:
-        self._record, self._nice = record, 0
+        self._record = record
         os.setsid()
 
     @pytest.hookimpl(tryfirst=True)
     def pytest_runtest_setup(self, item: pytest.Item) -> None:
         entry = self._record.get(item.nodeid)
         yields = entry and entry.need < Need.CLOCK and entry.longest_seconds <= _LONGEST_YIELDING_SECONDS
-        if (nice := _YIELDING if yields else 0) != self._nice:
-            with suppress(OSError):  # The kernel may have no such groups. It also limits how often a user may do this.
-                Path("/proc/self/autogroup").write_text(str(nice))
-                self._nice = nice
+        set_session_nice(os.getpid(), _YIELDING if yields else 0)

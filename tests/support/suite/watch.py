@@ -12,9 +12,9 @@ from typing import Any
 import pytest
 import zmq
 
-from tests.support.harness import HOST_COMMANDS
 from tests.support.suite.record import Need
 
+_HOSTS = ("run", "join", "chaos")
 _AUDITED = {
     "socket.__new__": "opens a socket",
     **dict.fromkeys(("os.fork", "os.forkpty", "os.posix_spawn", "os.system"), "starts a process"),
@@ -111,5 +111,5 @@ class Watch:
 def _need_of_command(words: list[str]) -> Need:
     """Any program but `unbroken` might have a deadline."""
     commands = [after for word, after in pairwise(words) if word == "unbroken"]
-    has_no_deadline = "tests.support.warm" in words or (commands and commands[0] not in HOST_COMMANDS)
+    has_no_deadline = "tests.support.warm" in words or (commands and commands[0] not in _HOSTS)
     return Need.PROCESS if has_no_deadline else Need.CLOCK
