@@ -17,7 +17,7 @@ from unbroken.agent.init_from.copying import copy_checkpoint
 from unbroken.agent.init_from.forked_job import as_forked
 from unbroken.agent.init_from.forked_preflight import for_run
 from unbroken.agent.init_from.mixtures import record_mixture
-from unbroken.agent.memory_limit import memory_share
+from unbroken.agent.memory_limit import worker_share
 from unbroken.agent.preflight_runner.runner import open_profiled, preflight
 from unbroken.agent.preflight_runner.subprocesses import NoAnswer, in_child
 from unbroken.agent.startup_checks import claim_directory
@@ -71,13 +71,18 @@ def reference(
     with ExitStack() as stack:
         with suppress(StoreError):  # `claim_directory` reports that.
             init_from.expected_step(fork_of, store, directory, stack, refuses=True)
-        preflight = preflight_in_child(file)
+        saved_step = 0
+        with suppress(StoreError, Damaged):  # The checks that follow the preflight report those.
+            saved_step = max(catalog.saved_steps(store), default=0)
+        preflight = preflight_in_child(file, saved_step)
         claim_directory(store, directory, stack, alone=True, deadline=_STORE_DEADLINE, warn=warn)
         store = patient(store, START_DEADLINES * _STORE_DEADLINE)
         _refuse_a_run_s_directory(store, directory)
         preflight = older_runs.guarded(preflight, store, directory)
         data = LoneWatch(directory)
-        job = open_profiled(file, preflight, math.inf, memory_share(1), restarted=False, watch=data)
+        job = open_profiled(
+            file, preflight, math.inf, worker_share(file.arithmetic.device, 1), restarted=False, watch=data
+        )
         forbid_eager_fallback(stop=True)
         copy = partial(copy_checkpoint, job, preflight, directory, _STORE_DEADLINE, loading=data.loading)
         register = partial(register_run, store, preflight, True, None)
@@ -171,9 +176,9 @@ def _refuse_a_run_s_directory(store: Store, directory: str) -> None:
         )
 
 
-def preflight_in_child(file: JobFile) -> PreflightResult:
+def preflight_in_child(file: JobFile, saved_step: int = 0) -> PreflightResult:
     """The preflight, for a command that has no fork server and has computed nothing yet. It runs in a child."""
-    run = partial(preflight, file, math.inf, memory_share(1))
+    run = partial(preflight, file, math.inf, worker_share(file.arithmetic.device, 1), saved_step)
     warm_up()
     try:
         (result,) = in_child(lambda: "the job file", lambda: [run()], PreflightResult, 1, math.inf)

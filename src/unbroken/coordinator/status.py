@@ -16,6 +16,7 @@ def describe(coordinator: Coordinator, time: float, routes: RouteTable, etcd: st
     if isinstance(coordinator.ended, Finished):  # Another coordinator may have made the last steps.
         step = coordinator.ended.step
     silent_holders = [r for r in membership.last_reports(but_for=membership.live) if r.state_hashes.step > log.saved]
+    withheld = membership.evictions.withheld.keys()
     peers = [report.peer for report in (*silent_holders, *membership.live.values())]
     return Status(
         time=time,
@@ -35,6 +36,7 @@ def describe(coordinator: Coordinator, time: float, routes: RouteTable, etcd: st
         etcd=etcd,
         joining=tuple(sorted(membership.live.keys() - placed - membership.suspected - membership.leaving)),
         leaving=len(membership.leaving),
+        left=tuple(sorted(placed - membership.live.keys() - membership.evictions.missing.keys() - withheld)),
         relays=routes.relays,
         addresses=tuple({host_of(peer.id): peer.address for peer in peers}.values()),
         speeds=coordinator.balancer.host_speeds(),
@@ -53,7 +55,7 @@ def _state(coordinator: Coordinator, stopped: bool) -> tuple[RunState, str]:
     if paused := coordinator.commit.paused:
         if restoring and len(coordinator.round.members) >= paused.need:  # A pause ends only with a layout.
             return "paused", restoring
-        return "paused", f"It has {paused.have} workers and needs {paused.need} for one pipeline."
+        return "paused", f"It has {paused.have} workers and needs {paused.need} for one pipeline. {paused.remedy}"
     if coordinator.balancer.layout is None and not coordinator.log.saved:
         return "starting", ""
     return ("training", "") if isinstance(coordinator.command, Work) else ("recovering", restoring)

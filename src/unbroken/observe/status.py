@@ -48,6 +48,7 @@ class StatusReport(msgspec.Struct, frozen=True):
     relays: tuple[str, ...] = ()
     lineage: tuple[Forked, ...] = ()  # For a fork: where it began, after where its ancestors did.
     leaving: int = 0  # How many workers belong to hosts that are stopping.
+    left: tuple[str, ...] = ()  # The workers whose hosts have stopped since the last layout. `layout` omits them.
 
 
 def status(directory: str) -> StatusReport:
@@ -71,6 +72,9 @@ def status(directory: str) -> StatusReport:
         latest, dead = msgspec.structs.replace(latest, state="finished", detail=""), False  # Killed at the very end.
     elif dead and not unknown and saved >= max(step, latest.step) and _was_stopping(store, latest):
         latest, dead = msgspec.structs.replace(latest, state="stopped", detail=""), False
+    layout, left = latest.layout, latest.left if latest.live else ()
+    if layout and left:
+        layout = msgspec.structs.replace(layout, workers=tuple(one for one in layout.workers if one.id not in left))
     return StatusReport(
         state="unknown" if unknown else "dead" if dead else latest.state,
         live=unknown or (latest.live and not dead),
@@ -79,7 +83,7 @@ def status(directory: str) -> StatusReport:
         steps=latest.steps,
         loss=loss,
         saved=saved,
-        layout=latest.layout,
+        layout=layout,
         slow=latest.slow,
         missing=latest.missing,
         etcd=latest.etcd,
@@ -87,6 +91,7 @@ def status(directory: str) -> StatusReport:
         relays=latest.relays,
         lineage=lineage(run),
         leaving=latest.leaving,
+        left=left,
     )
 
 

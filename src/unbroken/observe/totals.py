@@ -1,5 +1,11 @@
-"""Running totals over a run's events: progress, counts of failures, and a breakdown of wall-clock time."""
+"""Running totals over a run's events: progress, counts of failures, and a breakdown of wall-clock time.
 
+The page, the metrics and the trackers all get their goodput from here, by one rule. Each step ends a gap that began
+with the step before. If nothing happened in the gap, all of it was that step's work. Otherwise its work is what such a
+step has usually taken of late, and the rest is lost to whatever happened.
+"""
+
+import statistics
 from typing import Literal
 
 import msgspec
@@ -8,6 +14,7 @@ from unbroken import events
 
 Use = Literal["training", "starting", "faults", "redoing", "rearranging", "paused", "down"]
 """What time was spent on. "redoing" is steps repeated after a restore, and "rearranging" is joins and new layouts."""
+_RECENT_GAPS = 5
 
 
 class Totals(msgspec.Struct):
@@ -30,7 +37,9 @@ class Totals(msgspec.Struct):
     seconds: dict[Use, float] = {}  # The time from the first event until `booked`, by use.
     booked: float = 0.0  # Unix time up to which `seconds` is counted.
     use: Use = "starting"  # What the time since `booked` will be charged to.
-    usual: float = 0.0  # Duration of a recent undisturbed step, in seconds.
+    current: int = 0  # The step that the run has now. It is below `step` while steps are computed again.
+    gaps: list[float] = []  # The seconds of the last undisturbed steps.
+    evaluating_gaps: list[float] = []  # Likewise for the steps that include an evaluation.
 
     @property
     def elapsed(self) -> float:
@@ -58,8 +67,8 @@ class Totals(msgspec.Struct):
                     return False
                 self.saved, self.saved_at = event.step, event.time
             case events.Started():
-                self._charge("down", event.time)
-                self.steps, self.use, self.coordinator = event.steps, "starting", None
+                self.stop(last_alive=min(event.down_since, event.time), down_until=event.time)
+                self.steps, self.current, self.use, self.coordinator = event.steps, event.from_step, "starting", None
                 # A plain resume from a later step shows that a going back was refused.
                 if event.from_step > self.saved or (event.from_save and event.from_step != self.saved):
                     self.saved, self.saved_at = event.from_step, event.time
@@ -69,35 +78,58 @@ class Totals(msgspec.Struct):
             case events.Paused():
                 if self.use == "paused":
                     return False
-                self._charge(self.use if self.use != "training" else "faults", event.time)
+                self.wait_until(event.time)
                 self.pauses, self.use = self.pauses + 1, "paused"
             case events.Restored():
+                self.current = event.step
                 if self.use == "starting" or self.coordinator is None:
                     return False  # A resume, not a recovery from a failure.
                 self.restores += 1
                 self._set_cause("faults")
         return True
 
+    def copy(self) -> "Totals":
+        return msgspec.structs.replace(self, seconds=dict(self.seconds))
+
+    def wait_until(self, time: float) -> None:
+        """Books the time since `booked` as lost, although no step has ended the gap yet."""
+        self._charge("faults" if self.use == "training" else self.use, time)
+
+    def stop(self, last_alive: float, down_until: float = 0.0) -> None:
+        """Books the end of a run. A pause or a recovery has lasted for as long as the run was alive."""
+        if self.use != "training":
+            self.wait_until(last_alive)
+        self._charge("down", down_until)
+
     def _add_step(self, event: events.Stepped) -> bool:
-        if event.step <= self.step:
-            self._charge(self.use if self.use != "training" else "redoing", event.time - event.seconds)
-            self._charge("redoing", event.time)
-            self.use = "training"
-            return False
-        if self.use == "training" and not event.evaluated:
-            self.usual = event.seconds
-        # A step that was interrupted reports all its attempts, of which only a usual step's time was training.
-        was_interrupted = self.use in ("faults", "rearranging") and self.usual
-        self._charge(self.use, event.time - (self.usual if was_interrupted else max(event.seconds, self.usual)))
-        self._charge("training", event.time)
-        self.step, self.tokens, self.use = event.step, self.tokens + event.count, "training"
-        return True
+        is_new = event.step > self.step
+        has_gone_back = event.step < self.current and self.use != "training" and event.time > self.booked
+        if event.held_up and event.time > self.booked:
+            self._set_cause("faults")
+        if not (is_new or has_gone_back or event.step == self.current + 1):
+            return False  # Two coordinators have reported it.
+        self._book_gap(event, "training" if is_new else "redoing")
+        self.current, self.use = event.step, "training"
+        if is_new:
+            self.step, self.tokens = event.step, self.tokens + event.count
+        return is_new
+
+    def _book_gap(self, event: events.Stepped, work: Use) -> None:
+        """The rule of this module, for the gap that the `event` ends."""
+        gap = event.time - self.booked
+        recent = self.evaluating_gaps if event.evaluated else self.gaps
+        usual = statistics.median_low(recent) if recent else min(event.seconds, gap)
+        own = gap if self.use == "training" else usual
+        if own > 0 and (self.use == "training" or not recent):
+            recent[:] = [*recent, own][-_RECENT_GAPS:]
+        self._charge(self.use, event.time - own)
+        self._charge(work, event.time)
 
     def _add_layout(self, event: events.LaidOut) -> bool:
         if event.generation < self.generation and self.coordinator:
             return False
         if self.use in ("paused", "starting"):
-            self._charge(self.use, event.time)
+            self.wait_until(event.time)
         if self.use == "paused":
             self.use = "rearranging"
         replaced = self.coordinator not in (None, event.coordinator)

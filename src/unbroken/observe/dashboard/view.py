@@ -14,7 +14,7 @@ from unbroken.observe.totals import Totals, Use
 
 Health = Literal[RunState, "stalled", "stale", "unknown"]
 """Stalled: no step completes. Stale: the status is not being written. Unknown: the store cannot be read."""
-WorkerState = Literal["working", "slow", "joining", "evicted", "stopped"]
+WorkerState = Literal["working", "slow", "joining", "evicted", "left", "stopped"]
 
 _STALE_SECONDS = 15.0  # A live coordinator writes every second, and a dead one is replaced within two deadlines.
 _STALL_STEPS, _STALL_SECONDS, _RECOVERY_SECONDS = 5, 60.0, 600.0
@@ -46,8 +46,8 @@ class View(msgspec.Struct, frozen=True):
     metrics: Metrics
     eval_metrics: Metrics
     pace: ChartPoint  # The last few steps.
-    totals: Totals
-    seconds: dict[Use, float]  # `totals.seconds`, plus the time lost since the last event.
+    totals: Totals  # Its seconds never fall.
+    seconds: dict[Use, float]  # `totals.seconds`, plus what seems lost since. The next step may show otherwise.
     workers: list[WorkerView]
     layers: dict[int, tuple[int, ...]]  # By stage.
     coordinator: str
@@ -64,17 +64,18 @@ def view(name: str, summary: Summary, status: Status | None, status_age: float, 
     """Combines the run's status file, written `status_age` seconds ago, with the summary of its history."""
     totals, last, layout = summary.totals, summary.last, status.layout if status else None
     now = status.time + status_age if status else time.time()  # By the coordinator's clock, which stamps the events.
-    since_step = max(now - last.time, 0.0) if last and not unread else None
+    since_step = max(now - max(last.time, status.stepped_at if status else 0), 0.0) if last and not unread else None
     idle = 0.0 if unread or error else now - (totals.booked or now)
     health, detail = _health(summary, status, status_age, idle, error)
-    pace, seconds = ChartPoint(), dict(totals.seconds)
+    pace = ChartPoint()
     for point in summary.pace:
         pace.merge(point)
-    if health in ("starting", "recovering", "paused", "stalled", "stale") and idle > 0:
-        use: Use = "down" if health == "stale" else "faults" if totals.use == "training" else totals.use
-        seconds[use] = seconds.get(use, 0.0) + idle
-    elif health in ("stopped", "failed") and totals.use != "training" and idle > status_age > 0:
-        seconds[totals.use] = seconds.get(totals.use, 0.0) + idle - status_age  # It lasted until the run ended.
+    known = _known_totals(totals, status) if status and idle > 0 else totals
+    so_far = known.copy()
+    if status and health == "stale" and idle > 0:
+        so_far.stop(last_alive=status.time, down_until=now)
+    elif health in ("starting", "recovering", "paused", "stalled") and idle > 0:
+        so_far.wait_until(now)
     evaluated = None if unread else summary.evaluated
     recorded = last.step if last else totals.saved
     step = (status.step or totals.saved) if status and (unread or health != "stale") else recorded
@@ -98,8 +99,8 @@ def view(name: str, summary: Summary, status: Status | None, status_age: float, 
         metrics=result.metrics if result else {},
         eval_metrics=evaluated.metrics if evaluated else {},
         pace=pace,
-        totals=totals,
-        seconds=seconds,
+        totals=known,
+        seconds=so_far.seconds,
         workers=list(_workers(status, summary)) if status else [],
         layers={worker.stage: worker.layers for worker in layout.workers} if layout else {},
         coordinator=status.host if status else "",
@@ -111,6 +112,18 @@ def view(name: str, summary: Summary, status: Status | None, status_age: float, 
         skipped=summary.skipped,
         ranges=summary.ranges,
     )
+
+
+def _known_totals(totals: Totals, status: Status) -> Totals:
+    """Adds what the status proves and the history does not have yet: how long a pause or a last recovery has lasted."""
+    known = totals.copy()
+    if status.state in ("stopped", "failed"):
+        known.stop(last_alive=status.time)
+    elif totals.use == "paused" and status.state == "paused":
+        known.wait_until(status.time)
+    elif totals.use == "paused" and status.layout:
+        known.wait_until(status.layout.time)
+    return known
 
 
 def _health(summary: Summary, status: Status | None, status_age: float, idle: float, error: str) -> tuple[Health, str]:
@@ -142,6 +155,8 @@ def _workers(status: Status, summary: Summary) -> Iterator[WorkerView]:
         stage = placed.get(worker, summary.stages.get(worker))
         if not status.live and (worker in joining or worker not in status.missing):
             yield WorkerView(worker, placed.get(worker), "stopped")
+        elif worker in status.left:
+            yield WorkerView(worker, stage, "left", "its host was stopped")
         elif worker in status.slow and (worker in joining or worker not in status.missing):
             yield WorkerView(worker, stage, "slow", f"at {status.slow[worker]:.0%} of the usual speed")
         elif worker in joining:
