@@ -31,6 +31,7 @@ def test_without_a_gpu_a_command_ends_with_one_sentence(tmp_path: Path, command:
     [
         ({"STANDIN_ODD_GPU": "1"}, (), "list only one kind in CUDA_VISIBLE_DEVICES"),
         ({}, ("--arithmetic=portable",), "is for CPUs"),
+        ({}, ("--exchange=torch",), "is for CPUs"),
         ({"STANDIN_BYTES": str(65 << 20)}, (), "memory"),
     ],
 )
