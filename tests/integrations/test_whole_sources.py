@@ -1,10 +1,10 @@
 """A model gets every tensor of its source, or the source is refused. `from_pretrained` is the judge."""
 
+import ast
 import fnmatch
 import json
 import re
 import shutil
-from ast import literal_eval
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +19,7 @@ from tests.integrations.tiny_models import save_model
 from unbroken.errors import Refused
 from unbroken.huggingface import CausalLM
 from unbroken.integrations.huggingface import source
+from unbroken.preflight.texts.slicing import idle_nodes
 
 TOKENS = torch.arange(3, 15)[None]
 UP = "model.layers.0.mlp.up_proj.weight"
@@ -51,8 +52,14 @@ def test_a_tensor_that_the_model_does_not_read_is_refused_with_the_way_on(
     assert AutoModelForCausalLM.from_pretrained(tmp_path, output_loading_info=True)[1]["unexpected_keys"]
     with pytest.raises(Refused, match=f"has {keys[0]}") as refusal:
         CausalLM(tmp_path)
-    advised = literal_eval(re.findall(r"ignored_tensors=(.*)`", str(refusal.value))[0])
+    advised = ast.literal_eval(re.findall(r"ignored_tensors=(.*)`", str(refusal.value))[0])
     assert_loads_as_in_transformers(tmp_path, ignored_tensors=advised)
+
+
+def test_a_resume_accepts_the_arguments_that_lift_a_refusal() -> None:
+    tree = ast.parse("model = CausalLM(folder, dtype='auto', ignored_tensors=['extra.*'], round_adapter=True)")
+    unpinned = {node.arg for node in idle_nodes(tree, (), is_job_file=False) if isinstance(node, ast.keyword)}
+    assert unpinned == {"ignored_tensors", "round_adapter"}
 
 
 @pytest.mark.parametrize("dtype", [torch.float8_e4m3fn, torch.int8])

@@ -16,6 +16,8 @@ FREE_FIELDS = frozenset({*_COMPARED_FIELDS, *_DECLARATIONS, "after_update", "on_
 """Of `Job`. A start compares the values of the first three for every step so far. The others change no such step."""
 _ONLY_OF_A_JOB = {"per_layer", "after_update", "on_nonfinite", *_DECLARATIONS}
 """The free fields by which a `dataclasses.replace` of a job can be told from one of a configuration."""
+_PERMISSIONS = {"ignored_tensors", "round_adapter"}
+"""The arguments of `CausalLM` that only lift a refusal."""
 _LOOKUPS = {"globals", "locals", "eval", "exec", "__import__", "importlib", "inspect", "modules"}
 """Code that uses one of these may reach a definition without naming it."""
 _ARITHMETIC = {"len", "int", "float", "round", "min", "max", "abs", "math.ceil", "math.floor"}
@@ -41,6 +43,8 @@ def idle_nodes(
         match node:
             case ast.Call(func=ast.Name(id="Job") | ast.Attribute(attr="Job")):
                 idle.update(keyword for keyword in node.keywords if keyword.arg in fields)
+            case ast.Call(func=ast.Name(id="CausalLM") | ast.Attribute(attr="CausalLM")):
+                idle.update(keyword for keyword in node.keywords if keyword.arg in _PERMISSIONS)
             case ast.Call(func=ast.Name(id="replace") | ast.Attribute(attr="replace")):
                 idle.update(keyword for keyword in node.keywords if keyword.arg in _ONLY_OF_A_JOB)
             case ast.Expr(value=ast.Constant()) | ast.Pass():
