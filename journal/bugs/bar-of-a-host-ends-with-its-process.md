@@ -1,6 +1,6 @@
 # One host's bar for wrong results ends when that host is restarted
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: fixed.
 
 **How it showed.** One of three hosts on a machine was barred for wrong updates, and was restarted. The other two were then lost, and it trained alone.
 
@@ -8,11 +8,8 @@ Severity: wrong answer. Status: open.
 
 **Cause.** Each start of a host has a new name.
 
-**Fix.** None yet. In one attempt, the bar noted which hosts ran beside the barred one, and passed to the next that started on its machine.
-That passed the test if only that host was restarted, but failed it if the coordinator or all hosts were lost too. Why it failed for the coordinator is not known.
+**Fix.** A bar names the hosts that ran beside the barred one, also in the ledger. Any other host of that machine may be the barred one, and needs a replica. An earlier attempt passed the bar to the next host that started, and forgot that with the coordinator. This rule has no such state.
 
-Left to try: keep that note in the ledger. After a restart of the run, every host of the machine would be a successor, so a plain `run` there would pause until a `--from-save`.
+**Cost.** After a bar for one worker, a restarted `run` without replicas pauses until a `--from-save`.
 
-**Cost.** None.
-
-**Test.** `tests/simulation/test_bad_machines.py::test_a_barred_host_does_not_train_alone_under_a_new_name`, which is expected to fail.
+**Test.** `tests/simulation/test_bad_machines.py::test_a_barred_host_does_not_train_alone_under_a_new_name`.

@@ -206,3 +206,14 @@ def test_a_delayed_report_of_a_worker_that_has_no_stamp_yet_does_not_put_off_its
     membership.hear(msgspec.structs.replace(report("new-0-0", 2), coordinator_silence=0.1), needed=False)
     membership.now = _DEADLINE
     assert "new-0-0" in membership.stalled()
+
+
+@pytest.mark.parametrize("scope", [(m.HOST, "m-bad"), (m.SLOT, "m-bad-0")])
+def test_a_bar_from_the_ledger_holds_for_each_host_that_did_not_run_beside_it(scope: m.Scope) -> None:
+    blame = Blame(1.0, lambda: 0.0)
+    blame.recall_bar(scope, 5, -100.0, beside=("m-sound",))
+    groups = [["m-sound-0-0"], ["m-later-3-0"], ["elsewhere-later-0-0"], ["m-later-1-0", "m-later-2-0"]]
+    expected = {"m-later-3-0", *(groups[3] if scope[0] == m.HOST else ())}
+    assert blame.unwitnessed(groups) == expected
+    blame.lacks_witness(expected, 6)  # That must not make the later host an offender, whose bar would hit the others.
+    assert blame.unwitnessed(groups) == expected

@@ -62,9 +62,6 @@ def test_a_barred_machine_does_not_train_alone_however_long_it_has_been_right(
     script.finish()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/bar-of-a-host-ends-with-its-process.md"
-)
 @pytest.mark.parametrize("also_lost", ["nothing", "the coordinator", "all hosts"])
 def test_a_barred_host_does_not_train_alone_under_a_new_name(also_lost: str, monkeypatch: pytest.MonkeyPatch) -> None:
     script = Script(scenario((0,), _SHAPE, LayoutConfig(1, 1), cadence=Cadence(5), steps=150), 0)
@@ -82,7 +79,12 @@ def test_a_barred_host_does_not_train_alone_under_a_new_name(also_lost: str, mon
     if also_lost != "nothing":
         script.leader.kill()
     script.run.add_host(1, machine="h0")
-    script.until(lambda: any(worker.host == script.run.hosts[-1].name for worker in script.dp_groups()[0]))
+    if also_lost == "all hosts":  # Nobody is left to check the new host, so it must never get a place.
+        steps = len(script.events(events.Stepped))
+        script.until_event(events.Paused)
+        assert len(script.events(events.Stepped)) == steps
+    else:
+        script.until(lambda: any(worker.host == script.run.hosts[-1].name for worker in script.dp_groups()[0]))
     for host in (host for host in sound if host.alive):
         host.kill()
     script.wait(3 * DEADLINE)

@@ -256,6 +256,8 @@ class Bar(msgspec.Struct, frozen=True, array_like=True):
     step: int
     since: float
     seconds: float
+    beside: tuple[str, ...] = ()
+    """For wrong results of a host or a slot: the hosts of its machine that are known to be others, as in `Fault`."""
 
 
 class BlameRecord(msgspec.Struct, frozen=True):

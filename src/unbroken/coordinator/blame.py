@@ -43,6 +43,7 @@ _RECENT_STEPS, _RECENT_DEADLINES = 100, 60
 """A closed fault, or a bar that has ended, is forgotten when both have passed. For an exception, only steps count.
 
 A bar for wrong results is never forgotten: its workers return, but need a replica until the user takes the run back.
+So do those of any later host on that machine.
 """
 _KEPT, _CARRIED, _SUMMARY_LENGTH = 256, 64, 300
 """Limits on the faults that are remembered, and on what the commands carry, since a bug can hit every worker."""
@@ -57,6 +58,12 @@ def scopes_of(worker: str) -> list[Scope]:
 
 def within(scope: Scope, workers: Iterable[str]) -> set[str]:
     return {worker for worker in workers if worker.startswith(scope[1]) and scope in scopes_of(worker)}
+
+
+def _host_of(scope: Scope) -> str:
+    """Empty for a whole machine."""
+    level, name = scope
+    return {m.HOST: name, m.SLOT: name.rpartition("-")[0]}.get(level, "")
 
 
 def attempts(faults: Iterable[Fault]) -> int:
@@ -165,7 +172,24 @@ class Blame:
         return _spare(list(members.values()), set(), lambda avoided: usable(trusted - avoided))
 
     def doubted(self, workers: Collection[str]) -> set[str]:
-        """The `workers` whose results have been wrong repeatedly. They may train only where a replica checks them."""
+        """The `workers` that may train only where a replica checks them."""
+        return self._caught(workers) | self.successors(workers)
+
+    def successors(self, workers: Collection[str], narrowest: int = m.SLOT) -> set[str]:
+        """The `workers` whose host may be one with a bar for wrong results, started again.
+
+        Each start of a host has a new name. So only a host that ran at the same time is known to be another.
+        """
+        found = set[str]()
+        for bar in self.offenders():
+            if m.MACHINE < bar.scope[0] <= narrowest:
+                host = _host_of(bar.scope)
+                on_its_machine = within((m.MACHINE, host.rpartition("-")[0]), workers)
+                found.update(worker for worker in on_its_machine if m.host_of(worker) not in (host, *bar.beside))
+        return found
+
+    def _caught(self, workers: Collection[str]) -> set[str]:
+        """The `workers` whose results have been wrong repeatedly."""
         wrong = by_scope(fault for fault in self.faults if fault.kind == "wrong")
         scopes = [scope for scope, faults in wrong.items() if scope[0] == m.SLOT and attempts(faults) > 1]
         scopes += [scope for scope, bar in self._bars.items() if bar.kind == "wrong"]
@@ -179,7 +203,7 @@ class Blame:
     def on_doubted_hosts(self, workers: Collection[str]) -> set[str]:
         """The `workers` whose host or machine was barred for wrong results. Only another party can check them."""
         scopes = [scope for scope, bar in self._bars.items() if bar.kind == "wrong" and scope[0] != m.SLOT]
-        return {worker for scope in scopes for worker in within(scope, workers)}
+        return {worker for scope in scopes for worker in within(scope, workers)} | self.successors(workers, m.HOST)
 
     def party_of(self, worker: str) -> str:
         """Its host. But the hosts of a machine that was barred for wrong results cannot check each other."""
@@ -265,16 +289,24 @@ class Blame:
     def lacks_witness(self, workers: Iterable[str], step: int) -> None:
         """No layout has a replica for these workers. They wait out a back-off before the next one is tried."""
         for worker in workers:  # A bar for wrong results would leave the sound side of a tie doubted.
-            is_wrong = self.doubted([worker]) and not self.in_dispute([worker])
+            is_wrong = self._caught([worker]) and not self.in_dispute([worker])
             self._bar(scopes_of(worker)[m.SLOT], "wrong" if is_wrong else "corrupt", step)
 
     def _bar(self, scope: Scope, kind: FaultKind, step: int) -> m.Bar:
         rule, last = _RULES[kind], self._bars.get(scope)
         seconds = max(2 * last.seconds if last else 0, rule.first_backoff * self._deadline)
         kind = "wrong" if last and last.kind == "wrong" else kind
-        bar = m.Bar(scope, kind, step, self._clock(), min(seconds, rule.max_backoff * self._deadline))
+        seconds = min(seconds, rule.max_backoff * self._deadline)
+        bar = m.Bar(scope, kind, step, self._clock(), seconds, self._beside(scope))
         self._bars[scope], self._changed = bar, True
         return bar
+
+    def _beside(self, scope: Scope) -> tuple[str, ...]:
+        """For `Bar.beside`."""
+        host = _host_of(scope)
+        of_faults = (fault.beside for fault in self._faults.values() if m.host_of(fault.worker) == host)
+        of_bars = (bar.beside for bar in self._bars.values() if _host_of(bar.scope) == host)
+        return tuple(sorted(set[str]().union(*of_faults, *of_bars))) if host else ()
 
     def _close(self, is_over: Callable[[Fault], bool]) -> list[Fault]:
         closed = [replace(fault, status=m.CLOSED) for fault in self.faults if fault.status == m.OPEN and is_over(fault)]
@@ -295,7 +327,10 @@ class Blame:
             if bar.kind == "wrong" or step - bar.step < _RECENT_STEPS or bar.since + bar.seconds > long_ago
         }
         if len(faults) < len(self._faults):  # What they proved must outlast them.
-            bars |= {bar.scope: replace(bars.get(bar.scope, bar), kind="wrong") for bar in self.offenders()}
+            bars |= {
+                bar.scope: replace(bars.get(bar.scope, bar), kind="wrong", beside=bar.beside)
+                for bar in self.offenders()
+            }
         self._changed |= len(faults) < len(self._faults) or len(bars) < len(self._bars)
         self._faults, self._bars = faults, bars
 
@@ -329,7 +364,7 @@ class Blame:
         lost = (f for f in self.faults if f.claim and (f.status == m.CLOSED or f.claim.step in judged))
         wrong = by_scope(lost)
         found = {
-            scope: m.Bar(scope, "wrong", faults[-1].step - 1, faults[-1].time, 0.0)
+            scope: m.Bar(scope, "wrong", faults[-1].step - 1, faults[-1].time, 0.0, self._beside(scope))
             for scope, faults in wrong.items()
             if scope[0] == m.SLOT and attempts(faults) > 1
         }
@@ -339,13 +374,13 @@ class Blame:
         """Negative once the bar has ended."""
         return bar.since + bar.seconds - self._clock()
 
-    def recall_bar(self, scope: Scope, step: int, seconds_left: float) -> None:
+    def recall_bar(self, scope: Scope, step: int, seconds_left: float, beside: tuple[str, ...] = ()) -> None:
         """Takes a bar for wrong results from the ledger."""
         last, rule = self._bars.get(scope), _RULES["wrong"]
         if last is None or last.kind != "wrong" or last.step < step:
             seconds = min(max(seconds_left, rule.first_backoff * self._deadline), rule.max_backoff * self._deadline)
             since = self._clock() + min(seconds_left - seconds, 0.0)
-            self._bars[scope] = m.Bar(scope, "wrong", step, since, seconds)
+            self._bars[scope] = m.Bar(scope, "wrong", step, since, seconds, beside)
 
     def may_have_missed(self, machine: str) -> bool:
         """Whether the ledger may have wrong results of this machine, while the record has none."""

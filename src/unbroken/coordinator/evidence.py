@@ -67,7 +67,7 @@ class Evidence:
         # An inherited bar is usually in the ledger already, which only reading it can show.
         offenders = self._blame.offenders() if self._blame.is_complete else ()
         bars = tuple(
-            c.Bar(bar.scope, bar.step, self._out.wall + self._blame.seconds_left(bar))
+            c.Bar(bar.scope, bar.step, self._out.wall + self._blame.seconds_left(bar), bar.beside)
             for bar in offenders
             if bar.step > self._bars.get(bar.scope, -1)
         )
@@ -122,7 +122,7 @@ class Evidence:
         self._bars |= {bar.scope: max(bar.step, self._bars.get(bar.scope, 0)) for bar in state.bars}
         self.recall(state.mismatches, state.newest_step)
         for bar in state.bars:
-            self._blame.recall_bar(bar.scope, bar.step, bar.until - self._out.wall)
+            self._blame.recall_bar(bar.scope, bar.step, bar.until - self._out.wall, bar.beside)
         self._blame.mark_complete()
         self._must_read, self._failing_since = False, math.inf
         self.record()

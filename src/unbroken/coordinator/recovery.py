@@ -536,7 +536,8 @@ class Recovery:
         if message := self._stalemate():
             raise JobFailed(message + self._way_past_a_tie())
         why = "has had results in dispute, and no replica is left to check it"
-        how = _TRUST_ONE_HOST if self.blame.was_proved_wrong(m.machine_of(worker)) else self._way_past_a_tie()
+        is_for_good = self.blame.was_proved_wrong(m.machine_of(worker)) or self.blame.successors([worker])
+        how = _TRUST_ONE_HOST if is_for_good else self._way_past_a_tie()
         self._out.warn("left out", f"Worker {worker} {why}. Add hosts, or mend its host and restart that.{how}")
 
     def _least_risky(

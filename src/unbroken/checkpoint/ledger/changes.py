@@ -110,7 +110,7 @@ class WithdrawKeep(_Change, frozen=True, tag="withdraw keep"):
 
 
 class Recover(_Change, frozen=True, tag="recover"):
-    """Takes in checkpoints whose entries were lost. Those may have made them permanent, so they are kept for good."""
+    """Takes in checkpoints whose entries were lost, and keeps them for good. Only earlier versions wrote this."""
 
     saves: tuple[Save, ...]
     goings_back: tuple[int, ...] = ()
@@ -168,6 +168,8 @@ class Bar(_Change, frozen=True, tag="bar"):
     scope: Scope
     step: int
     until: float
+    beside: tuple[str, ...] = ()
+    """As in the `Bar` of comm/messages.py."""
 
 
 class End(_Change, frozen=True, tag="end"):
