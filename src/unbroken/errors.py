@@ -60,6 +60,14 @@ class Damaged(UnbrokenError):
     """A checkpoint or another file of the run is missing or corrupt."""
 
 
+class LedgerLost(Damaged):
+    """The ledger lacks entries that the run depends on, so its directory is only read: see checkpoint/forgotten.py."""
+
+    def __init__(self, loss: str, advice: str = "If they are lost, go on in a fork, with --init-from.") -> None:
+        super().__init__(f"{loss} Put the files of ledger/ back, and delete nothing. {advice}")
+        self.loss = loss
+
+
 class MustStartAgain(UnbrokenError):
     """A host replaces its process with a new one, which has the same command line."""
 

@@ -4,6 +4,7 @@ import re
 from contextlib import ExitStack
 from pathlib import Path
 from types import SimpleNamespace
+from typing import Any
 
 import msgspec
 import pytest
@@ -24,9 +25,9 @@ from unbroken.checkpoint.records import in_doubt, logs
 from unbroken.checkpoint.records.fingerprints import check_readable
 from unbroken.checkpoint.records.open_checks import read_open_checks, read_reserve
 from unbroken.checkpoint.records.run import _last_step
-from unbroken.checkpoint.store import open_store
+from unbroken.checkpoint.store import Store, open_store
 from unbroken.comm.messages import Finding
-from unbroken.errors import Damaged, Refused
+from unbroken.errors import Damaged, LedgerLost, Refused
 
 STEPS = 10, 20, 30, 40, 50, 60
 
@@ -50,7 +51,7 @@ def files() -> Files:
     return files
 
 
-def assert_whole(files: Files) -> None:
+def assert_whole(files: Store) -> None:
     for step in STEPS:
         assert all(catalog.read_shard(files, shard) for shard in catalog.read_manifest(files, step).shards)
 
@@ -66,107 +67,115 @@ def test_verify_advises_no_deletion_for_an_entry_that_the_run_does_not_need(file
     assert entries.entry_path(3) in problem and "Delete nothing" in problem and "delete" not in problem
 
 
-@pytest.mark.parametrize(("number", "went_back"), [(2, False), (4, False), (4, True), (9, True)])
-def test_deleting_the_entries_after_a_lost_one_loses_no_checkpoint(files: Files, number: int, went_back: bool) -> None:
+def only_read(files: Files) -> tuple[int, Store]:
+    """The step that both refusals name, and the store from which a fork reads it."""
+    before = dict(files.data)
+    with pytest.raises(LedgerLost, match="delete nothing") as start:
+        forgotten.refuse_if_behind(files, "run")
+    with pytest.raises(LedgerLost) as export:
+        forgotten.for_reading(files, None, "--step ")
+    step = int(re.findall(r"`--init-from run@(\d+)`", str(start.value))[0])
+    assert f"`--step {step}`" in str(export.value)
+    store = forgotten.for_reading(files, step, "--step ")
+    with pytest.raises(Damaged, match="cannot be changed"):
+        store.delete(manifest_path(step))
+    assert files.data == before
+    return step, store
+
+
+def put_the_ledger_back(files: Files, earlier: dict[str, bytes]) -> None:
+    for path in files.list("ledger"):
+        files.delete(path)
+    files.data.update({path: data for path, data in earlier.items() if path.startswith("ledger/")})
+
+
+@pytest.mark.parametrize("deletes_the_rest", [False, True])
+@pytest.mark.parametrize(("number", "went_back"), [(1, False), (1, True), (2, False), (4, False), (4, True), (9, True)])
+def test_a_lost_entry_loses_no_checkpoint(files: Files, number: int, went_back: bool, deletes_the_rest: bool) -> None:
     if went_back:
         assert obeys(files, 40)
         train(files, 50, 60)
     del files.data[entries.SNAPSHOT]
     files.data[entries.entry_path(number)] = b"damaged"
-    with pytest.raises(Damaged, match="and the entries from that one on"):
-        ledger.read(files)
-    for path in (path for path in files.list("ledger") if path >= entries.entry_path(number)):
-        files.delete(path)
-    with pytest.raises(Damaged, match="does not know the checkpoints") as stop:
-        forgotten.refuse_if_any(files, ledger.read(files))
-    follow(files, stop.value)
-    forgotten.refuse_if_any(files, ledger.read(files))
-    assert catalog.newest_step(files) == 60
-    train(files, *range(61, 70))
-    assert_whole(files)
+    for path in files.list("ledger") if deletes_the_rest else ():
+        if path >= entries.entry_path(number):
+            files.delete(path)
+    step, store = only_read(files)
+    assert step == 60 and catalog.read_manifest(store, 60).timeline == went_back
+    assert_whole(store)
 
 
 @pytest.mark.parametrize("went_back", [False, True])
-def test_a_copy_whose_history_is_newer_than_the_rest_resumes_only_on_an_order(files: Files, went_back: bool) -> None:
+def test_a_copy_whose_history_is_newer_than_the_rest_is_only_read(files: Files, went_back: bool) -> None:
     (copy := Files()).data.update(files.data)
     assert not went_back or obeys(files, 40)
     train(files, 70)
     copy.data.update({path: files.data[path] for path in files.list("history")})
-    with pytest.raises(Damaged, match="history is newer") as stop:
-        forgotten.refuse_if_any(copy, ledger.read(copy))
-    follow(copy, stop.value)
-    forgotten.refuse_if_any(copy, ledger.read(copy))
-    assert catalog.newest_step(copy) == 60 and current(copy) > current(files)
-    assert_whole(copy)
+    step, store = only_read(copy)
+    assert step == 60
+    assert_whole(store)
 
 
-def test_a_checkpoint_that_a_live_run_has_reported_since_the_ledger_was_read_stops_no_start(files: Files) -> None:
-    state = ledger.read(files)
-    train(files, 70)
-    assert logs.is_ahead_of(files, state)
-    forgotten.refuse_if_any(files, state)
+def test_a_checkpoint_that_a_live_run_reports_after_the_ledger_was_read_stops_no_start(
+    files: Files, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def is_ahead_of(store: Store, state: ledger.LedgerState, look: Any = logs.is_ahead_of) -> bool:
+        train(files, 70)
+        assert look(store, state)
+        return True
+
+    monkeypatch.setattr(logs, "is_ahead_of", is_ahead_of)
+    forgotten.refuse_if_behind(files, "run")
 
 
 def test_a_manifest_that_never_got_its_entry_stops_no_start(files: Files) -> None:
     (log := logs.history_log(files, seq(0, 0).generation + 70)).append(events.Stepped(0, 70, 1.0, 1.0, 1, "hash", 1.0))
     log.flush()
     attempts._write_manifest(Ledger(files), ledger.read(files), written(files, 70, seq(0, 70)), seq(0, 70))
-    assert not forgotten.find(files, ledger.read(files))
+    forgotten.refuse_if_behind(files, "run")
 
 
 def test_a_copy_keeps_the_checkpoints_that_are_newer_than_its_ledger_and_its_history(files: Files) -> None:
     (copy := Files()).data.update(files.data)
     train(files, 70, 80)
     copy.data.update({path: files.data[path] for path in files.list("saves")})
-    with pytest.raises(Damaged, match=r"does not know the checkpoints of steps \[70, 80\]"):
-        forgotten.refuse_if_any(copy, ledger.read(copy))
-    assert obeys(copy, 20)
-    train(copy, *range(81, 90))
-    assert catalog.read_manifest(copy, 70) and catalog.read_manifest(copy, 80)
+    step, store = only_read(copy)
+    assert step == 80 and catalog.saved_steps(store) == [*STEPS, 70, 80]
 
 
-def test_a_retract_stays_spent_although_the_ledger_has_lost_it(files: Files) -> None:
-    kept = {path: files.data[path] for path in files.list("ledger")}
-    assert obeys(files, 20, retract=True)
-    train(files, 21, 30, 40, 50, 60)
-    for path in files.list("ledger"):
-        files.delete(path)
-    files.data.update(kept)
-    with pytest.raises(Damaged, match="does not know the checkpoints") as stop:
-        obeys(files, 20, retract=True)
-    follow(files, stop.value)
-    assert not obeys(files, 20, retract=True)
-    train(files, *range(61, 70))
-    assert_whole(files)
+@pytest.mark.parametrize("retract", [False, True])
+def test_the_advice_follows_a_going_back_that_the_ledger_has_lost(files: Files, retract: bool) -> None:
+    earlier = dict(files.data)
+    assert obeys(files, 20, retract=retract)
+    train(files, 21, 30)
+    put_the_ledger_back(files, earlier)
+    step, store = only_read(files)
+    assert step == 30 and catalog.read_manifest(store, 30).timeline == 1
 
 
 @pytest.mark.parametrize("went_back", [False, True])
-def test_a_run_that_has_lost_its_whole_ledger_can_go_on(files: Files, went_back: bool) -> None:
+def test_a_finding_in_the_entries_that_are_left_still_counts(files: Files, went_back: bool) -> None:
+    mark(files, 45, 61)
+    earlier, last = dict(files.data), max(files.list("ledger")[:-1])
     if went_back:
         assert obeys(files, 40)
-        train(files, 50, 60)
-    for path in files.list("ledger"):
-        files.delete(path)
-    with pytest.raises(Damaged, match="ledger is missing") as stop:
-        ledger.read(files)
-    forgotten.replace_a_missing_ledger(files)
-    follow(files, stop.value)
-    assert catalog.newest_step(files) == 60
-    train(files, *range(61, 70))
-    assert_whole(files)
+        train(files, 55)
+        files.data.update({path: data for path, data in earlier.items() if path not in files.data})
+        put_the_ledger_back(files, earlier)
+    else:
+        files.delete(last)  # The snapshot has the finding too.
+    state = ledger.read(only_read(files)[1])
+    assert state.saved_steps == [10, 20, 30, 40, 55] if went_back else state.doubt
 
 
-@pytest.mark.parametrize(("retract", "trained"), [(True, 30), (False, 60)])
-def test_steps_stay_retracted_although_the_ledger_has_lost_that(files: Files, retract: bool, trained: int) -> None:
-    kept = {path: files.data[path] for path in files.list("ledger")}
-    assert obeys(files, 20, retract=retract)
-    train(files, 21, 30)
-    for path in files.list("ledger"):
-        files.delete(path)
-    files.data.update(kept)
-    assert InputCheck(files, 30, pytest.fail).trained == _last_step(files, SimpleNamespace(first_step=0))[0] == trained
-    assert obeys(files, 30, timeline=1)
-    assert max(logs.read_recorded_results(files, 0, pytest.fail).steps) == trained
+def test_a_stored_recovery_is_still_read(files: Files) -> None:
+    manifest, saved = attempts._write_manifest(
+        Ledger(files), ledger.read(files), written(files, 70, seq(0, 70)), seq(0, 70)
+    )
+    Ledger(files).append(c.Recover((saved,), (20,)), c.GoBack(start(1, 70)))
+    assert not obeys(files, 20, retract=True)
+    train(files, *range(71, 80))
+    assert catalog.read_manifest(files, 70).shards == manifest.shards and entries.replay(files) == ledger.read(files)
 
 
 def test_version_0_3_0_can_decode_no_file_of_the_ledger(files: Files) -> None:

@@ -54,6 +54,6 @@ def test_only_the_same_job_takes_an_uncommitted_checkpoint(cap: str, monkeypatch
     manifest = written(store := stopped_at_step_8(), 8, seq(0, 8))
     attempts._write_manifest(Ledger(store), ledger.read(store), manifest, seq(0, 8))
     history = SimpleNamespace(steps={8: SimpleNamespace(hash=manifest.hash)})
-    monkeypatch.setattr(forgotten, "read_recorded_results", lambda *_: history)
+    monkeypatch.setattr(forgotten.logs, "read_recorded_results", lambda *_: history)
     start(store, cap)
     assert forgotten.commit_the_rest(store, ledger.read(store)) == (cap == "10")

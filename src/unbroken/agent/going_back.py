@@ -4,21 +4,19 @@ A scheduler runs the same line again whenever a host comes back, so the flag is 
 """
 
 from contextlib import suppress
-from functools import reduce
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from unbroken.agent.room_to_launch import RoomToLaunch
 from unbroken.agent.worker_processes import own_machine
-from unbroken.checkpoint import catalog, forgotten, ledger, resumes
+from unbroken.checkpoint import catalog, ledger, resumes
 from unbroken.checkpoint.ledger import Ledger, LedgerState, older_hosts
 from unbroken.checkpoint.ledger import changes as c
-from unbroken.checkpoint.ledger.state import apply
 from unbroken.checkpoint.records import in_doubt
-from unbroken.checkpoint.records.logs import coordinators, lost_retractions, starts_of_timelines_after
 from unbroken.checkpoint.records.run import read_run
 from unbroken.checkpoint.store import Store
-from unbroken.comm.messages import LAST_TIMELINE, timeline_of
+from unbroken.comm.messages import LAST_TIMELINE
 from unbroken.comm.settings import DOUBT_STEPS
 from unbroken.errors import Damaged, JobFailed, Refused, UnbrokenError
 from unbroken.events import Started
@@ -56,11 +54,14 @@ def check(store: Store, flags: FromSave | None, machine: str = "") -> bool:
     return False
 
 
-def go_back(store: Store, start: Started, flags: FromSave) -> Started | None:
-    """Begins a timeline with the event `start`, and returns it as recorded. None if the flag is spent by now."""
+def go_back(store: Store, start: Started, flags: FromSave, room: RoomToLaunch | None = None) -> Started | None:
+    """Begins a timeline with the event `start`, and returns it as recorded. None if the flag is spent by now.
+
+    A host has `room` if no live coordinator would make any in a full store.
+    """
 
     def decide(state: LedgerState) -> list[c.Change]:
-        return _recovering(store, state, start, flags) if _is_due(state, flags) else []
+        return _going_back(store, state, start, flags) if _is_due(state, flags) else []
 
     while True:
         before = ledger.read(store).head
@@ -68,7 +69,7 @@ def go_back(store: Store, start: Started, flags: FromSave) -> Started | None:
             run = None if before.number else read_run(store)
             if run and run.job.format < FORMAT and decide(ledger.read(store, with_history=True)):
                 older_hosts.stop_coordinators(store, run.job.format)  # The entry below converts the run.
-            state = Ledger(store).update(decide)
+            state = room.append(decide) if room else Ledger(store).update(decide)
         except Damaged:
             if ledger.read(store).head == before:  # Otherwise a live run may have pruned the checkpoint just now.
                 raise
@@ -86,22 +87,6 @@ def take_back(store: Store, start: Started, own_launch: str) -> None:
 
     with suppress(UnbrokenError):
         Ledger(store).update(decide)
-
-
-def _recovering(store: Store, state: LedgerState, start: Started, flags: FromSave) -> list[c.Change]:
-    """Goes back. If the ledger has lost entries, it takes their checkpoints back in, and skips their timelines."""
-    if not ((saves := forgotten.find(store, state)) or forgotten.has_lost_entries(store, state)):
-        return _going_back(store, state, start, flags)
-    if any(save.timeline > state.timeline for save in saves) and flags.step != forgotten.latest_step(saves):
-        raise forgotten.refusal(state, saves)  # The flag may be a scheduler's, which a lost entry had spent.
-    starts = starts_of_timelines_after(store, state)
-    changes: list[c.Change] = [c.Recover(saves, tuple(starts.values()), lost_retractions(store, starts))]
-    used = max([state.timeline, *(save.timeline for save in saves), *map(timeline_of, coordinators(store))])
-    while (after := reduce(apply, changes, state)).timeline <= used:
-        changes += _going_back(store, after, start, flags)
-    files = set(store.list("saves"))
-    ordinary = (save for save in (*after.checkpoints, *after.set_aside) if not (save.is_permanent or save.is_first))
-    return [*changes, c.Prune(tuple(save.step for save in ordinary if save.manifest not in files))]
 
 
 def _going_back(store: Store, state: LedgerState, start: Started, flags: FromSave) -> list[c.Change]:

@@ -113,7 +113,7 @@ class Entrance:
         try:
             return self._try()
         except NoRoom:
-            if self._room:
+            if self._room and self._host.settings.from_save is None:  # Going back makes its own room.
                 self._host.store.end_reading()
                 self._room.make()
             raise
@@ -182,13 +182,14 @@ class Entrance:
             self._agree_on_metrics(state.launch)
             agree_on_rates(host.store, self._rates, is_first=False)
             update_run_record(host.store, self._preflight)
+        else:
+            forgotten.refuse_if_behind(host.store, host.settings.directory)  # Again, since this host may have waited.
+            self._room = self._room or RoomToLaunch(host.store, self._unspent_keep_flags(outcome, state)[0])
         if host.settings.from_save is not None:
             assert self._started
-            self._went_back = resuming.go_back_if_due(host, self._started)  # This may still refuse.
+            self._went_back = resuming.go_back_if_due(host, self._started, self._room)  # This may still refuse.
             return None
         if outcome is Outcome.LAUNCH:
-            forgotten.refuse_if_any(host.store, state)
-            self._room = self._room or RoomToLaunch(host.store, self._unspent_keep_flags(outcome, state)[0])
             if forgotten.commit_the_rest(host.store, state):
                 self._started = None
                 return None

@@ -33,7 +33,6 @@ from unbroken.checkpoint import forgotten
 from unbroken.checkpoint.notes import HostNotes
 from unbroken.checkpoint.records import unmarked
 from unbroken.checkpoint.records.run import RunRecord, stored_run
-from unbroken.checkpoint.store import StoreError
 from unbroken.checkpoint.store.probe import require_exclusive_create
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.comm.etcd import EtcdAway
@@ -41,8 +40,8 @@ from unbroken.comm.messages import Finding
 from unbroken.comm.settings import Settings
 from unbroken.comm.sockets import Keys, Network
 from unbroken.comm.system import REAL_SYSTEM, set_urgent
-from unbroken.coordinator.election import Candidacy, Election
-from unbroken.errors import MustStartAgain, error_for
+from unbroken.coordinator.election import Candidacy, Election, has_claim
+from unbroken.errors import LedgerLost, MustStartAgain, error_for
 from unbroken.preflight.fingerprint import PreflightResult
 
 _SETTLE_SECONDS = 0.5  # How long a new cluster waits for more hosts before its first layout.
@@ -97,12 +96,10 @@ def run_agent(
 def _wait_for_the_store(host: Host, memory: Memory) -> None:
     directory = host.settings.directory
     host.retry(partial(for_host(host.store).ask, "find", directory, partial(require_configured_mounts, directory)))
-    if host.settings.timeline == 1:
-        with suppress(StoreError):  # What follows waits for the store.
-            forgotten.replace_a_missing_ledger(host.store)
     checks.claim_directory(host.store, directory, host.stack, host.is_local, host.settings.deadline, host.feed.warn)
     if not host.is_local:
         host.retry(partial(_check_what_is_remembered, host, memory))
+        host.retry(partial(_refuse_a_ledger_that_is_behind, host))
     host.retry(partial(require_exclusive_create, host.store, directory))
 
 
@@ -112,6 +109,23 @@ def _check_what_is_remembered(host: Host, memory: Memory) -> None:
     except EtcdAway:
         # The run may have finished, and its etcd with it. A host that goes on to launch checks again.
         if stored_run(host.store) is None:
+            raise
+    except LedgerLost:  # This refusal names the way on.
+        forgotten.refuse_if_behind(host.store, host.settings.directory)
+        raise
+
+
+def _refuse_a_ledger_that_is_behind(host: Host) -> None:
+    """Before anything is written. While the run is live, a ledger can only seem behind, in a mount's cache."""
+    if (run := stored_run(host.store)) is None:
+        return
+    with suppress(EtcdAway):
+        if has_claim(host.etcd, run):
+            return
+    try:
+        forgotten.refuse_if_behind(host.store, host.settings.directory)
+    except LedgerLost:
+        if not has_claim(host.etcd, run):
             raise
 
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from unbroken import events
 from unbroken.agent import going_back
 from unbroken.agent.host import Host
+from unbroken.agent.room_to_launch import RoomToLaunch
 from unbroken.checkpoint import catalog, ledger
 from unbroken.checkpoint.ledger import LedgerState
 from unbroken.checkpoint.ledger.changes import NewCourse
@@ -79,11 +80,11 @@ class Announcer:
             host.feed.warn(warning)
 
 
-def go_back_if_due(host: Host, started: events.Started) -> events.Started | None:
+def go_back_if_due(host: Host, started: events.Started, room: RoomToLaunch | None) -> events.Started | None:
     """Obeys --from-save, and returns the event that records it. None if it is not due, or another host was first."""
     if (flags := _from_save(host)) is None:
         return None
-    went_back = going_back.go_back(host.store, started, flags)
+    went_back = going_back.go_back(host.store, started, flags, room)
     host.settings = replace(host.settings, from_save=None)
     return went_back
 

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from contextlib import ExitStack
 
 from unbroken.agent.launch_search import Writes
+from unbroken.checkpoint import forgotten
 from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.records.run import has_run, read_run, read_written_status
 from unbroken.checkpoint.store import Store, StoreError, open_store
@@ -33,7 +34,10 @@ def claim_directory(
     deadline: float = 0.0,
     warn: Callable[[str], None] = lambda _: None,
 ) -> None:
-    """Creates the run directory if needed. With `alone` (`run` and `reference`), refuses one that is in use."""
+    """Creates the run directory if needed. With `alone` (`run` and `reference`), refuses one that is in use.
+
+    They also refuse one whose ledger is behind. A host of a cluster first waits for its mount.
+    """
     try:
         for_host(store).ask("make", directory, lambda: open_store(directory, make=True))
         store = PatientStore(store, START_DEADLINES * deadline, lambda error: warn(f"Waiting to start. {error}"))
@@ -41,6 +45,8 @@ def claim_directory(
             raise Refused("Choose an S3 prefix without a backslash, since some servers cannot list one.")
         if alone:
             _lock(directory, stack)
+            if has_run(store):
+                forgotten.refuse_if_behind(store, directory)
             _refuse_if_live(store, directory, START_DEADLINES * deadline, warn)
         _refuse_to_overwrite(store, directory)
     except StoreError as error:

@@ -17,7 +17,7 @@ exception is in `_append_to_a_full_store`.
 
 from collections.abc import Collection
 from contextlib import suppress
-from functools import partial
+from functools import partial, reduce
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -144,18 +144,22 @@ def clean_up(
     current: SequenceNumber,
     retention: Retention = Retention(),  # noqa: B008
     given_up: Collection[tuple[int, SequenceNumber]] = (),
+    first: Decide = lambda _: (),
 ) -> None:
     """Deletes all files but those of the kept checkpoints, the `current` attempt, and later coordinators' attempts.
 
-    The attempts that are `given_up`, each a step and a sequence number, go too.
+    The attempts that are `given_up`, each a step and a sequence number, go too. The changes of `first` take effect
+    in the same entry, before the pruning: a full store may have room for only one entry.
     """
     files = ledger.store.list("saves")  # Before the ledger is read, so that it knows the timelines of all these files.
     earlier = sorted({one for one in map(attempt_of, files) if one and one[1] < current}.union(given_up))
 
     def decide(state: LedgerState) -> list[c.Change]:
         ledger.deleted.update(save.manifest for save in deleted_for_room(ledger.store, state, files))
+        changes = list(first(state))
+        state = reduce(apply, changes, state)
         aborts = [c.Abort(step, seq) for step, seq in earlier if may_be_committed(state, step, seq)]
-        return [] if state.doubt else [*aborts, *_pruning(ledger, state, retention)]
+        return changes if state.doubt else [*changes, *aborts, *_pruning(ledger, state, retention)]
 
     try:
         state = ledger.update(decide)

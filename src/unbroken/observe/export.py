@@ -15,6 +15,7 @@ import safetensors.torch
 import torch
 
 from unbroken.agent.init_from.parent import objections
+from unbroken.checkpoint import forgotten
 from unbroken.checkpoint.catalog import is_kept, newest_checkpoint, read_manifest, saved_steps
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records import unmarked
@@ -87,6 +88,7 @@ def export(
     store, run = open_run(directory)
     if "://" in out:
         raise Refused(f"OUT must be a folder on this machine, not {out}.")
+    store = forgotten.for_reading(store, step, "--step ")
     refuse_if_in_doubt(store, from_save=None)
     unmarked.refuse_if_noted(unmarked.on_this_host(run.id, directory), store)
     unmarked.refuse_if_noted(unmarked.NotesOfOtherPaths(run.id, directory, store), store)

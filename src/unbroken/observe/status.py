@@ -12,6 +12,7 @@ import msgspec
 import psutil
 
 from unbroken.agent import beacon
+from unbroken.checkpoint import forgotten
 from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import last_evidence_segments, read_backwards
@@ -54,6 +55,8 @@ class StatusReport(msgspec.Struct, frozen=True):
 def status(directory: str) -> StatusReport:
     store, run = open_run(directory)
     latest, dead = _watch(store)
+    if dead or not latest.live:
+        forgotten.refuse_if_behind(store, directory)
     silence = f" for {timedelta(seconds=round(max(time.time() - latest.time, _WAIT_SECONDS)))}" if latest.time else ""
     why = f"No status update{silence}: the run was killed, or cannot reach its store. The same command resumes it."
     if unknown := dead and _has_coordinator(latest, run.id):

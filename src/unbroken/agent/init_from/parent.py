@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
-from unbroken.checkpoint import catalog, ledger
+from unbroken.checkpoint import catalog, forgotten, ledger
 from unbroken.checkpoint.ledger.changes import Doubt
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.origin import Origin
@@ -52,7 +52,8 @@ def find_parent(flag: InitFrom, deadline: float) -> Parent:
     try:
         if (run := read_run(for_host(open_store(flag.directory), deadline))) is None:
             raise refusal(flag, "there is no run there. Give the --dir of a `run`, `join` or `reference`.")
-        store = for_host(open_registered(flag.directory, run.id), deadline)
+        registered = for_host(open_registered(flag.directory, run.id), deadline)
+        store = forgotten.for_reading(registered, flag.step, f"--init-from {flag.directory}@")
         step = _choose_step(flag, store)
         with reading(flag, store, step):
             hashes = (bits.layers, bits.examples) if (bits := read_bits(store)) else ({}, {})

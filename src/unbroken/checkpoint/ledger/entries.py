@@ -12,7 +12,7 @@ Entries are read by name, since a network mount may list from a stale cache.
 import re
 from collections.abc import Iterator
 from contextlib import suppress
-from typing import TypeVar
+from typing import NoReturn, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -22,7 +22,7 @@ from unbroken.checkpoint.ledger import older_entries, older_formats
 from unbroken.checkpoint.ledger.changes import Change
 from unbroken.checkpoint.ledger.state import Forbidden, Head, LedgerState, apply
 from unbroken.checkpoint.store import Store
-from unbroken.errors import Damaged, Refused
+from unbroken.errors import Damaged, LedgerLost, Refused
 from unbroken.numerics.digests import digest
 
 T = TypeVar("T")
@@ -35,11 +35,6 @@ _SEALED = re.compile(rb'\{"hash":"([0-9a-f]{32})","body":(.*)\}\n', re.DOTALL)
 _FENCE = b'{"head":null,"previous":null,'
 """Each record begins so. Version 0.3.0 would ignore the fields that it does not know, and then prune by a wrong state.
 But it cannot decode these two, and so tells its user to upgrade."""
-_IF_LOST = (
-    f"Put the file back. If it is lost, or this is a copy that was made while the run was writing, delete {SNAPSHOT} "
-    "and the entries from that one on. The run then forgets what they said, so give --keep-saves and --keep-every "
-    "again. It deletes none of the checkpoints that they named: the next start says how to take those back in."
-)
 _IF_COVERED = "The run does not need that entry, and can go on. Delete nothing, and put the file back if you can."
 
 
@@ -125,11 +120,26 @@ def replay(store: Store, from_last_base: bool = False) -> LedgerState:
 
 def catch_up(store: Store, state: LedgerState) -> LedgerState:
     """Applies the entries that follow `state`."""
+    for later in _states_after(store, state):
+        state = later
+    return state
+
+
+def last_readable(store: Store) -> LedgerState:
+    """The state before the first entry that is missing or damaged, unless the snapshot has a later one."""
+    state = read_snapshot(store) or LedgerState()
+    with suppress(Damaged):
+        for later in _states_after(store, state):
+            state = later
+    return state
+
+
+def _states_after(store: Store, state: LedgerState) -> Iterator[LedgerState]:
     while True:
         number = state.head.number + 1
         if (data := store.get(entry_path(number), LARGEST)) is None:
             if store.get(entry_path(number + 1), LARGEST) is None:
-                return state
+                return
             if (data := store.get(entry_path(number), LARGEST)) is None:  # Both may have been appended just now.
                 raise _damaged(number, "is missing")
         entry_hash, entry = _decode(data, Entry, number)
@@ -139,6 +149,7 @@ def catch_up(store: Store, state: LedgerState) -> LedgerState:
             state = after(state, entry, entry_hash)
         except Forbidden as rule:
             raise _damaged(number, f"breaks the rule that {rule}") from None
+        yield state
 
 
 def has_entry(store: Store, head: Head) -> bool:
@@ -163,7 +174,7 @@ def problems(store: Store) -> Iterator[str]:
     try:
         replay(store)
     except Damaged as error:
-        yield str(error).replace(_IF_LOST, _IF_COVERED)
+        yield f"{error.loss} {_IF_COVERED}" if isinstance(error, LedgerLost) else str(error)
 
 
 def _decode(data: bytes | None, kind: type[T], number: int) -> tuple[str, T]:
@@ -183,5 +194,28 @@ def _listed(store: Store) -> list[int]:
     return [int(name[1]) for name in names if name]
 
 
-def _damaged(number: int, problem: str) -> Damaged:
-    return Damaged(f"The run's ledger is damaged: {entry_path(number)} {problem}. {_IF_LOST}")
+def _damaged(number: int, problem: str) -> LedgerLost:
+    return LedgerLost(f"The run's ledger is damaged: {entry_path(number)} {problem}.")
+
+
+class StandIn:
+    """Shows a store to a reader as if its ledger had one entry, with this `state`. Nothing can be written."""
+
+    def __init__(self, store: Store, state: LedgerState) -> None:
+        self._store, self._entry = store, seal(Entry(1, "", (), state, VERSION))[1]
+
+    def get(self, path: str, limit: int | None = None) -> bytes | None:
+        if path.startswith(f"{FOLDER}/"):
+            return self._entry if path == entry_path(1) else None
+        return self._store.get(path, limit)
+
+    def get_part(self, path: str, size: int, start: int, stop: int) -> bytes | None:
+        return self._store.get_part(path, size, start, stop)
+
+    def list(self, prefix: str) -> list[str]:
+        return [entry_path(1)] if prefix == FOLDER else self._store.list(prefix)
+
+    def put(self, path: str, data: object = None) -> NoReturn:
+        raise Damaged(f"{path} cannot be changed, since the run's ledger is behind.")
+
+    create = delete = put

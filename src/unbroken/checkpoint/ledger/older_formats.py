@@ -29,7 +29,7 @@ from unbroken.checkpoint.manifest import LARGEST_MANIFEST, Manifest, decode_mani
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import first_generation, first_term, timeline_of
 from unbroken.comm.settings import KEPT
-from unbroken.errors import Damaged, Refused
+from unbroken.errors import Damaged, LedgerLost, Refused
 from unbroken.events import Event, Failed, LaidOut, Saved, Started, describe_doubt
 from unbroken.numerics.digests import digest
 
@@ -38,10 +38,6 @@ _UNREADABLE = msgspec.DecodeError, ValueError, RecursionError
 
 _Logs = dict[int, list[str]]
 """The segments of each log of the history, by its coordinator's first generation."""
-
-
-class LedgerMissing(Damaged):
-    """The store has no entries, but is not of an older format."""
 
 
 class _Ending(msgspec.Struct):
@@ -265,11 +261,7 @@ def _manifest(store: Store, path: str, step: int) -> Manifest | None:
     except Damaged:
         return None
     if manifest.file:
-        newest = max([step, *_manifest_steps(store.list("saves"))])
-        raise LedgerMissing(
-            f"The run's ledger is missing: {path} needs the folder ledger/. Put that folder back. If it is lost, and "
-            f"no spot check has failed, resume with --timeline 1 --from-save {newest}."
-        )
+        raise LedgerLost(f"The run's ledger is missing: {path} needs the folder ledger/.")
     return manifest
 
 

@@ -16,9 +16,7 @@ from msgspec.structs import replace
 
 from unbroken import strict_json
 from unbroken.checkpoint import ledger
-from unbroken.checkpoint.ledger.changes import Recover
-from unbroken.checkpoint.ledger.state import LedgerState, Retraction, apply
-from unbroken.checkpoint.manifest import attempt_of
+from unbroken.checkpoint.ledger.state import LedgerState, Retraction
 from unbroken.checkpoint.records.results import RecordedResults, binding_results, computed_in
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import first_generation, first_term, term_of, timeline_of
@@ -197,33 +195,19 @@ def is_ahead_of(store: Store, state: LedgerState) -> bool:
     return False
 
 
-def starts_of_timelines_after(store: Store, state: LedgerState) -> dict[int, int]:
-    """For each timeline that `state` lacks, the step from which it has trained."""
-    history, starts = _History(store, state), dict[int, int]()
-    for path in history.paths:
-        if (timeline := _timeline_of_log(path)) > state.timeline and timeline not in starts:
-            for event in (event for event in history.read(path, lambda _: None) if isinstance(event, Stepped)):
-                starts.setdefault(timeline, event.step - 1)
-    return starts
-
-
-def lost_retractions(store: Store, starts: dict[int, int]) -> tuple[tuple[int, int], ...]:
-    """For `Recover.retractions`. A going back without one keeps a later checkpoint until it has got as far."""
-    attempts = set(filter(None, map(attempt_of, store.list("saves")))) if starts else set()
-    return tuple(
-        (first_generation(first_term(timeline), 0), start + 1)
-        for timeline, start in starts.items()
-        if not any(step > start and timeline_of(seq.generation) < timeline for step, seq in attempts)
-    )
+def last_report(store: Store, state: LedgerState) -> tuple[int, int]:
+    """The timeline and the step of the checkpoint that the history last has as saved or loaded."""
+    history = _History(store, state)
+    for path in reversed(history.paths):
+        for event in reversed(history.read(path, lambda _: None)):
+            if isinstance(event, Saved | Restored):
+                return _timeline_of_log(path), event.step
+    return 0, 0
 
 
 def state_for_checks(store: Store) -> LedgerState:
-    """Says which recorded steps a job's data and rates must fit, and has no checkpoint beyond those."""
-    state = ledger.read(store, with_history=True).before_pending_retractions
-    if not (lost := lost_retractions(store, starts_of_timelines_after(store, state))):
-        return state
-    kept = tuple(save for save in state.checkpoints if all(save.step < first for _, first in lost))
-    return replace(apply(state, Recover((), retractions=lost)), checkpoints=kept)
+    """Says which recorded steps a job's data and rates must fit."""
+    return ledger.read(store, with_history=True).before_pending_retractions
 
 
 def read_backwards(store: Store, skip: Skip | None = None, state: LedgerState | None = None) -> Iterator[Event]:
