@@ -74,6 +74,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [emergency-checkpoints.md](emergency-checkpoints.md) | Workers save a stop by themselves, with or without a coordinator. |
 | [checkpoint-speed.md](checkpoint-speed.md) | Checkpoints without a stall, a faster export, and `--keep-every`. |
 | [checkpoints-under-churn.md](checkpoints-under-churn.md) | A checkpoint outlives its writers and its coordinator. |
+| [no-guesses.md](no-guesses.md) | A lost ledger, a changed buffer and an unknown source are left to the user, and a grown source goes on. |
 | [forks.md](forks.md) | A new run begins from another's checkpoint, with a changed recipe. |
 | [edited-resumes.md](edited-resumes.md) | Refusing a resume whose data or code has changed where the preflight does not look. |
 | [store-trouble.md](store-trouble.md) | Two bugs: checkpoints stopped when two hosts lost the store, and a full store was reported late. |

@@ -154,7 +154,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 
 | bug | status |
 |---|---|
-| [A source repeats examples if one fork transforms it and the next does not](removed-transform-repeats-examples.md) | **open** |
+| [A source repeats examples if one fork transforms it and the next does not](removed-transform-repeats-examples.md) | fixed |
 | [An edited metric could take a term out of the loss](metric-changes-the-terms.md) | fixed |
 | [A contrastive or random mean beside a count was accepted](mean-of-unsteady-terms-is-accepted.md) | fixed |
 | [A source of equal length erased the position of the one that it replaced](equal-length-erases-a-dropped-source.md) | fixed |
@@ -203,7 +203,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [A fork resumed although another run had replaced its parent](fork-of-a-replaced-parent-resumes.md) | fixed |
 | [A fork with --weights-only lost the weights that `optimizer` initialises](fork-loses-weights-that-optimizer-initialises.md) | fixed |
 | [A list made from a `Mixture` lacked some examples](listed-mixture-leaves-out-examples.md) | fixed |
-| [One host's bar for wrong results ends when that host is restarted](bar-of-a-host-ends-with-its-process.md) | **open** |
+| [One host's bar for wrong results ends when that host is restarted](bar-of-a-host-ends-with-its-process.md) | fixed |
 | [A machine that was barred for wrong results is trusted again after 100 steps](bar-for-wrong-results-is-forgotten.md) | fixed |
 | [A module's conversion on loading spoiled an export](export-is-converted-as-it-is-loaded.md) | fixed |
 | [A resume with more steps changed a schedule behind a cache or in a hook](more-steps-change-a-cached-schedule.md) | fixed |

@@ -1,6 +1,6 @@
 # A source repeats examples if one fork transforms it and the next does not
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: fixed.
 
 **How it showed.** The second fork reads again what the first has read.
 
@@ -8,6 +8,6 @@ Severity: wrong answer. Status: open.
 
 **Cause.** The records do not tell a transformed source from another of its length.
 
-**Fix.** None yet. Left to try: also record an example's hash without the wrappers around its data set.
+**Fix.** The fork [asks instead of guessing](../no-guesses.md).
 
-**Test.** `tests/data/test_mixture_counts.py::test_a_source_goes_on_after_a_transform_has_come_and_gone` is expected to fail.
+**Test.** `tests/data/test_mixture_counts.py::test_a_source_goes_on_after_a_transform_has_come_and_gone`.

@@ -100,10 +100,11 @@ def assert_whole_epochs(used: Sequence[int], sources: Sequence[range]) -> None:
             assert len(set(epoch)) == len(epoch), source
 
 
-def forked(parent: Job, job: Job, step: int) -> Job:
-    model = empty_model(parent)
-    record = record_of(model) or MixtureRecord.of_one_data_set(model.order, dict([next(sample_examples(model))]))
-    sources, dropped = inherit(empty_model(job), record, getattr(parent, "dropped", ()), step * BATCH)
+def forked(parent: Job, job: Job, step: int, flag: str = "") -> Job:
+    """`flag` is `--sources`."""
+    choices = [item.rpartition("=")[::2] for item in flag.split(",") if item]
+    record = msgspec.json.decode(msgspec.json.encode(record_of(empty_model(parent))), type=MixtureRecord)
+    sources, dropped = inherit(empty_model(job), record, getattr(parent, "dropped", ()), step * BATCH, choices)
     fork = with_fork_start(job, ForkStart(sources=sources))
     object.__setattr__(fork, "dropped", dropped)
     return fork
@@ -186,7 +187,6 @@ def test_a_fork_tells_sources_of_one_length_apart() -> None:
     assert_whole_epochs(trained_on(parent) + trained_on(fork, 2), [a.numbers, b.numbers, c.numbers])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/removed-transform-repeats-examples.md")
 def test_a_source_goes_on_after_a_transform_has_come_and_gone() -> None:
     class Shifted:
         def __init__(self, inner: Numbers) -> None:
@@ -200,8 +200,15 @@ def test_a_source_goes_on_after_a_transform_has_come_and_gone() -> None:
 
     a, b = Numbers(range(40)), Numbers(range(40, 80))
     parent = counting(Mixture([a, b], (1, 1)), steps=2)
-    first = forked(parent, counting(Mixture([a, Shifted(b)], (1, 1)), steps=4), 2)
-    second = forked(first, counting(Mixture([a, b], (1, 1)), steps=20), 4)
+    transformed, plain = (
+        counting(Mixture([a, Shifted(b)], (1, 1)), steps=4),
+        counting(Mixture([a, b], (1, 1)), steps=20),
+    )
+    first = forked(parent, transformed, 2, "same")
+    second = forked(first, plain, 4, "1=1")
+    for earlier, job, step in ((parent, transformed, 2), (first, plain, 4)):
+        with pytest.raises(Refused, match=r"its source 1 .* `--sources new`.* `--sources same`"):
+            forked(earlier, job, step)
     between = [number - 40 * (number >= 80) for number in trained_on(first, 2)]
     assert_whole_epochs(trained_on(parent) + between + trained_on(second, 4), [a.numbers, b.numbers])
 
@@ -210,7 +217,7 @@ def test_a_source_goes_on_after_a_transform_has_come_and_gone() -> None:
 def test_a_source_goes_on_after_another_of_its_length_has_replaced_it(keeps_the_other: bool) -> None:
     a, b, c = (Numbers(range(start, start + 40)) for start in (0, 40, 80))
     parent, last = counting(Mixture([a, b], (1, 1)), steps=2), [a, b, c][: 2 + keeps_the_other]
-    first = forked(parent, counting(Mixture([a, c], (1, 1)), steps=4), 2)
+    first = forked(parent, counting(Mixture([a, c], (1, 1)), steps=4), 2, "new")
     second = forked(first, counting(Mixture(last, [1] * len(last)), steps=20), 4)
     assert_whole_epochs(trained_on(parent) + trained_on(first, 2) + trained_on(second, 4), [a.numbers, b.numbers])
 
@@ -274,4 +281,6 @@ def test_a_run_with_the_earlier_order_of_a_nested_mixture_needs_a_fork(tmp_path:
     (tmp_path / "old/fingerprints/mixture.record").unlink()
     refused = unbroken("run", JOB, "--dir", tmp_path / "old", "--workers", 1, status=2)
     assert f"--init-from {tmp_path / 'old'}" in refused.errors
-    unbroken("reference", JOB, "--dir", tmp_path / "fork", "--init-from", tmp_path / "old")
+    fork = "reference", JOB, "--dir", tmp_path / "fork", "--init-from", tmp_path / "old"
+    assert "did not record its Mixture" in unbroken(*fork, status=2).errors
+    unbroken(*fork, "--sources", "new")

@@ -21,11 +21,11 @@ LINES = {
 }
 
 
-def used_by(line: list[Any], shuffle: bool = True) -> list[int]:
+def used_by(line: list[Any], shuffle: bool = True, flag: str = "") -> list[int]:
     used, parent = [], None
     for number, dataset in enumerate(line):
         job, first = counting(dataset, steps=4 * number + 4, shuffle=shuffle), 4 * number
-        parent = forked(parent, job, first) if parent else job
+        parent = forked(parent, job, first, flag) if parent else job
         used += trained_on(parent, after=first)
     return used
 
@@ -58,7 +58,7 @@ def test_real_forks_leave_a_mixture_and_come_back(tmp_path: Path) -> None:
     job = JOBS / "counted_mixture.py"
     unbroken("reference", job, "--dir", tmp_path / "mixed", *sets(steps=3))
     for steps in (5, 7):
-        line = "--dir", tmp_path / "alone", "--init-from", tmp_path / "mixed", *sets(alone=True, steps=steps)
+        line = "--dir", tmp_path / "alone", "--init-from", tmp_path / "mixed", *sets(alone=len(WEB), steps=steps)
         unbroken("run", job, *line, "--workers", 1, "--deadline", 60)
     unbroken("verify", tmp_path / "alone")
     unbroken("reference", job, "--dir", tmp_path / "last", "--init-from", tmp_path / "alone", *sets(steps=11))

@@ -42,8 +42,9 @@ def counting(dataset: Any, **fields: Any) -> Job:
     )
 
 
-def job(web: int = 6, steps: int = 6, alone: bool = False) -> Job:
+def job(web: int = 6, steps: int = 6, alone: int = 0) -> Job:
+    """`alone` is the length of a data set that takes the mixture's place."""
     if alone:
-        return counting(Numbers(WEB), steps=steps)
+        return counting(Numbers(range(alone)), steps=steps)
     text = Mixture([Numbers(WEB), Numbers(BOOKS)], (web, 1))
     return counting(Mixture([text, Numbers(CODE)], lambda position: (200 - position, position)), steps=steps)

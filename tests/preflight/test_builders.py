@@ -85,5 +85,5 @@ def test_a_constant_is_pinned_although_a_weight_is_made_with_empty(job: Path, tm
 
 def test_a_fork_does_not_drop_a_setting_that_lives_in_a_buffer_in_silence(job: Path, tmp_path: Path) -> None:
     fork = "reference", job, "--dir", tmp_path / "fork", "--init-from", tmp_path / "run", *sets(base=3, steps=5)
-    assert "the buffer `angles` in layer 0" in unbroken(*fork, status=2).errors
-    unbroken(*fork, "--changed-layers")
+    assert "the buffers 0.angles." in unbroken(*fork, "--changed-layers", status=2).errors
+    unbroken(*fork, "--buffers", "saved")

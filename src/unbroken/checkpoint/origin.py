@@ -35,6 +35,8 @@ class Origin(msgspec.Struct, frozen=True):
     """`DataOrder.sources`."""
     dropped: tuple[Source, ...] = ()
     """The ancestors' sources that the fork lacks, for a later fork that takes one back. Each `offset` is its place."""
+    choices: str = ""
+    """`InitFrom.choices`."""
     own_hash: str | msgspec.UnsetType = msgspec.UNSET
     """`hash` in the fork, if that has another kind of device, and so another hash function."""
 

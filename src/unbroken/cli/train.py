@@ -1,6 +1,7 @@
 """The commands that train: `run`, `join` and `reference`."""
 
 import os
+import re
 import resource
 import secrets
 import sys
@@ -18,11 +19,13 @@ from unbroken.cli.parser import AddCommand, at_least, location, place_name
 from unbroken.cli.watched import watched
 from unbroken.comm.etcd import plain_endpoints
 from unbroken.comm.secret import given_token
-from unbroken.comm.settings import InitFrom
+from unbroken.comm.settings import Choices, InitFrom
 from unbroken.errors import MustStartAgain, Refused
 from unbroken.numerics.job_file import JobFile
 
 _MOST_SKIPPED = 10**15
+_BUFFER_CHOICE = r"([^=]+=)?(saved|built)", "saved, built, PATTERN=saved or PATTERN=built"
+_SOURCE_CHOICE = r"same|new|[0-9]{1,9}=(same|new|[0-9]{1,9})", "same, new, NUMBER=NUMBER or NUMBER=new"
 
 
 def register(add_command: AddCommand) -> None:
@@ -39,6 +42,10 @@ def register(add_command: AddCommand) -> None:
         # --changed-layers lets a fork change a setting such as dropout. It is off because an edit by mistake would give
         # the parent's weights another meaning. Turn it on if you mean it (journal/bugs/fork-ignores-changed-code.md).
         parser.switch("--changed-layers", "let a fork's layers have other code or settings than its parent's")
+        about = "where a fork builds a buffer otherwise than it was saved; PATTERN=built,saved chooses by name"
+        parser.option("--buffers saved|built", partial(_choices, _BUFFER_CHOICE), about, unset="refuse the fork")
+        about = "where a fork cannot tell which of its parent's a source is; 0=1,2=new chooses by number"
+        parser.option("--sources same|new", partial(_choices, _SOURCE_CHOICE), about, unset="refuse the fork")
     for parser in (run, join):
         flags.add_host_flags(parser)
         about = "this machine's name, if the host name is not that, as in a pod"
@@ -75,10 +82,20 @@ def _count_of_examples(text: str) -> int:
     return count
 
 
+def _choices(form: tuple[str, str], text: str) -> Choices:
+    """`form` has the pattern of an item, and its description."""
+    pattern, described = form
+    items = [item.strip() for item in text.split(",")]
+    for item in items:
+        if not re.fullmatch(pattern, item):
+            raise ArgumentTypeError(f"{item!r} is not {described}")
+    pairs = ((key, choice) for key, _, choice in (item.rpartition("=") for item in items))
+    return tuple(sorted(pairs, key=lambda pair: not pair[0]))
+
+
 def _with_fork_flags(args: Namespace) -> InitFrom | None:
-    given = {
-        name: value for name in ("changed_layers", "skip_examples", "weights_only") if (value := getattr(args, name))
-    }
+    names = "changed_layers", "skip_examples", "weights_only", "buffers", "sources"
+    given = {name: getattr(args, name) for name in names if getattr(args, name)}
     if given and not args.init_from:
         raise Refused(f"--{min(given).replace('_', '-')} is for a fork. Add --init-from DIR, and give a new --dir.")
     return replace(args.init_from, **given) if args.init_from else None

@@ -28,6 +28,10 @@ class Cadence(msgspec.Struct, frozen=True):
     seconds: float | None = None
 
 
+Choices = tuple[tuple[str, str], ...]
+"""The items `KEY=CHOICE` of a flag. The key is empty for a `CHOICE` by itself, which is for all the rest."""
+
+
 class InitFrom(msgspec.Struct, frozen=True):
     """`--init-from`, and the flags that go with it."""
 
@@ -37,6 +41,15 @@ class InitFrom(msgspec.Struct, frozen=True):
     changed_layers: bool = False
     skip_examples: int = 0
     weights_only: bool = False
+    buffers: Choices = ()
+    sources: Choices = ()
+
+    @property
+    def choices(self) -> str:
+        """`--buffers` and `--sources`, as on a command line."""
+        flags = {"--buffers": self.buffers, "--sources": self.sources}
+        texts = {flag: ",".join("=".join(filter(None, item)) for item in items) for flag, items in flags.items()}
+        return " ".join(f"{flag} {text}" for flag, text in texts.items() if text)
 
     def __str__(self) -> str:
         return self.directory if self.step is None else f"{self.directory}@{self.step}"

@@ -1,9 +1,9 @@
 """Lets each source of a fork go on where its ancestors left it. A data set that is no mixture is one source.
 
-A fork does not have its parent's job. So a run records its mixture, and a fork counts the turns from that record.
+A fork does not have its parent's job. So a run records its sources, and a fork counts the turns from that record.
 """
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import cache
 from typing import Any, NamedTuple
@@ -12,14 +12,19 @@ import msgspec
 from msgspec.structs import replace
 
 from unbroken.data.mixture import Mixture
+from unbroken.data.same_sources import Added, Choices, Hashes, Matcher
+from unbroken.data.token_shards import TokenShards
 from unbroken.data.turns import Turns, TurnTable
 from unbroken.errors import JobFailed
-from unbroken.numerics.batch_hashes import example_digest
-from unbroken.numerics.data_order import DataOrder, Source
+from unbroken.numerics.batch_hashes import example_digest, whole_example_digest
+from unbroken.numerics.data_order import CarriedEpoch, DataOrder, Source
 from unbroken.numerics.model import Model
 from unbroken.numerics.names import DATA_SET
 from unbroken.numerics.reading import Reading
 from unbroken.step_number import at_step
+
+_SAMPLES, _MANY_SOURCES = 4, 64
+"""The examples that are recorded of each source. Of more sources, only the first and the last example are."""
 
 
 class Schedule(msgspec.Struct, frozen=True):
@@ -50,14 +55,23 @@ class MixtureRecord(msgspec.Struct, frozen=True):
 
     @classmethod
     def of_one_data_set(cls, order: DataOrder, examples: Mapping[int, str]) -> "MixtureRecord":
-        """`examples` is `BitsIdentity.examples`."""
-        index = min((index for index in examples if index >= 0), default=0)
-        return cls(Schedule(), (Source(_as_a_source(order), examples.get(index, ""), index),))
+        """For a run of an earlier version, which has no record. `examples` is `BitsIdentity.examples`."""
+        indices = sorted(index for index in examples if index >= 0)
+        samples = tuple((indices[place], examples[indices[place]]) for place in _spread(len(indices), _SAMPLES))
+        return cls(Schedule(), (Source(_as_a_source(order), samples),))
+
+    def sources_at(self, position: int) -> list[Source]:
+        """Each `offset` is the source's place, once the run has got to this position."""
+        return [
+            replace(source, order=replace(source.order, offset=source.order.offset + turns))
+            for source, turns in zip(self.sources, self.schedule.turns_before(position), strict=True)
+        ]
 
     def with_hashes_of(self, earlier: "MixtureRecord") -> "MixtureRecord":
         """For the examples that could not be loaded this time."""
         known = {source.order: source for source in earlier.sources}
-        return replace(self, sources=tuple(one if one.first else known.get(one.order, one) for one in self.sources))
+        sources = (one if one.samples else known.get(one.order, one) for one in self.sources)
+        return replace(self, sources=tuple(sources))
 
     def begins_with(self, other: "MixtureRecord") -> bool:
         shortened = replace(self.schedule, counts=self.schedule.counts[: len(other.schedule.counts)])
@@ -78,75 +92,66 @@ def check_weights(model: Model) -> None:
             mixture.turns.extend_to(model.order.position_after(model.job.steps))
 
 
-def record_of(model: Model, loads: bool = True) -> MixtureRecord | None:
-    """None unless the job's data set is a mixture."""
-    if not isinstance(mixture := model.job.dataset, Mixture):
-        return None
+def record_of(model: Model, loads: bool = True) -> MixtureRecord:
     check_weights(model)
-    return MixtureRecord(_schedule_of(mixture), _sources_of(model, loads))
+    datasets, orders = zip(*_data_sets_of(model), strict=True)
+    count = 0 if not loads else _SAMPLES if len(datasets) <= _MANY_SOURCES else 2
+    sources = []
+    for dataset, order in zip(datasets, model.order.sources or orders, strict=True):
+        samples = ((index, _hashes_of(model, dataset, index, index).whole) for index in _spread(order.size, count))
+        sources.append(Source(order, tuple(sample for sample in samples if sample[1]), _files_of(dataset)))
+    return MixtureRecord(_schedule_of(model.job.dataset), tuple(sources))
 
 
-def inherit(model: Model, parent: MixtureRecord, dropped: Sequence[Source], position: int) -> Inherited:
-    """For a fork that begins at this position. `dropped` is the parent's.
+def inherit(
+    model: Model, parent: MixtureRecord | None, dropped: Sequence[Source], position: int, choices: Choices = ()
+) -> Inherited:
+    """For a fork that begins at this position. `dropped` is the parent's, and `choices` is `--sources`.
 
     A new source of a mixture begins an epoch there. Any other new data set is read from that position.
     """
-    if is_mixture := isinstance(model.job.dataset, Mixture):
+    is_mixture = isinstance(model.job.dataset, Mixture)
+    if is_mixture:
         with at_step(1), model.calls(DATA_SET, "as the fork began", "weights"):
             model.job.dataset.turns.extend_to(position)
-    left = [
-        replace(source, order=replace(source.order, offset=source.order.offset + turns))
-        for source, turns in zip(parent.sources, parent.schedule.turns_before(position), strict=True)
-    ]
+    left = parent.sources_at(position) if parent else []
     datasets, own = zip(*_data_sets_of(model), strict=True)
-    known, orders = [*left, *dropped], []
-    same, recognised = _same_sources(model, datasets, own, known, len(left))
+    matcher = Matcher(
+        own=[Source(order, files=_files_of(dataset)) for dataset, order in zip(datasets, own, strict=True)],
+        earlier=[*left, *dropped],
+        of_parent=len(left),
+        hashes=cache(lambda number, index, earlier: _hashes_of(model, datasets[number], index, earlier)),
+        lone_place=None if is_mixture or (parent and parent.schedule.parts) else position,
+    )
+    matcher.match(choices)
+    orders = []
     for number, counted in enumerate(_schedule_of(model.job.dataset).turns_before(position)):
-        order, used = own[number], 0 if is_mixture else position
-        if number in same:
-            earlier = known[same[number]].order
-            order, used = replace(order, seed=earlier.seed), earlier.offset
-            if order.size != earlier.size and (is_mixture or used != position):
-                used = min(used, earlier.size)
-        orders.append(replace(order, offset=used - counted))
-    unused = tuple(source for number, source in enumerate(known) if number not in recognised)
-    return Inherited(tuple(orders) if is_mixture or orders != list(own) else (), unused)
+        order = replace(own[number], offset=0 if is_mixture else position)
+        if match := matcher.matches.get(number):
+            earlier = matcher.earlier[match.earlier].order
+            # A job that only turns `shuffle` off asks for each step's very positions.
+            asks_for_positions = matcher.lone_place is not None and earlier.shuffle and not order.shuffle
+            if match.added or not asks_for_positions:
+                order = _going_on(own[number], earlier, match.added)
+        orders.append(replace(order, offset=order.offset - counted))
+    # A lone data set of the parent's length is read alike whether it is new or transformed, so nobody has said which.
+    is_settled = matcher.lone_place is None or bool(matcher.matches)
+    unused = (
+        replace(matcher.earlier[other], is_distinct=is_settled) if other < len(left) else matcher.earlier[other]
+        for other in matcher.left_over()
+    )
+    return Inherited(tuple(orders) if is_mixture or orders != list(own) else (), tuple(unused))
 
 
-def _same_sources(
-    model: Model, datasets: Sequence[Any], orders: Sequence[DataOrder], known: Sequence[Source], of_parent: int
-) -> tuple[dict[int, int], set[int]]:
-    """From the fork's numbers to those of the `known`, of which the first are the parent's own.
-
-    A fork may add, drop and reorder sources, or change their transforms. Also returns those of the `known` whose
-    example was found. One that only has the same length may have been replaced, and so may come back in a later fork.
-    """
-    hash_of = cache(lambda number, index: _hash_of(model, datasets[number], index))
-
-    def has_its_example(number: int, other: int) -> bool:
-        first, index = known[other].first, known[other].index
-        return bool(first) and index < orders[number].size and hash_of(number, index).startswith(first)
-
-    def has_its_order(number: int, other: int) -> bool:
-        return (orders[number].size, orders[number].shuffle) == (known[other].order.size, known[other].order.shuffle)
-
-    def is_unchanged(number: int, other: int) -> bool:
-        return has_its_order(number, other) and has_its_example(number, other)
-
-    def has_grown(number: int, other: int) -> bool:
-        return not (orders[number].shuffle or known[other].order.shuffle) and has_its_example(number, other)
-
-    def is_transformed(number: int, other: int) -> bool:
-        return other < of_parent and has_its_order(number, other)
-
-    same, unmatched = dict[int, int](), list(range(len(known)))
-    signs: list[Callable[[int, int], bool]] = [is_unchanged, has_grown, is_transformed]
-    for is_same in signs:
-        for number in (number for number in range(len(orders)) if number not in same):
-            if (match := next((other for other in unmatched if is_same(number, other)), None)) is not None:
-                same[number] = match
-                unmatched.remove(match)
-    return same, {other for number, other in same.items() if has_its_example(number, other)}
+def _going_on(own: DataOrder, earlier: DataOrder, added: Added) -> DataOrder:
+    """The order in which a source goes on from the `earlier` one. The `offset` of each is its place."""
+    if (own.size, own.shuffle) == (earlier.size, earlier.shuffle):
+        return earlier
+    epoch, used = divmod(earlier.offset, earlier.size)
+    if epoch and not used:  # That epoch has yet to have the new examples.
+        epoch, used = epoch - 1, earlier.size
+    carried = CarriedEpoch(earlier, epoch, used, added)
+    return replace(own, seed=earlier.seed, offset=epoch * own.size + used, carried=carried)
 
 
 def _schedule_of(dataset: Any) -> Schedule:
@@ -169,13 +174,20 @@ def _as_a_source(order: DataOrder) -> DataOrder:
     return order.sources[0] if order.sources else DataOrder(order.size, 1, 1, order.seed, order.shuffle)
 
 
-def _sources_of(model: Model, loads: bool) -> tuple[Source, ...]:
-    datasets, orders = zip(*_data_sets_of(model), strict=True)
-    hashes = (_hash_of(model, dataset, 0) if loads else "" for dataset in datasets)
-    return tuple(map(Source, model.order.sources or orders, hashes))
+def _files_of(dataset: Any) -> tuple[tuple[str, int], ...]:
+    """A subclass may have other examples than its files' windows."""
+    files = dataset.windows_by_file() if isinstance(dataset, TokenShards) else ()
+    return files if files and sum(count for _, count in files) == len(dataset) else ()
 
 
-def _hash_of(model: Model, dataset: Any, index: int) -> str:
-    with suppress(JobFailed), at_step(1), model.loading(), model.calls(DATA_SET, "", "sample", index):
-        return example_digest(Reading(dataset).example(index))
-    return ""
+def _spread(size: int, count: int) -> list[int]:
+    """Up to `count` indices, from the first to the last."""
+    return sorted({(size - 1) * number // (count - 1) for number in range(count if size else 0)})
+
+
+def _hashes_of(model: Model, dataset: Any, index: int, earlier_index: int) -> Hashes:
+    """An example that has moved gets the random numbers of its `earlier_index`."""
+    with suppress(JobFailed), at_step(1), model.loading(), model.calls(DATA_SET, "", "sample", earlier_index):
+        example = Reading(dataset).example(index)
+        return Hashes(whole_example_digest(example), example_digest(example))
+    return Hashes()

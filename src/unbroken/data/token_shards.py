@@ -4,7 +4,7 @@ import os
 from bisect import bisect_right
 from contextlib import suppress
 from functools import partial
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from string import digits
 from typing import Any
 
@@ -41,6 +41,11 @@ class TokenShards(torch.utils.data.Dataset[tuple[Tensor, Tensor]]):
 
     def __len__(self) -> int:
         return self._shards.starts[-1]
+
+    def windows_by_file(self) -> tuple[tuple[str, int], ...]:
+        """The path of each file that has any windows, with their number."""
+        counts = (stop - start for start, stop in pairwise(self._shards.starts))
+        return tuple((file.path, count) for file, count in zip(self._shards._files, counts, strict=True) if count)
 
     def __getitem__(self, index: int) -> tuple[Tensor, Tensor]:
         data = self._shards.read_window(range(len(self))[index])

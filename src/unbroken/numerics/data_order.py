@@ -1,9 +1,10 @@
 """Which examples each step takes: a function of the seed and the step, so there is no loader state."""
 
 import math
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
+from operator import itemgetter
 from typing import NamedTuple
 
 import msgspec
@@ -26,6 +27,26 @@ class Stretch(NamedTuple):
     """The examples of all steps up to its last."""
 
 
+class CarriedEpoch(msgspec.Struct, frozen=True):
+    """The epoch in which a fork found a source grown, or shuffled otherwise. It ends with the examples not yet used."""
+
+    earlier: "DataOrder"
+    """The source's order until then."""
+    epoch: int
+    used: int
+    added: tuple[tuple[int, int], ...] = ()
+    """For each run of new examples: the earlier index that it comes before, and all new examples up to its end."""
+
+    def moved(self, index: int) -> int:
+        """Where the example of this earlier index is now."""
+        runs_before = bisect_right(self.added, index, key=itemgetter(0))
+        return index + (self.added[runs_before - 1][1] if runs_before else 0)
+
+    def new(self, number: int) -> int:
+        """The index of a new example, given its number among those."""
+        return self.added[bisect_right(self.added, number, key=itemgetter(1))][0] + number
+
+
 class DataOrder(msgspec.Struct, frozen=True, omit_defaults=True):
     """The order of a data set of `size` examples. A *position* counts examples from the start, across epochs."""
 
@@ -44,6 +65,8 @@ class DataOrder(msgspec.Struct, frozen=True, omit_defaults=True):
 
     A data set that is no mixture is one source, and has one here only if that differs from its own order.
     """
+    carried: CarriedEpoch | None = None
+    """Only in the order of a source."""
 
     def unforked(self) -> "DataOrder":
         """The order of a run that begins with this job. A fork's own has no examples for its parent's steps."""
@@ -76,8 +99,7 @@ class DataOrder(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def example(self, position: int) -> int:
         """The data set's index at a position."""
-        epoch, offset = self.place_of(position)
-        return (self._inherited or self)._permute(offset, epoch) if self.shuffle else offset
+        return (self._inherited or self)._index_at(*self.place_of(position))
 
     def place_of(self, position: int) -> tuple[int, int]:
         """The epoch, and how many of its examples come before this position."""
@@ -89,6 +111,29 @@ class DataOrder(msgspec.Struct, frozen=True, omit_defaults=True):
     @property
     def _inherited(self) -> "DataOrder | None":
         return self.sources[0] if self.sources and self.size != ENDLESS else None
+
+    def _index_at(self, epoch: int, place: int) -> int:
+        if self.carried and self.carried.epoch == epoch:
+            return self._carried_index(self.carried, place)
+        return self._permute(place, epoch) if self.shuffle else place
+
+    def _carried_index(self, carried: CarriedEpoch, place: int) -> int:
+        """Moves `place` to one in a list of the earlier order's epoch, followed by the new examples."""
+        earlier, used = carried.earlier, carried.used
+        new = self.size - earlier.size
+
+        def shuffled(number: int, count: int) -> int:
+            return DataOrder(count, 1, 1, _round_key(self.seed, self.size, used), self.shuffle).example(number)
+
+        if place >= used and carried.epoch == 0:
+            place = used + shuffled(place - used, self.size - used)
+        elif place >= used + new:
+            place -= new
+        elif place >= used:  # After the first epoch, only the new examples have never been used. So they come first.
+            place = earlier.size + shuffled(place - used, new)
+        if place >= earlier.size:
+            return carried.new(place - earlier.size)
+        return carried.moved(earlier._index_at(carried.epoch, place))
 
     def _permute(self, index: int, epoch: int) -> int:
         # A Feistel network permutes a power of four. Applied until the result is in range, it permutes the range.
@@ -103,14 +148,23 @@ class DataOrder(msgspec.Struct, frozen=True, omit_defaults=True):
                 return index
 
 
-class Source(msgspec.Struct, frozen=True):
+class Source(msgspec.Struct, frozen=True, omit_defaults=True):
     """A data set that a run reads, alone or within a mixture, as a fork can know it again."""
 
     order: DataOrder
+    samples: tuple[tuple[int, str], ...] = ()
+    """A few indices in rising order, each with the hash of its example, or the start of that."""
+    files: tuple[tuple[str, int], ...] = ()
+    """For `TokenShards`: each path, with its number of examples."""
+    is_distinct: bool = False
+    """For a source that a fork has dropped: whether it is known that no other source went on in its place."""
     first: str = ""
-    """The hash of one example, or the start of that. Empty if the example could not be loaded."""
     index: int = 0
-    """Of that example."""
+    """The only sample that earlier versions took."""
+
+    @property
+    def known_examples(self) -> tuple[tuple[int, str], ...]:
+        return self.samples or (((self.index, self.first),) if self.first else ())
 
 
 def ramp_of(sizes: Iterable[tuple[int, int]]) -> tuple[Stretch, ...]:

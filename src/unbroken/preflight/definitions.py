@@ -68,8 +68,7 @@ def define(model: Model, index: int) -> Definition:
     functions |= indirect_hashes(f"layer {index}", layer)
     is_library_s = vars(layer).get(AS_BUILT) == modules and index in vars(layer).get(PLACES, ())
     is_library_s = is_library_s and vars(layer)[CONSTANTS] == exact_constants(layer)
-    buffers = {name: _rounded(buffer) for name, buffer in layer.named_buffers()}
-    return Definition(modules, values, is_library_s, functions, may_keep, buffers=buffers)
+    return Definition(modules, values, is_library_s, functions, may_keep)
 
 
 def describe_functions(job: Job) -> dict[str, str]:

@@ -93,8 +93,6 @@ class Definition(msgspec.Struct, frozen=True):
     """Whether `SealedUpdate.may_keep_first_weights` holds for any of its layer states."""
     compiled_hooks: tuple[tuple[str, int], ...] = ()
     """`hooks_by_place`, if anything has been compiled."""
-    buffers: dict[str, str] = {}
-    """A rounded sum of each buffer as it is built. A setting, such as the base of RoPE, may live only there."""
 
 
 class Samples(msgspec.Struct, frozen=True):

@@ -8,7 +8,8 @@ parent         finds the parent's checkpoint, and refuses one that cannot be tru
 recipe         says how the fork's job may differ from the parent's
 copying        writes the fork's checkpoint, in a process that has loaded the job
 forked_job     gives the job in each process the fork's position and initial weights, from `forked_preflight`
-mixtures       records a mixture's weights, so that a fork knows how far each source has got
+buffers        has the user choose where the job builds a buffer otherwise than it was saved
+mixtures       records the run's sources and their weights, so that a fork knows how far each source has got
 parts          lets any number of hosts share that work, and take it up after a crash
 adopting       puts the fork's settings and schedule into one layer state
 saved_record   fits the parent's record of an optimizer to the fork's groups and trainable weights

@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 
 from unbroken.agent.host import retry_until_available
-from unbroken.agent.init_from import devices, parts, recipe, saved_record
+from unbroken.agent.init_from import buffers, devices, parts, recipe, saved_record
 from unbroken.agent.init_from.adopting import adopt
 from unbroken.agent.init_from.mixtures import sources_of_a_fork
 from unbroken.agent.init_from.parent import Parent, Pruned, find_parent, reading, refusal, refuse_if_in_doubt
@@ -29,7 +29,6 @@ from unbroken.comm.messages import Shard
 from unbroken.comm.settings import InitFrom
 from unbroken.errors import Damaged
 from unbroken.job import Job
-from unbroken.numerics import extra_state
 from unbroken.numerics.digests import Digests, digest, model_hash
 from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.names import describe_state, layer_name
@@ -82,13 +81,14 @@ class _Copy:
         self._refuse_another_job()
         position = 0 if flag.weights_only else parent.run.order.position_after(parent.step)
         sources, dropped = sources_of_a_fork(parent, self.model, position)
-        work = self._parts()
+        built = buffers.built_buffers(parent, self.model)
+        work = self._parts(sorted(built))
         missing = [path for path in work if parts.read_part(self.store, path) is None]
         random.SystemRandom().shuffle(missing)  # Each host takes another order.
         with ThreadPoolExecutor(_THREADS) as threads, reading(flag, parent.store, parent.step):
             is_new = len(missing) == len(work) > 1  # A damaged checkpoint must be refused before anything is written.
             checks = [threads.submit(catalog.check_shard, parent.store, one) for one in parent.manifest.shards * is_new]
-            self._copy_parts(threads, {path: work[path] for path in missing}, checks)
+            self._copy_parts(threads, {path: work[path] for path in missing}, built, checks)
         if read_run(self.store):
             return None
         refuse_if_in_doubt(parent)
@@ -111,6 +111,7 @@ class _Copy:
             weights_only=flag.weights_only,
             sources=sources,
             dropped=dropped,
+            choices=flag.choices,
             own_hash=own_hash,
         )
 
@@ -129,14 +130,6 @@ class _Copy:
                 f"that checkpoint is of another model: {changed} has other code or settings there. If you have changed "
                 "it on purpose, add --changed-layers.",
             )
-        has_same_draws = parent.run.job.order.seed == self.preflight.job.order.seed and not self._changes_device
-        buffer = next(recipe.changed_buffers(parent.definitions, self.preflight.definitions), None)
-        if buffer and has_same_draws and not parent.flag.changed_layers:
-            raise refusal(
-                parent.flag,
-                f"the buffer {buffer} is built with other values there, and the saved one would replace yours. To go "
-                "on with the saved one, add --changed-layers. For yours, begin a new run from an export.",
-            )
         if parent.flag.weights_only:
             return
         for obstacle in recipe.other_state(parent.run.job, self.preflight.job):
@@ -148,17 +141,23 @@ class _Copy:
                 "step number, so `steps` must include the parent's.",
             )
 
-    def _parts(self) -> dict[str, list[str]]:
+    def _parts(self, built_buffers: list[str]) -> dict[str, list[str]]:
         """Each part's path, with its layer states. Only hosts with the same parent and job get the same paths."""
         preflight, manifest = self.preflight, self.parent.manifest
         code = sorted(preflight.sources.values()), preflight.file and preflight.file.arguments, preflight.bits.layers
         rates = preflight.rates.after(manifest.step + 1)
-        taken = self.parent.run.id, manifest.layer_states, self.parent.flag.weights_only
+        taken = self.parent.run.id, manifest.layer_states, self.parent.flag.weights_only, built_buffers
         inputs = msgspec.json.encode((taken, preflight.job, code, rates))
         sizes = {name: preflight.profile.state_bytes([name]) for name in manifest.layer_states}
         return {f"fork/{digest(inputs + repr(names).encode())}.json": names for names in parts.divide(sizes)}
 
-    def _copy_parts(self, threads: ThreadPoolExecutor, work: dict[str, list[str]], earlier: list[Future[Any]]) -> None:
+    def _copy_parts(
+        self,
+        threads: ThreadPoolExecutor,
+        work: dict[str, list[str]],
+        built: dict[str, State],
+        earlier: list[Future[Any]],
+    ) -> None:
         """While one part is adopted, the next is read and the one before is written. Writes wait for the `earlier`."""
         reads = (threads.submit(self._read_part, path, names) for path, names in work.items())
         following = next(reads, None)
@@ -167,6 +166,7 @@ class _Copy:
             saved, following = following.result(), next(reads, None)
             if not saved:
                 continue
+            saved = {name: buffers.with_buffers(state, built) for name, state in saved.items()}
             hashes, groups = self._convert(saved)
             for future in earlier:
                 future.result()
@@ -185,7 +185,10 @@ class _Copy:
         """The fork's states, with their hashes. Those in one item of the list may share shards."""
         if self.parent.flag.weights_only:  # Each build reads only its own layer's shards.
             hashes = {name: self.parent.manifest.layer_states[name] for name in saved}
-            return hashes, [{name: _weights_in(state)} for name, state in saved.items()]
+            return hashes, [
+                {name: {key: tensor for key, tensor in state.items() if buffers.is_in_state_dict(key)}}
+                for name, state in saved.items()
+            ]
         states, hashes = dict[str, State](), {}
         for name in list(saved):
             states[name], hashes[name] = self._adopt(name, saved.pop(name))
@@ -227,8 +230,3 @@ class _Copy:
         if weights != parent.manifest.layer_states[name].weights:
             raise damaged(parent.manifest.path, f"lists a hash that {describe_state(name)} does not have")
         return layer_state.state(), hashes
-
-
-def _weights_in(state: State) -> State:
-    """What a `state_dict` has."""
-    return {name: one for name, one in state.items() if name[0].isdecimal() or f".{extra_state.KEY}" in name}

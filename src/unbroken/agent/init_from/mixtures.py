@@ -1,6 +1,5 @@
-"""Stores the record of a run's mixture, and reads it for a fork. See data/sources.py."""
+"""Stores the record of a run's sources, and reads it for a fork. See data/sources.py."""
 
-import sys
 import zlib
 from contextlib import suppress
 
@@ -12,7 +11,7 @@ from unbroken.checkpoint.records.run import RunRecord
 from unbroken.checkpoint.records.texts import has_trained
 from unbroken.checkpoint.store import Store
 from unbroken.data.sources import Inherited, MixtureRecord, inherit
-from unbroken.errors import Damaged
+from unbroken.errors import Damaged, Refused
 from unbroken.numerics.data_order import ENDLESS
 from unbroken.numerics.model import Model
 
@@ -20,16 +19,14 @@ _PATH = f"{fingerprints.FOLDER}/mixture.record"
 _LARGEST = 1 << 30
 _REMEDY = "Start the run's own command once, which writes it anew."
 _NOT_RECORDED = (
-    "An earlier version of Unbroken trained the parent, and did not record the weights of its Mixture. If they were "
-    "not this job's, the fork repeats or passes over examples. In that case start the parent's own command once, "
-    "which records them, and then fork it into a new --dir."
+    "an earlier version of Unbroken trained that run, and did not record its Mixture. Start that run's own command "
+    "once, which records it. Or add `--sources same` if this job has its very sources and weights, or `--sources new` "
+    "to begin an epoch of each source."
 )
 
 
-def record_mixture(store: Store, record: MixtureRecord | None) -> None:
+def record_mixture(store: Store, record: MixtureRecord) -> None:
     """Call it once the job's data is known to be the run's. A start with fewer steps leaves the longer record."""
-    if not record:
-        return
     with suppress(Damaged):
         if stored := read_mixture(store):
             record = record.with_hashes_of(stored)
@@ -41,18 +38,22 @@ def record_mixture(store: Store, record: MixtureRecord | None) -> None:
 def sources_of_a_fork(parent: Parent, model: Model, position: int) -> Inherited:
     if not position:
         return Inherited()
+    order, dropped = parent.run.order, parent.run.origin.dropped if parent.run.origin else ()
+    choices = parent.flag.sources
     try:
         check_record(parent.store, parent.run)
-    except Damaged as error:
+        record = read_mixture(parent.store)
+        if order.size != ENDLESS:
+            record = record or MixtureRecord.of_one_data_set(order, parent.examples)
+        if record and record.schedule.reaches(position):
+            return inherit(model, record, dropped, position, choices)
+        if choices == (("", "new"),):
+            return inherit(model, None, dropped, position, choices)
+        if choices == (("", "same"),):
+            return Inherited(order.sources, dropped)
+    except (Damaged, Refused) as error:
         raise refusal(parent.flag, str(error)) from None
-    order, dropped = parent.run.order, parent.run.origin.dropped if parent.run.origin else ()
-    record = (
-        read_mixture(parent.store) if order.size == ENDLESS else MixtureRecord.of_one_data_set(order, parent.examples)
-    )
-    if record and record.schedule.reaches(position):
-        return inherit(model, record, dropped, position)
-    print(_NOT_RECORDED, file=sys.stderr, flush=True)
-    return Inherited(dropped=dropped)
+    raise refusal(parent.flag, _NOT_RECORDED)
 
 
 def read_mixture(store: Store) -> MixtureRecord | None:
@@ -66,5 +67,5 @@ def read_mixture(store: Store) -> MixtureRecord | None:
 
 def check_record(store: Store, run: RunRecord) -> None:
     """Raises `Damaged` if a fork would lack the record. Only a run of an earlier version may have none."""
-    if run.order.size == ENDLESS and not read_mixture(store) and run.texts and has_trained(store):
+    if not read_mixture(store) and run.order.size == ENDLESS and run.texts and has_trained(store):
         raise Damaged(f"The run's record is damaged: {_PATH} is missing. {_REMEDY}")

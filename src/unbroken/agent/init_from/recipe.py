@@ -108,14 +108,6 @@ def changed_modules(parent: Sequence[Definition], fork: Sequence[Definition]) ->
                 yield f"`{path}` in layer {index}" if path else f"layer {index}"
 
 
-def changed_buffers(parent: Sequence[Definition], fork: Sequence[Definition]) -> Iterator[str]:
-    """Names those that are built with other values."""
-    for index, (was, now) in enumerate(zip(parent, fork, strict=False)):
-        for name, values in was.buffers.items():
-            if now.buffers.get(name, values) != values:
-                yield f"`{name}` in layer {index}"
-
-
 def new_first_values(parent: Sequence[Definition], fork: Sequence[Definition], layer: int, name: str) -> set[str]:
     """For the layer state `name` of this layer."""
     was, now = (job[layer].first_values.get(name, {}) if job else {} for job in (parent, fork))

@@ -110,6 +110,9 @@ def _refuse_another_origin(flag: InitFrom, run: RunRecord) -> None:
     if (flag.skip_examples, flag.weights_only) != (origin.skipped, origin.weights_only):
         began = f"--skip-examples {origin.skipped}, and {'with' if origin.weights_only else 'without'} --weights-only"
         raise refusal(flag, f"--dir already holds a fork that began with {began}. {remedy}")
+    if flag.choices not in ("", origin.choices):
+        began = f"with {origin.choices}" if origin.choices else f"without {flag.choices}"
+        raise refusal(flag, f"--dir already holds a fork that began {began}. {remedy}")
 
 
 def _advice_to_fork(flag: InitFrom | None, store: Store, directory: str, preflight: PreflightResult) -> str:
@@ -121,6 +124,7 @@ def _advice_to_fork(flag: InitFrom | None, store: Store, directory: str, preflig
     with suppress(Damaged):
         flags += " --changed-layers" * any(recipe.changed_modules(read_definitions(store), preflight.definitions))
     spent = ["--skip-examples"] if flag and flag.skip_examples else []
+    spent += ["--sources"] if flag and flag.sources else []
     if any(recipe.other_state(run.job, preflight.job)):
         flags += " --weights-only"
         return f"\nTo begin a new run with its newest weights, give a new --dir and `{flags}`{_without(spent)}."
