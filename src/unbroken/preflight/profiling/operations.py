@@ -4,7 +4,6 @@ from typing import Any
 
 import msgspec
 import torch
-from torch.utils.flop_counter import FlopCounterMode, sdpa_backward_flop_count, sdpa_flop_count
 
 from unbroken.numerics.model import Model
 from unbroken.numerics.tensors import Tensors
@@ -15,23 +14,23 @@ from unbroken.torch_private import cpu_attention_operators
 
 def timed_by_operations(profile: LayerProfile, model: Model, index: int, inputs: Tensors, flops: float) -> LayerProfile:
     """The `profile` of a layer that `model` holds, on a worker that sustains `flops` operations a second."""
+    from torch.utils import flop_counter  # Only now, since it imports Triton: see `leave_triton_unloaded`.
+
+    def attention(query: torch.Size, key: torch.Size, value: torch.Size, *_: Any, **__: Any) -> int:
+        return int(flop_counter.sdpa_flop_count(query, key, value))
+
+    def attention_backward(*shapes: Any, **_: Any) -> int:
+        return int(flop_counter.sdpa_backward_flop_count(*shapes[:4]))  # The gradient, the query, the key, the value.
+
     runner = LayerRunner(model, index, inputs)
     runner.first()
     forward, backward = cpu_attention_operators()  # PyTorch has formulas only for the attention of accelerators.
-    formulas = {forward: _attention, backward: _attention_backward}
-    with torch.compiler.set_stance("force_eager"), FlopCounterMode(display=False, custom_mapping=formulas) as counter:
+    counter = flop_counter.FlopCounterMode(
+        display=False, custom_mapping={forward: attention, backward: attention_backward}
+    )
+    with torch.compiler.set_stance("force_eager"), counter:
         runner.again()
     # Only products are counted. A layer without any, such as an embedding, still has to write its results.
     operations = max(counter.get_total_flops(), profile.activations + profile.output, 1)
     third = operations / flops / 3  # Each for the output, the input's gradient and the weights' gradients.
     return msgspec.structs.replace(profile, forward=third, backward=2 * third, deferrable=third)
-
-
-def _attention(query: torch.Size, key: torch.Size, value: torch.Size, *_: Any, **__: Any) -> int:
-    return int(sdpa_flop_count(query, key, value))
-
-
-def _attention_backward(
-    gradient: torch.Size, query: torch.Size, key: torch.Size, value: torch.Size, *_: Any, **__: Any
-) -> int:
-    return int(sdpa_backward_flop_count(gradient, query, key, value))
