@@ -202,13 +202,16 @@ class Leader(Process):
             self.lease.lapsed = False
         lease = self.lease
         self.machine.mandate.hear_lease(lease.confirmations, lease.confirmed, lease.replaceable, lease.doubts)
-        self.machine.tick(now + self.skew, now)
+        self._advance_clock(now)
         self.eviction_check.bookkeeping.look_at_suspects()
         call(*arguments)
         for effect in self.machine.effects():
             if self.alive:
                 self._carry_out(effect)
         return self._tell_hosts() if self.alive else None
+
+    def _advance_clock(self, now: float) -> None:
+        self.machine.tick(now + self.skew, now)
 
     def _carry_out(self, effect: Effect) -> None:
         run = self.run

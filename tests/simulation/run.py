@@ -18,6 +18,7 @@ from tests.simulation.faults import Failpoint
 from tests.simulation.host import Host
 from tests.simulation.network import Network
 from tests.simulation.relayed.checks import RelayChecks
+from tests.simulation.relayed.cores import Core
 from tests.simulation.relayed.faults import RelayFaultSchedule
 from tests.simulation.relayed.host import RelayedHost
 from tests.simulation.relayed.newcomers import NewcomerSchedule
@@ -107,6 +108,8 @@ class RelayedRun(Run):
     def __init__(self, seed: int, verbose: bool, scenario: Scenario | None = None) -> None:
         self.listeners: dict[str, Router] = {}
         """By address."""
+        self.cores: dict[str, Core] = {}
+        """By host. Only relayed/crowds.py has any. Otherwise packets and computations take no processor time."""
         super().__init__(seed, verbose, scenario)
 
     def is_over(self) -> bool:

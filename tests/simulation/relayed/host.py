@@ -102,7 +102,7 @@ class _Candidate:
         with suppress(StoreError):
             term = term if host.forgets_terms else max(term, highest_term(Client(run.storage, host)))
         generation = m.first_generation(max(term + 1 - host.forgets_terms, 1), host.world.random.getrandbits(32))
-        leader = self._leader = RelayedLeader(host, generation, candidacy, self._said.append)
+        leader = self._leader = host.leader_type(host, generation, candidacy, self._said.append)
         host.forgets_terms = False
         if not leader.lease.win(candidacy.revision):
             return leader.kill()
@@ -152,7 +152,7 @@ class _CoordinatorClient(CoordinatorClient):
 
 
 class RelayedHost(Host):
-    _worker = RelayedWorker
+    _worker, leader_type = RelayedWorker, RelayedLeader
 
     def __init__(self, run: "RelayedRun", name: str, workers: int) -> None:
         super().__init__(run, name, workers)

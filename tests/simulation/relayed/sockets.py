@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
+from tests.simulation.relayed.cores import BYTE, MESSAGE
 from tests.simulation.world import DEADLINE, Process
 from unbroken.comm.listener import RoutingId
 from unbroken.comm.sockets import Codec, pack
@@ -18,6 +19,7 @@ _LATENCY, _RETRY = 0.002, 0.1
 _UNACKNOWLEDGED = 0.3
 """Seconds for which TCP still delivers when only the way back is cut."""
 _BACKLOG = 16
+_HANDSHAKE_TRIPS = 3
 
 _codec = cache(Codec)
 
@@ -32,7 +34,7 @@ class Sockets:
 
     def __init__(self, run: "RelayedRun", owner: Process, wake: Callable[[], None]) -> None:
         self.run, self.world, self.owner = run, run.world, owner
-        self.powered = True
+        self.powered, self.core = True, run.cores.get(owner.host)
         self.lines: list[Connection] = []
         self.router: Router | None = None
         self._wake, self._woken = wake, False
@@ -72,6 +74,8 @@ class _Pipe:
     def __init__(self, source: Sockets, target: Sockets, deliver: Callable[[bytes | None], None]) -> None:
         self.waiting: list[bytes | None] = []
         self.stuck_since: float | None = None
+        self.opens_at = 0.0
+        """On hosts with cores of their own, when the handshake will be over."""
         self._source, self._target, self._deliver, self._world = source, target, deliver, source.world
 
     def put(self, data: bytes | None) -> None:
@@ -93,9 +97,18 @@ class _Pipe:
                 return
         network.use_path(source.owner, target.owner)
         waiting, self.waiting = self.waiting, []
-        for data in waiting:
+        if source.core and target.core:
+            seconds = MESSAGE + BYTE * sum(len(data or b"") for data in waiting)
+            delays = (core.carry(seconds) for core in (source.core, target.core) if source.core is not target.core)
+            self.opens_at = max(self.opens_at, now + max(delays, default=0.0)) + 1e-9  # No message overtakes another.
+            self._world.after(self.opens_at - now, None, self._arrive, waiting)
+        else:
+            self._arrive(waiting)
+
+    def _arrive(self, messages: list[bytes | None]) -> None:
+        for data in messages:
             self._deliver(data)
-        target.notify()
+        self._target.notify()
 
 
 class _Connection:
@@ -103,6 +116,8 @@ class _Connection:
         self.route = router.admit(self)
         self.up = _Pipe(line.sockets, router.sockets, partial(router.arrive, self.route))
         self.down = _Pipe(router.sockets, line.sockets, partial(line.arrive, self))
+        if (one := line.sockets.core) and (other := router.sockets.core) and one is not other:
+            self.up.opens_at = line.sockets.world.now + _HANDSHAKE_TRIPS * max(one.shake_hands(), other.shake_hands())
 
 
 class Connection:
