@@ -119,7 +119,7 @@ def test_hosts_that_start_together_make_one_launch_and_leave_no_file_behind(run_
 
     def start(host: Host) -> str:
         go.wait()
-        if not (membership := enter(host)).coordinator:
+        if not (membership := enter(host)).door:
             stack.enter_context(StandInCoordinator(host, membership))
         return membership.credentials.launch
 
@@ -133,7 +133,7 @@ def test_a_host_joins_by_another_path_and_another_name_of_etcd(
 ) -> None:
     (link := run_dir.with_name("link")).symlink_to(run_dir)
     membership = enter(host_of(link, empty_etcd.endpoints.replace("127.0.0.1", "localhost")))
-    assert membership.coordinator == live.address and membership.state.head.number == 1
+    assert membership.door == live.address and membership.state.head.number == 1
 
 
 def test_it_joins_a_coordinator_whose_claim_has_lapsed(live: StandInCoordinator, watch: Watch) -> None:
@@ -151,7 +151,7 @@ def test_it_joins_through_a_cache_that_shows_nothing_new(
     host = host_of(run_dir.with_name("copy"), founder.settings.etcd)
     host.store = OneReadingStore(Mock(wraps=cache, create=real.create, delete=real.delete))
     memory_of(host).check(host.store, may_join=True)
-    assert enter(host).coordinator == live.address
+    assert enter(host).door == live.address
 
 
 def test_another_member_looks_if_the_coordinator_lacks_the_store(
@@ -167,7 +167,7 @@ def test_another_member_looks_if_the_coordinator_lacks_the_store(
 def test_one_port_is_enough_to_join(live: StandInCoordinator, run_dir: Path, empty_etcd: Etcd) -> None:
     with socket.create_server(("127.0.0.1", 0)) as free:
         ports = "{0}-{0}".format(free.getsockname()[1])
-    assert enter(host_of(run_dir, empty_etcd.endpoints, "--workers", 0, "--ports", ports)).coordinator == live.address
+    assert enter(host_of(run_dir, empty_etcd.endpoints, "--workers", 0, "--ports", ports)).door == live.address
 
 
 def test_a_host_that_can_only_call_out_stays_out_until_its_firewall_is_mended(
@@ -443,7 +443,7 @@ def test_a_host_with_other_rates_cannot_take_a_live_run_back(live: StandInCoordi
 def test_the_first_host_with_workers_chooses_the_metrics(run_dir: Path, empty_etcd: Etcd) -> None:
     host = partial(host_of, run_dir, empty_etcd.endpoints)
     with StandInCoordinator(first := host("--workers", 0), enter(first)):
-        assert enter(host(), metrics="new").coordinator and enter(host("--workers", 0), metrics="old").coordinator
+        assert enter(host(), metrics="new").door and enter(host("--workers", 0), metrics="old").door
         with pytest.raises(Refused, match="other metrics"):
             enter(host(), metrics="old")
 
@@ -466,10 +466,10 @@ def test_only_a_new_launch_brings_other_rates_whatever_the_clocks_say(
         ahead.setattr(time, "time", lambda: 1e10)
         with pytest.raises(Refused, match="the learning rate of step 1 "):
             enter(host_of(run_dir, founder.settings.etcd), rate=2)
-        assert enter(host_of(run_dir, founder.settings.etcd)).coordinator
+        assert enter(host_of(run_dir, founder.settings.etcd)).door
     last.lose_claim()
     with StandInCoordinator(founder, enter(founder, rate=2)):
-        assert enter(host_of(run_dir, founder.settings.etcd), rate=2).coordinator
+        assert enter(host_of(run_dir, founder.settings.etcd), rate=2).door
 
 
 @pytest.mark.parametrize("run_is", ["live", "killed", "stopped"])

@@ -24,6 +24,7 @@ from unbroken.comm import messages as m
 from unbroken.comm.batching import Bundler, DownstreamBatch, Envelope, Packer, UpstreamBatch
 from unbroken.comm.listener import Listener
 from unbroken.comm.sockets import Codec, Socket, drain, encode
+from unbroken.comm.system import Inbox
 from unbroken.coordinator.relays import Relays
 from unbroken.plan.layout import Layout
 from unbroken.worker.protocol import WorkerProtocol
@@ -95,8 +96,8 @@ def _heartbeats(hosts: int, relays: Relays, now: float) -> dict[str, tuple[m.Hos
 
 
 def test_a_thousand_hosts_share_their_relays_evenly_and_a_failover_keeps_them() -> None:
-    relays = Relays("old:1", (), 64, 5)
-    relays.review(_heartbeats(128, relays, 0), 0)
+    relays = Relays("old:1", m.RouteTable(), 64, 5)
+    relays.review(_heartbeats(64, relays, 0), 0)
     assert not relays.appointed
     for now in (1, 2):
         relays.review(hosts := _heartbeats(1000, relays, now), now)
@@ -105,7 +106,7 @@ def test_a_thousand_hosts_share_their_relays_evenly_and_a_failover_keeps_them() 
     for selector in chosen:
         selector.choose(relays.table, alone=False)
     assert max(Counter(selector.relays[0] for selector in chosen).values()) < 50
-    successor, lost = Relays("new:1", relays.table.relays, 64, 5), relays.appointed.pop()
+    successor, lost = Relays("new:1", relays.table, 64, 5), relays.appointed.pop()
     del hosts[lost]
     for present in ({}, hosts):
         successor.review(present, 2)
@@ -115,7 +116,7 @@ def test_a_thousand_hosts_share_their_relays_evenly_and_a_failover_keeps_them() 
 
 
 def test_a_relay_that_is_stopping_stays_until_another_runs() -> None:
-    relays = Relays("c:1", (), 64, 5)
+    relays = Relays("c:1", m.RouteTable(), 64, 5)
     for now in (1, 2):
         relays.review(hosts := _heartbeats(200, relays, now), now)
     listed, one = relays.table.relays, min(relays.appointed)
@@ -163,8 +164,8 @@ def test_a_relay_keeps_nothing_of_the_hosts_and_coordinators_that_have_gone() ->
     me, (ours, theirs) = psutil.Process(), socket.socketpair(type=socket.SOCK_SEQPACKET)
     with network_of(KEYS) as network, ours, theirs:
         router, address = network.listen(zmq.ROUTER)
-        relay = Relay(listener := Listener(router), address, network, deadline=2)
-        (thread := threading.Thread(target=relay.serve, args=(theirs,))).start()
+        relay, inbox = Relay(listener := Listener(router), address, network, deadline=2), Inbox()
+        (thread := threading.Thread(target=relay.serve, args=(theirs, inbox))).start()
         descriptors, threads = me.num_fds(), me.num_threads()
         try:
             for _ in range(15):

@@ -11,7 +11,7 @@ from unbroken.coordinator.dispatcher import Dispatcher
 def _seconds_until_a_stop_interrupts_the_step(is_behind: bool) -> float:
     run = LongStep()
     listener = MagicMock(receive=lambda most: [(b"c", b"junk")] * most * is_behind)
-    dispatcher = Dispatcher(Mock(relays=(), hosts=1), run.coordinator, Mock(), listener, "here")
+    dispatcher = Dispatcher(Mock(routes=m.RouteTable(), hosts=1), run.coordinator, Mock(), listener, "here")
     run.coordinator.stop.closing, now = True, 0.0
     while isinstance(run.coordinator.command, m.Work) and now < 60:
         now += 0.1

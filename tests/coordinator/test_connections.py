@@ -67,7 +67,7 @@ def test_a_list_of_all_workers_is_compressed() -> None:
 
 def test_a_large_run_hears_of_many_evictions_in_few_batches() -> None:
     sent: list[m.EventBatch] = []
-    relays = Relays("", (), 64, 5)
+    relays = Relays("", m.RouteTable(), 64, 5)
     subscribers = Subscribers(1, 5, lambda route, batch: sent.append(batch) if route == b"0" else None, relays)
     for host in range(1000):
         subscribers.hear(str(host).encode(), m.HostHeartbeat(str(host), 1, m.SequenceNumber(1, 0)), 0, ())
@@ -80,7 +80,7 @@ def test_a_large_run_hears_of_many_evictions_in_few_batches() -> None:
 
 
 def test_a_successor_that_ends_the_run_at_once_waits_for_the_hosts_behind_relays() -> None:
-    subscribers = Subscribers(1, 5, lambda *_: None, Relays("c:1", ("r:1",), 64, 5), size=2)
+    subscribers = Subscribers(1, 5, lambda *_: None, Relays("c:1", m.RouteTable(relays=("r:1",)), 64, 5), size=2)
     for host in "ab":
         assert not subscribers.has_been_told(waited=1)
         subscribers.hear(host.encode(), m.HostHeartbeat(host, 1, m.SequenceNumber(1, 0)), 0, ())
@@ -88,7 +88,7 @@ def test_a_successor_that_ends_the_run_at_once_waits_for_the_hosts_behind_relays
 
 
 def test_a_host_that_closes_one_of_its_two_routes_is_not_forgotten() -> None:
-    subscribers = Subscribers(1, 5, lambda *_: None, Relays("c:1", (), 64, 5))
+    subscribers = Subscribers(1, 5, lambda *_: None, Relays("c:1", m.RouteTable(), 64, 5))
     for route in (b"new", b"old"):
         subscribers.hear(route, m.HostHeartbeat("host", 1, m.SequenceNumber(1, 0)), 0, ())
     subscribers.forget({b"old"}, 0)

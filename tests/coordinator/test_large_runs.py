@@ -299,7 +299,7 @@ def test_a_busy_coordinator_reads_the_waiting_reports_before_it_evicts(backlog: 
     """Each turn takes 1.5 s. Both workers' reports cross a command twice. Then `a` takes it, and `b` does not."""
     run, waiting, serials = LongStep(), list[tuple[bytes, bytes]](), count(100)
     listener = MagicMock(receive=lambda most: [waiting.pop(0) for _ in waiting[:most]])
-    dispatcher = Dispatcher(Mock(relays=(), hosts=1), run.coordinator, Mock(), listener, "here")
+    dispatcher = Dispatcher(Mock(routes=m.RouteTable(), hosts=1), run.coordinator, Mock(), listener, "here")
     dispatcher.tick(0.0, time.time, busy=0.0)
     old = run.coordinator.command.seq
     run.coordinator.commit.quiesce()
@@ -350,7 +350,7 @@ def test_a_starved_coordinator_blames_no_worker_for_its_own_late_answers(
     waiting, answers = list[tuple[bytes, bytes]](), list[tuple[bytes, bytes]]()
     listener = MagicMock(receive=lambda most: [waiting.pop(0) for _ in waiting[:most]])
     listener.send, listener.__contains__ = lambda *answer: answers.append(answer), lambda *_: True
-    dispatcher = Dispatcher(Mock(relays=(), hosts=1), coordinator, Mock(), listener, "here")
+    dispatcher = Dispatcher(Mock(routes=m.RouteTable(), hosts=1), coordinator, Mock(), listener, "here")
     heard: dict[str, tuple[float, m.Stamp | None]] = dict.fromkeys(workers, (0.0, None))
     codec, turn_began, recovery = Codec[m.Ping](m.Ping), 0.0, 2 + starved_seconds
     for tick in range(round(20 * (recovery + 4.6))):

@@ -102,7 +102,7 @@ def test_a_dismissed_worker_s_exit_is_no_sign_of_a_rival(dismissed: bool) -> Non
     """etcd has come back empty. A coordinator that resigned now would never record that the run has stopped."""
     harness = _working("ab")
     settings, lease = SimpleNamespace(fan_in=8), Mock(rival_for_closed=lambda *_: 2)
-    candidacy: Any = SimpleNamespace(relays=(), settings=settings, hosts=1)
+    candidacy: Any = SimpleNamespace(routes=m.RouteTable(), settings=settings, hosts=1)
     dispatcher = Dispatcher(candidacy, harness.machine, lease, Mock(closed=lambda *_: [b"a"]), "here")
     dispatcher._routes["a"], dispatcher._serials["a"] = b"a", 1
     if dismissed:

@@ -21,6 +21,8 @@ _UNRELAYED = 0.4
 """After this share of the deadline with neither an answer nor a roll call from a relay, a host dials the watchers."""
 _IN_FULL = 0.25
 """After this share of the deadline, the next heartbeat is a full one. The coordinator gives a host up after 0.4."""
+_WATCHER_S_TABLE = 0.09
+"""Deadlines. In a large run, a watcher's whole table goes only with its regular heartbeats."""
 
 
 class AgentConnections:
@@ -42,6 +44,7 @@ class AgentConnections:
         self.coordinator = ""  # The address of the direct connection. Empty while relays carry everything.
         self.own_coordinator = ""  # The address of the last coordinator that this host started.
         self.may_relay = True
+        self.was_let_in = False  # Whether the coordinator itself has taken this host's proof.
         self.heartbeat_due = False  # Whether the next heartbeat should be sent at once.
         self._network, self._settings, self._warn, self._start_relay = network, settings, warn, start_relay
         self._selector = RouteSelector(host, jitter, settings.deadline)
@@ -51,7 +54,10 @@ class AgentConnections:
         self._called_at = -math.inf  # When a relay last passed on a roll call.
         self._gist: object = None  # What the last full heartbeat said, and where it went.
         self._sent_in_full_at = 0.0
+        self._sightings_sent: tuple[object, float] = None, 0.0  # Where the whole table last went, and when.
         self._overdue = False
+        self._tried: list[str] = []  # The relays that got the last heartbeat.
+        self._has_turn = False  # Whether a host of a large run, which could use relays, may now dial the coordinator.
         self._answered = 0.0
         """When the current route last answered a heartbeat. Events do not count: they prove only the way down."""
 
@@ -59,6 +65,10 @@ class AgentConnections:
     def route(self) -> m.Route | None:
         """The route that this host's workers should use. None until a coordinator has accepted the host."""
         return self._selector.taken
+
+    @property
+    def table(self) -> m.RouteTable:
+        return self._selector.known
 
     @property
     def relays(self) -> tuple[str, ...]:
@@ -81,6 +91,23 @@ class AgentConnections:
     def coordinating(self) -> bool:
         return self.own_coordinator == self.coordinator != ""
 
+    @property
+    def may_dial(self) -> bool:
+        """Whether this host may connect to the coordinator. In a large run, few may at any time."""
+        return self._has_turn or not self._takes_turns
+
+    @property
+    def _takes_turns(self) -> bool:
+        is_one_of_the_few = self.is_direct and (self.route is not None or self.was_let_in)
+        return self.table.turns > 1 and not (is_one_of_the_few or self._needs_direct_route(self.table))
+
+    def learn(self, table: m.RouteTable) -> None:
+        """Takes a table from etcd or the store. The hosts of a small run get theirs from the coordinator itself."""
+        if table.edition != self.table.edition and max(table.turns, self.table.turns) > 1:
+            self._selector.choose(table, self._needs_direct_route(table))
+            self.heartbeat_due = True
+            self._update_sockets()
+
     def connect(self, coordinator: str) -> None:
         self.coordinator, self.heartbeat_due = coordinator, True
         self._update_sockets()
@@ -88,13 +115,28 @@ class AgentConnections:
     def send(self, heartbeat: m.HostHeartbeat, now: float, is_lost: bool) -> None:
         selector, watcher, self.heartbeat_due = self._selector, self.watcher, False
         heartbeat = msgspec.structs.replace(heartbeat, relay=self._relay_offer(), ways=selector.known.edition)
-        stays_direct = selector.known.edition and not selector.relays
+        stays_direct = selector.known.edition and not (selector.relays or self._takes_turns)
         heartbeat = watcher.add_to(heartbeat, self._roll_calls.address if stays_direct else "", is_lost)
-        targets = {self.coordinator, selector.address, *selector.to_try(now, now - self._answered)}
-        addresses = sorted(targets & self._lines.keys())
+        heartbeat = self._without_repeated_sightings(heartbeat, now)
+        self._tried = selector.to_try(now, now - self._answered)
+        addresses = sorted({self.coordinator, selector.address, *self._tried} & self._lines.keys())
         message = self._shorten(heartbeat, addresses, now)
         for address in addresses:
             self._lines[address].send(message)
+        for address in selector.to_ask(now, now - self._answered):
+            self._lines[address].send(m.Inquiry(heartbeat.pulse))
+
+    def _without_repeated_sightings(self, heartbeat: m.HostHeartbeat, now: float) -> m.HostHeartbeat:
+        """A large run's whole table costs a coordinator much time, most of all one that is slow to confirm it."""
+        if not heartbeat.sightings or self.table.turns == 1:
+            return heartbeat
+        to, then = self._sightings_sent
+        interval = (_WATCHER_S_TABLE if self.watcher.is_appointed else 1) * self._settings.deadline
+        if to != (self.coordinator, self.route) or now - then > interval:
+            self._sightings_sent = (self.coordinator, self.route), now
+            return heartbeat
+        evicted = (event.worker for event in heartbeat.sightings.unwritten)
+        return msgspec.structs.replace(heartbeat, sightings=self.watcher.table.excerpt(self.watcher.now, evicted))
 
     def _shorten(self, heartbeat: m.HostHeartbeat, addresses: list[str], now: float) -> m.ToCoordinator:
         """A relay passes short heartbeats on as one list, which costs the coordinator almost nothing."""
@@ -116,6 +158,10 @@ class AgentConnections:
                     self.heartbeat_due, self._gist = True, None
                     if address in self._selector.relays and self.route and address != self.route.address:
                         self._answered = min(self._answered, now - _HEAD_START * self._settings.deadline)
+                elif isinstance(message, m.RelayState):
+                    self._selector.hear_relay(address, message, now)
+                    is_untried = len(self._tried) < len(self._selector.to_try(now, now - self._answered))
+                    self.heartbeat_due |= is_untried
                 elif isinstance(message, m.RollCall):  # The relay has answered it.
                     self.watcher.answer(message)
                     self._called_at = now
@@ -124,7 +170,7 @@ class AgentConnections:
 
     def tend_roll_calls(self, now: float, is_lost: bool) -> None:
         is_unrelayed = now - max(self._answered, self._called_at) > _UNRELAYED * self._settings.deadline
-        self._roll_calls.tend(self._relay, self.is_direct or is_unrelayed, is_lost)
+        self._roll_calls.tend(self._relay, (self.is_direct or is_unrelayed) and self.may_dial, is_lost)
 
     def answered(self, address: str, batch: m.EventBatch, now: float) -> bool:
         """Updates the route from a batch that arrived from `address`. False if the batch is outdated."""
@@ -160,11 +206,20 @@ class AgentConnections:
         selector, silence = self._selector, now - self._answered
         was, self._overdue = self._overdue, selector.overdue(silence)
         self.heartbeat_due |= self._overdue and not was
+        if self._takes_turns:
+            self._await_turn(now, silence)
         if selector.is_direct:
             return lost_if_direct
-        if selector.stranded(silence) and not self.coordinator:
+        if selector.stranded(silence) and not self.coordinator and self.may_dial:
             self.connect(selector.known.coordinator)
         return selector.stranded(silence)
+
+    def _await_turn(self, now: float, silence: float) -> None:
+        relays, self._has_turn = self._selector.relays, self._selector.review(now, silence)
+        if self.coordinator and not self._has_turn:
+            self.connect("")
+        elif relays != self._selector.relays:
+            self.connect(self.coordinator)
 
     def _relay_offer(self) -> str | None:
         """This host's relay address. Empty if it has no relay but could start one, and None if it will not."""
@@ -175,7 +230,7 @@ class AgentConnections:
     def _needs_direct_route(self, table: m.RouteTable) -> bool:
         """The hosts that will elect the next coordinator connect directly, so that they notice its loss first."""
         relaying = self._relay is not None and self._relay.address in table.relays
-        return relaying or table.coordinator == self.own_coordinator or not self._settings.workers
+        return relaying or self.coordinating or table.coordinator == self.own_coordinator or not self._settings.workers
 
     def _route_for_stragglers(self, route: m.Route) -> m.Route | None:
         """A relay that has been replaced keeps serving the hosts that have not heard of the change."""

@@ -177,10 +177,15 @@ class CoordinatorClient:
             connections.heartbeat_due = True
         return [*events, *evictions]
 
-    def try_first(self, address: str) -> None:
-        """For a host that starts. A live coordinator's claim can lapse, and its own hosts would not notice that."""
-        if not self._refuses(address):
-            self._incumbent = address
+    def try_first(self, routes: m.RouteTable, door: str) -> None:
+        """For a host that starts, and whose proof was taken at the address `door`.
+
+        A live coordinator's claim can lapse, and its own hosts would not notice that.
+        """
+        self.connections.was_let_in = door == routes.coordinator
+        self.connections.learn(routes)
+        if not (self.connections.was_let_in and self._refuses(door)):
+            self._incumbent = routes.coordinator
 
     def mark_run_started(self) -> None:
         self._candidacy = msgspec.structs.replace(self._candidacy, started=None)
@@ -417,6 +422,7 @@ class CoordinatorClient:
             self._incumbent = ""
             if not self.connections.route:
                 self._record_hosts(claim.hosts)
+            self.connections.learn(claim.routes)
             if not dead and claim.address != self.connections.coordinator:
                 return self._connect(claim.address)
         frozen = self.connections.coordinating and self.silence > _LOCAL_SILENCE_LIMIT * self._deadline
@@ -442,7 +448,7 @@ class CoordinatorClient:
             self._candidacy,
             revision=revision,
             vacancy=self.silence,
-            relays=self.connections.relays,
+            routes=self.connections.table,
             made=time.monotonic(),
             predecessor=self.standing.generation,
             inherited=self.standing.rank,
@@ -462,7 +468,8 @@ class CoordinatorClient:
             self._candidacy = msgspec.structs.replace(self._candidacy, hosts=hosts)
 
     def _connect(self, address: str) -> None:
-        if address != self.connections.coordinator:
+        is_own = address == self.connections.own_coordinator
+        if address != self.connections.coordinator and (is_own or self.connections.may_dial):
             with suppress(zmq.ZMQError):  # A malformed address counts as unreachable.
                 self.connections.connect(address)
             self._connected_to, self._heard, self._lost_at = "", self._now, self._now

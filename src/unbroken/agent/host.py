@@ -1,5 +1,6 @@
 """What every stage of an agent's start needs: the flags, the store, etcd, the fork server and the output."""
 
+import random
 import tempfile
 from collections.abc import Callable
 from contextlib import ExitStack
@@ -48,6 +49,8 @@ class Host:
     """These are shown after `started`, since a host that is refused prints no event."""
     data_plan: DataPlan = field(default_factory=DataPlan)
     """What the check of the data has found, for the workers."""
+    place: float = field(default_factory=lambda: random.uniform(0, 1))
+    """Of the hosts that start together, the share that goes before this one."""
     look_seconds: float = 0.0
     """In a crowd of starting hosts, the usual time between two of this host's looks at etcd and the store."""
 

@@ -29,15 +29,18 @@ from unbroken.agent import beacon
 from unbroken.agent.host import Host
 from unbroken.agent.last_entry import Memory
 from unbroken.agent.proof import Prover, Verdict
+from unbroken.agent.routes import door
 from unbroken.checkpoint.ledger.changes import Launch
 from unbroken.checkpoint.records.run import Status, has_run, read_written_status
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.probe import seconds_between_statuses
 from unbroken.checkpoint.store.timeouts import START_DEADLINES
 from unbroken.comm.knocking import Knock, any_shakes_hands, knock, knock_on_all
+from unbroken.comm.messages import RouteTable
 from unbroken.comm.shared_flags import SharedFlags
 from unbroken.comm.sockets import Keys, Network
 from unbroken.coordinator.election import Claim, Election, has_claim, lease_seconds
+from unbroken.coordinator.rendezvous import FEW_HOSTS
 from unbroken.errors import Refused, UnbrokenError
 
 _STILL_SECONDS = 3.0  # A live launch changes its status or its beacon within this time.
@@ -105,6 +108,14 @@ class _Signs:
             return self.claim.address
         return self.status.coordinator if self.status and self.status.live else ""
 
+    @property
+    def routes(self) -> RouteTable:
+        if self.claim:
+            return self.claim.routes.changed(coordinator=self.coordinator)
+        relays = self.status.relays if self.status else ()
+        turns = len(relays) if self.status and len(self.status.addresses) > FEW_HOSTS else 1
+        return RouteTable().changed(coordinator=self.coordinator, relays=relays, turns=turns or 1)
+
 
 @dataclass
 class _Clocks:
@@ -132,8 +143,9 @@ class LaunchSearch:
         self, host: Host, run: str, launch: Launch | None, flags: SharedFlags, memory: Memory, glimpse: Glimpse
     ) -> None:
         self.launch = launch
-        self.coordinator = ""
-        """The address at which the coordinator has taken this host's proof."""
+        self.door, self.routes = "", RouteTable()
+        """The address at which the launch has taken this host's proof, and the routes that it had then."""
+        self._asked, self._first_asked_at = "", math.inf
         self._host, self._run, self._memory, self._glimpse = host, run, memory, glimpse
         self._deadline = host.settings.deadline
         self._refusal = SharedFlags(launch.job, launch.steps).refusal_of(flags) if launch else ""
@@ -172,7 +184,7 @@ class LaunchSearch:
             self._refuse_a_misfit(signs)
         # Workers that nobody can reach would get the others evicted as cut off, if they were the larger side.
         if self._verdict is Verdict.SHARED and signs.coordinator and self._prover.was_called_back(_LONGEST_LOOK):
-            self.coordinator = signs.coordinator
+            self.door, self.routes = self._asked, signs.routes
             return Outcome.JOIN
         if self._needs_a_leader(signs):
             return Outcome.JOIN
@@ -227,9 +239,18 @@ class LaunchSearch:
         seconds = min(max(_since(self._clocks.began) / 4, _SHORTEST_LOOK), _LONGEST_LOOK)
         seconds = max(seconds, self._host.look_seconds) * random.uniform(0.75, 1)
         if self.launch and signs.coordinator:
-            return self._prover.ask(signs.coordinator, seconds)
+            if address := self._door(signs):
+                self._asked = address
+                return self._prover.ask(address, seconds)
+            self._clocks.answered = time.monotonic()  # This wait is no sign of a cut.
         time.sleep(seconds if self._last else 0)
         return Verdict.SILENCE
+
+    def _door(self, signs: _Signs) -> str:
+        if not self._host.settings.workers:  # It will have a direct route anyway.
+            return signs.coordinator
+        self._first_asked_at = min(self._first_asked_at, time.monotonic())
+        return door(signs.routes, self._host.place, _since(self._first_asked_at) / self._deadline)
 
     def _take_note(self, signs: _Signs, verdict: Verdict) -> None:
         clocks, now, last = self._clocks, time.monotonic(), self._last or signs

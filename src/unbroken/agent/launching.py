@@ -36,6 +36,7 @@ from unbroken.checkpoint.ledger.changes import Keep, KeepEvery, Launch, SetMetri
 from unbroken.checkpoint.records.run import agree_on_rates, read_status, record_job_file, update_run_record
 from unbroken.checkpoint.store import NoRoom
 from unbroken.comm.etcd import EtcdAway
+from unbroken.comm.messages import RouteTable
 from unbroken.comm.settings import Credentials
 from unbroken.comm.shared_flags import shared_flags
 from unbroken.errors import Refused, UnbrokenError
@@ -54,8 +55,9 @@ class Membership:
     """As the host entered."""
     ledger: Ledger
     """It raises `Superseded` once the launch has lost the run."""
-    coordinator: str = ""
-    """The address of the coordinator that took the host's proof, if one did."""
+    door: str
+    """The address of the coordinator or the relay that took the host's proof, if one did."""
+    routes: RouteTable
     may_stand: bool = True
     went_back: events.Started | None = None
     """Set if this host has obeyed --from-save."""
@@ -236,7 +238,7 @@ class Entrance:
         if not self._host.is_local:
             own, reserved = LastEntry.of(self._run, state), self._reserved
             self._memory.record_launch(replace(own, provisional=reserved.provisional, displaced=reserved.displaced))
-        return self._membership(state)
+        return self._membership(state, "", RouteTable())
 
     def _as_guest(self, state: LedgerState) -> Membership:
         """Others may reach a host that cannot reach itself, as through NAT. So it may join, but never coordinates."""
@@ -245,10 +247,10 @@ class Entrance:
             self._host.held_warnings.append(f"{problem} It will leave the elections to other hosts.")
         with suppress(EtcdAway):
             self._memory.record_second_host(LastEntry.of(self._run, state))
-        return self._membership(state, self._search.coordinator, may_stand=not problem)
+        return self._membership(state, self._search.door, self._search.routes, may_stand=not problem)
 
-    def _membership(self, state: LedgerState, coordinator: str = "", may_stand: bool = True) -> Membership:
+    def _membership(self, state: LedgerState, door: str, routes: RouteTable, may_stand: bool = True) -> Membership:
         assert state.launch
         credentials = Credentials(self._run, self._host.token, state.launch.id)
         fenced = Ledger(self._host.store, state.launch.id, known=state.head)
-        return Membership(credentials, state, fenced, coordinator, may_stand, self._went_back)
+        return Membership(credentials, state, fenced, door, routes, may_stand, self._went_back)

@@ -190,8 +190,8 @@ def _assemble(
     connections = AgentConnections(workers.name, random.random(), network, settings, warn, start_relay)
     client = CoordinatorClient(connections, election, fork_client, candidacy, warn)
     client.may_stand = membership.may_stand
-    if membership.coordinator:
-        client.try_first(membership.coordinator)
+    if membership.door:
+        client.try_first(membership.routes, membership.door)
     checker = job_checks.with_data_plan(checker, host)
     checkers = CheckDispatcher(partial(fork_client.start, checker), connections.poller, settings, warn)
     finish = FinishWatcher(host.store, settings, preflight.profile.steps)

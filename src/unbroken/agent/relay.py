@@ -1,6 +1,6 @@
 """A relay: a process that batches the messages between the coordinator and some other hosts and their workers.
 
-It also answers the watchers' roll calls for those hosts, from their heartbeats.
+It also answers the watchers' roll calls for those hosts, from their heartbeats, and takes the proofs of new hosts.
 
 It holds no state that matters. If it stalls or dies, those hosts switch to their second relay (routes.py). It is a
 separate process that exits when no longer needed, so a host that has relayed gets all the memory back.
@@ -11,17 +11,21 @@ import socket
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 import zmq
 from msgspec.structs import replace
 
 from unbroken.agent.fork_client import ForkClient, RelayRole
+from unbroken.checkpoint.records.run import open_registered
 from unbroken.comm import messages as m
-from unbroken.comm.batching import Bundler, DownstreamBatch
+from unbroken.comm.batching import Bundler, DownstreamBatch, UpstreamBatch, Window
 from unbroken.comm.listener import Listener, RoutingId, open_listener
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.sockets import Codec, Connection, Keys, Network, encode, pack
+from unbroken.comm.system import Inbox
+from unbroken.coordinator.proofs import Answer, ProofReader
 
 _BATCH = 256
 _LARGEST = 1 << 18  # Bytes in a message between a relay and its agent.
@@ -29,6 +33,7 @@ _RESEND = encode(m.Resend())
 # As multiples of the deadline.
 _TICK = 0.05
 _PAUSE, _BACKLOG = 0.15, 0.02  # After a pause this long, reports are treated as stale while the backlog drains.
+_REPORT_LASTS = 0.12  # While a report waits for the coordinator, its worker must keep sending heartbeats.
 _PULSE_LASTS = 0.25
 _CALL_INTERVAL = 0.15  # The least time between two roll calls that are passed on to the hosts, unless one has news.
 _IDLE_LIMIT = 4  # A relay that is neither listed nor used exits after this long.
@@ -86,8 +91,12 @@ class RelayProcess:
 def relay_for_others(settings: Settings, credentials: Credentials, host: socket.socket) -> None:
     """The relay process's main function. The agent sends each new `Route` on `host`, and closes that to end it."""
     network = Network(Keys(credentials.token, credentials.run, credentials.launch), settings)
+    relay, inbox = Relay(*open_listener(network), network, settings.deadline), Inbox()
+    relay.take_proof_request = ProofReader(
+        open_registered(settings.directory, credentials.run), inbox.post
+    ).take_request
     with suppress(ConnectionError):  # The agent has died.
-        Relay(*open_listener(network), network, settings.deadline).serve(host)
+        relay.serve(host, inbox)
 
 
 class Relay:
@@ -95,10 +104,14 @@ class Relay:
 
     def __init__(self, listener: Listener, address: str, network: Network, deadline: float) -> None:
         self.address = address
-        self._listener, self._bundler = listener, Bundler()
+        self.take_proof_request: Callable[[m.ProofRequest, Answer], None] = lambda *_: None
+        self._listener, self._bundler, self._window = listener, Bundler(), Window(deadline)
         self._network, self._deadline = network, deadline
-        self._codec = Codec[m.ToCoordinator](m.ToCoordinator)
+        self._codec = Codec[m.ToRelay](m.ToRelay)
         self._upstream: Connection[DownstreamBatch] | None = None
+        self._generation = 0
+        self._heard_at: dict[RoutingId, float] = {}
+        """For the connections that have had a message for the coordinator."""
         self._poller = zmq.Poller()
         self._now = self._stale_until = self._called_at = 0.0
         self._pulses: dict[RoutingId, tuple[m.Pulse, float]] = {}
@@ -109,8 +122,8 @@ class Relay:
     def in_use(self) -> bool:
         return len(self._listener) > 0 or self._bundler.due < math.inf
 
-    def serve(self, host: socket.socket) -> None:
-        for source in (self._listener.router, self._listener.monitor, host.fileno()):
+    def serve(self, host: socket.socket, inbox: Inbox) -> None:
+        for source in (self._listener.router, self._listener.monitor, host.fileno(), inbox.bell):
             self._poller.register(source, zmq.POLLIN)
         reported = _RelayStatus()
         while True:
@@ -125,6 +138,8 @@ class Relay:
                     host.send(encode(self.answer(message, time.monotonic())))
                 else:
                     self.dial(message)
+            if inbox.bell in ready:
+                inbox.run()
             if self._listener.monitor in ready:
                 self._listener.note_hang_ups(time.monotonic())
             self.forward(time.monotonic)
@@ -132,7 +147,8 @@ class Relay:
     @property
     def wait(self) -> float:
         """Seconds until `forward` is due again, if nothing arrives."""
-        return min(max(self._bundler.due - self._now, 0), _TICK * self._deadline)
+        due = self._bundler.due if self._window.is_open else math.inf
+        return min(max(due - self._now, 0), _TICK * self._deadline)
 
     def forward(self, clock: Callable[[], float]) -> None:
         self._forward_downward(clock())
@@ -143,8 +159,7 @@ class Relay:
         if self._now < self._stale_until:
             self._bundler.forget_reports()
             self._pulses.clear()
-        if (bundle := self._bundler.bundle(self._now)) and self._upstream:
-            self._upstream.send(bundle)
+        self._send_upward(self._now)
 
     def answer(self, call: m.RollCall, now: float) -> m.Attendance:
         """Also passes some calls on, so that the hosts learn of evictions, and that this relay answers for them."""
@@ -162,19 +177,41 @@ class Relay:
     def _forward_downward(self, now: float) -> None:
         for batch in self._upstream.receive() if self._upstream else ():
             self._bundler.note(batch, now)
+            self._window.note(batch, now)
             for message in batch.messages:
                 for client in message.routes:
                     self._listener.send(client, message.data)
 
     def _collect_upward(self, now: float) -> None:
         for client, data in self._listener.receive(_BATCH):
-            if message := self._codec.decode(data):
+            message = self._codec.decode(data)
+            if isinstance(message, m.Inquiry):
+                self._reply(
+                    client, m.RelayState(self._generation, self._window.lag(now) if self._upstream else math.inf)
+                )
+            elif isinstance(message, m.ProofRequest):
+                self.take_proof_request(message, partial(self._reply, client))
+            elif message:
                 self._bundler.take(client, message, self._now)  # It may date from the last pass.
-            if isinstance(message, m.HostHeartbeat | m.ShortHostHeartbeat):
+                self._heard_at[client] = now
+            if isinstance(message, m.HostHeartbeat | m.ShortHostHeartbeat | m.Inquiry):
                 self._pulses[client] = message.pulse, self._now
         for client in self._listener.closed(now, _RESEND):
-            self._bundler.close(client, now)
+            if self._heard_at.pop(client, None) is not None:
+                self._bundler.close(client, now)
             self._pulses.pop(client, None)
+
+    def _reply(self, client: RoutingId, message: m.RelayState | m.Proof) -> None:
+        self._listener.send(client, encode(message))
+
+    def _send_upward(self, now: float) -> None:
+        window, batch = self._window, None
+        if window.is_open and now >= self._bundler.due:
+            recent = now - _REPORT_LASTS * self._deadline
+            self._bundler.forget_reports(but_for={client for client, time in self._heard_at.items() if time > recent})
+            batch = self._bundler.bundle(now)
+        if self._upstream and (batch or window.needs_keepalive(now)):
+            self._upstream.send(window.number(batch or UpstreamBatch((), ()), now))
 
     def dial(self, route: m.Route | None) -> None:
         """Connects to a new coordinator, and asks every client to send its state again."""
@@ -182,6 +219,7 @@ class Relay:
             self._poller.unregister(self._upstream.socket)
             self._upstream.close()
         self._upstream = self._network.line(route.address, DownstreamBatch) if route else None
+        self._window, self._generation = Window(self._deadline), route.generation if route else 0
         if self._upstream:
             self._poller.register(self._upstream.socket, zmq.POLLIN)
             self._bundler.start_anew()

@@ -25,7 +25,7 @@ def await_turn(host: Host) -> None:
     """A host without workers never waits, since it makes the best coordinator."""
     if host.is_local or not host.settings.workers or (hosts := host.crowd.size() or 0) <= FEW_HOSTS:
         return
-    began, place = time.monotonic(), random.uniform(0, hosts)
+    began, place = time.monotonic(), host.place * hosts
     host.look_seconds = hosts / _LOOKS_PER_SECOND
     while place > _FIRST_HOSTS * 2 ** ((time.monotonic() - began) / _DOUBLING_SECONDS) and not _may_follow(host):
         time.sleep(host.look_seconds * random.uniform(0.5, 1.5))

@@ -1,10 +1,13 @@
 """Combines many messages into one, between a relay and the coordinator. It has no sockets or clocks.
 
-A relay neither changes nor answers a message, so the protocol is the same with relays as without.
+A relay neither changes nor answers a report or a heartbeat, so the protocol is the same with relays as without.
+It sends only as fast as the coordinator reads, and a message that has to wait gives way to its sender's next.
+So the slower the coordinator is, the less it is sent.
 """
 
 import math
 from collections import defaultdict
+from collections.abc import Container
 
 import msgspec
 from msgspec.structs import replace
@@ -16,6 +19,10 @@ from unbroken.plan.layout import Layout
 _GAP_SECONDS = 0.005
 """The least time between two upstream batches, however urgent."""
 _BATCH_BYTES = 4 << 20
+_UNANSWERED_BATCHES = 2
+"""With one, the last vote would often wait for the answer to some heartbeats."""
+_KEEPALIVE = 0.15
+"""A multiple of --deadline. After so long an empty batch goes out in any case, since the others may have been lost."""
 
 
 class UpstreamBatch(msgspec.Struct, frozen=True, tag=True):
@@ -29,6 +36,7 @@ class UpstreamBatch(msgspec.Struct, frozen=True, tag=True):
     """Each was taken out of the inventories at those places in `messages`. After a failover, they all have one."""
     heartbeats: tuple[tuple[bytes, m.Heartbeat | None], ...] = ()
     """The connections whose last message had nothing new, which one `Ping` answers. None stands for an agent's."""
+    serial: int = 0
 
     def with_shared_layouts(self) -> "UpstreamBatch":
         messages, places = list(self.messages), defaultdict(list)
@@ -70,6 +78,39 @@ class DownstreamBatch(msgspec.Struct, frozen=True, tag=True):
     hold: float
     """Seconds for which the relay may delay messages to the coordinator, in order to batch them."""
     sent: float
+    read: int = 0
+    """The serial number of the relay's last batch, if this answers it."""
+
+
+class Window:
+    """Flow control for a relay's batches to one coordinator."""
+
+    def __init__(self, deadline: float) -> None:
+        self._deadline, self._serial, self._sent_at = deadline, 0, -math.inf
+        self._unanswered: dict[int, float] = {}
+        """When each batch was sent, by its serial number."""
+        self._round_trip = _KEEPALIVE * deadline
+
+    @property
+    def is_open(self) -> bool:
+        return len(self._unanswered) < _UNANSWERED_BATCHES
+
+    def lag(self, now: float) -> float:
+        """The last round trip, or the present wait if that is longer."""
+        return max(self._round_trip, now - next(iter(self._unanswered.values()), now))
+
+    def needs_keepalive(self, now: float) -> bool:
+        return now - self._sent_at > _KEEPALIVE * self._deadline
+
+    def number(self, batch: UpstreamBatch, now: float) -> UpstreamBatch:
+        self._serial += 1
+        self._unanswered[self._serial] = self._sent_at = now
+        return replace(batch, serial=self._serial)
+
+    def note(self, batch: DownstreamBatch, now: float) -> None:
+        if batch.read in self._unanswered:
+            self._round_trip = now - self._unanswered[batch.read]
+            self._unanswered = {serial: time for serial, time in self._unanswered.items() if serial > batch.read}
 
 
 class Bundler:
@@ -78,7 +119,9 @@ class Bundler:
     def __init__(self) -> None:
         self.hold = 0.0
         """The longest that a message waits, in seconds."""
-        self._messages: list[tuple[RoutingId, m.ToCoordinator]] = []
+        self._states: dict[RoutingId, m.Report | m.HostHeartbeat] = {}
+        """Each is its sender's whole state, so only the last one counts."""
+        self._replies: list[tuple[RoutingId, m.ToCoordinator]] = []
         self._disconnects: list[tuple[RoutingId, m.ToCoordinator]] = []
         self._heartbeats: dict[RoutingId, m.Heartbeat | None] = {}
         self._closed: list[RoutingId] = []
@@ -108,8 +151,10 @@ class Bundler:
                 self._heartbeats[route] = None
             case m.Disconnect():
                 self._disconnects.append((route, message))
+            case m.Report() | m.HostHeartbeat():
+                self._states[route] = message
             case _:
-                self._messages.append((route, message))
+                self._replies.append((route, message))
         urgent = (isinstance(message, m.Report) and self._is_urgent(route, message)) or route not in self._known
         self._known.add(route)
         self._send_by(now if urgent else now + self.hold)
@@ -125,18 +170,18 @@ class Bundler:
         self._known.clear()
         self._offset = None
 
-    def forget_reports(self) -> None:
-        """Call it after the relay was frozen. Old reports would make a worker look alive that has stalled since."""
-        self._messages.clear()
-        self._heartbeats.clear()
+    def forget_reports(self, but_for: Container[RoutingId] = ()) -> None:
+        """For when they have been held up. Old reports would make a worker look alive that has stalled since."""
+        self._states = {route: state for route, state in self._states.items() if route in but_for}
+        self._heartbeats = {route: heartbeat for route, heartbeat in self._heartbeats.items() if route in but_for}
 
     def bundle(self, now: float) -> UpstreamBatch | None:
         if now < self.due:
             return None
         sent = None if self._offset is None else now + self._offset
-        messages, heartbeats = (*self._messages, *self._disconnects), tuple(self._heartbeats.items())
-        bundle = UpstreamBatch(messages, tuple(self._closed), sent, heartbeats=heartbeats)
-        self._messages, self._disconnects, self._heartbeats, self._closed = [], [], {}, []
+        messages = *self._replies, *self._states.items(), *self._disconnects
+        bundle = UpstreamBatch(messages, tuple(self._closed), sent, heartbeats=tuple(self._heartbeats.items()))
+        self._replies, self._states, self._disconnects, self._heartbeats, self._closed = [], {}, [], {}, []
         self._sent, self.due = now, math.inf
         return bundle.with_shared_layouts()
 
@@ -156,6 +201,8 @@ class Packer:
     """Batches messages from the coordinator. One for many receivers is sent once, and each receiver's order is kept."""
 
     def __init__(self) -> None:
+        self.read = 0
+        """For `DownstreamBatch.read`."""
         self._messages: list[tuple[bytes, m.SequenceNumber | None, list[RoutingId]]] = []
         self._places: dict[bytes, int] = {}
         self._last: dict[RoutingId, int] = {}
@@ -181,4 +228,4 @@ class Packer:
                 size = 0
             groups[-1].append(Envelope(data, seq, tuple(routes)))
             size += len(data)
-        return [DownstreamBatch(tuple(group), hold, now) for group in groups]
+        return [DownstreamBatch(tuple(group), hold, now, self.read) for group in groups or [[]]]

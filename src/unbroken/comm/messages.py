@@ -10,6 +10,7 @@ One such sequence is a generation. A report is the worker's whole state, and the
 worker whose report lags behind. So a message that is lost, late or duplicated costs only time.
 """
 
+import zlib
 from collections.abc import Iterable
 from typing import Literal, NamedTuple
 
@@ -964,6 +965,29 @@ class RouteTable(msgspec.Struct, frozen=True):
     edition: int = 0
     coordinator: str = ""
     relays: tuple[str, ...] = ()
+    turns: int = 1
+    """Hosts without a relay may dial the coordinator in so many turns: see agent/routes.py.
+
+    That is one for each relay that the run should have, or only one if it has few hosts.
+    """
+
+    def changed(self, **changes: object) -> "RouteTable":
+        """A copy with the `changes`, and the edition that goes with them."""
+        table = msgspec.structs.replace(self, edition=0, **changes)
+        return msgspec.structs.replace(table, edition=zlib.crc32(msgspec.msgpack.encode(table)))
+
+
+class Inquiry(_Message, frozen=True):
+    """From an agent to a relay, which answers it with its `RelayState`. The coordinator never sees it."""
+
+    pulse: Pulse
+
+
+class RelayState(_Message, frozen=True):
+    generation: int
+    """The first of the coordinator that the relay follows, or 0."""
+    lag: float
+    """The seconds for which that coordinator keeps the relay waiting."""
 
 
 class ShortHostHeartbeat(_Message, frozen=True):
@@ -1017,4 +1041,5 @@ class Proof(_Message, frozen=True):
 ToCoordinator = Report | Heartbeat | Disconnect | HostHeartbeat | ShortHostHeartbeat | StoreReply | ProofRequest
 _AboutTheStore = Permit | CopyShards | Written | EmergencySave | TryStore | StoreRequest
 ToWorker = Quiesce | Assign | Work | Learn | Feed | Agreed | Probe | _AboutTheStore | Ping | Resend | Shutdown
-ToHost = EventBatch | Ping | Refusal | Resend | RollCall
+ToRelay = ToCoordinator | Inquiry
+ToHost = EventBatch | Ping | Refusal | Resend | RollCall | RelayState

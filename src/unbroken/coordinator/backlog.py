@@ -36,6 +36,11 @@ class Backlog:
         """Whether the check of the timeouts should wait."""
         return self._is_behind and now - self._caught_up_at < _LONGEST * self._deadline
 
-    def excused_seconds(self, now: float) -> float:
-        """How much of a worker's silence a backlog that has just ended can explain."""
+    def excused_seconds(self, now: float, delay: float = 0.0) -> float:
+        """How much of a worker's silence a backlog can explain, if it has just ended, or lasts.
+
+        In one that lasts, messages wait for `delay` seconds. An answer and the report that shows it each wait so long.
+        """
+        if self._is_behind and delay > _HARMLESS * self._deadline / 2:
+            return min(max(2 * delay, self.excused_seconds(now)), _LONGEST * self._deadline)
         return self._excused_seconds if now < self._recovered_at else 0.0

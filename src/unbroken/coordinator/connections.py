@@ -25,6 +25,7 @@ class Heartbeats(msgspec.Struct, frozen=True):
 Incoming = m.Report | Heartbeats | m.Disconnect | m.HostHeartbeat | m.StoreReply | m.ProofRequest
 
 _AWAITED = m.Quiesce, m.Assign, m.Work
+_BATCHED_PER_MESSAGE = 8
 _DELAYED = 0.1
 """A multiple of --deadline. A relay's batch that is this old was held up by a network fault."""
 
@@ -45,14 +46,20 @@ class Connections:
         self._deadline, self._newest = deadline, -math.inf
 
     def receive(self, most: int) -> Iterator[tuple[RoutingId, Incoming]]:
-        received = list(self.listener.receive(most))
-        self.has_backlog = len(received) == most
-        for route, data in received:
+        """Stops after `most` messages. A relay's batch counts as several."""
+        while most > 0 and (received := list(self.listener.receive(1))):
+            (route, data), most = received[0], most - 1
             message = self._codec.decode(data)
             if isinstance(message, UpstreamBatch):
+                most -= (len(message.messages) + len(message.heartbeats)) // _BATCHED_PER_MESSAGE
                 yield from self._unpack(route, message)
             elif incoming := self._expand(route, message):
                 yield route, incoming
+        self.has_backlog = most <= 0
+
+    def delay(self, now: float) -> float:
+        """For how long the relays' batches now wait to be read."""
+        return max(now - self._newest, 0.0) if self._relayed else 0.0
 
     def has_read_all(self, now: float) -> None:
         self._newest = max(self._newest, now)
@@ -90,7 +97,7 @@ class Connections:
         return closed, orphaned - closed
 
     def _unpack(self, relay: RoutingId, batch: UpstreamBatch) -> Iterator[tuple[RoutingId, Incoming]]:
-        age = self._age(batch)
+        age, self._packers[relay].read = self._age(batch), batch.serial
         for last_hop, message in batch.whole_messages():
             self._relayed[route := relay + last_hop] = relay, last_hop
             incoming = self._expand(route, message)

@@ -251,7 +251,7 @@ class Coordinator:
             self._evict_cut_off()
         self.commit.evict(membership.keeping_others_out(is_paused=self.commit.paused is not None))
         self.commit.evict_awaited()
-        membership.review_charges()
+        membership.review_charges(unread)
         self.watchers.review()
         if self.mandate.should_ask_the_store():
             self.out.request(FindRival(membership.now))

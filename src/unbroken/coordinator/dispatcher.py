@@ -39,8 +39,8 @@ class Dispatcher:
         deadline, generation = coordinator.config.deadline, coordinator.config.generation
         self._coordinator, self._lease = coordinator, lease
         self._membership, self._connections = coordinator.membership, Connections(listener, deadline)
-        self.relays = Relays(address, candidacy.relays, candidacy.settings.fan_in, deadline)
-        coordinator.rendezvous.had_relays = bool(candidacy.relays)
+        self.relays = Relays(address, candidacy.routes, candidacy.settings.fan_in, deadline)
+        coordinator.rendezvous.had_relays = bool(candidacy.routes.relays)
         self.subscribers = Subscribers(generation, deadline, self._connections.send, self.relays, candidacy.hosts)
         self._routes: dict[str, RoutingId] = {}
         self._serials: dict[str, int] = {}
@@ -59,12 +59,13 @@ class Dispatcher:
             self.take_messages(now)
             coordinator.out.wall = wall_clock()
         self._backlog.note(now, self._connections.has_backlog)
-        if excused := self._backlog.excused_seconds(now):
+        if excused := self._backlog.excused_seconds(now, self._connections.delay(now)):
             self._membership.resumed_at = self._membership.now
         if frozen > _LONG_TURN * deadline or not self._backlog.is_being_read(now):
             coordinator.check_timeouts(unread=max(frozen, excused))
         else:
             coordinator.check_stop()
+            self._membership.withdraw_charges()
 
     def take_messages(self, now: float, most: int = _MESSAGES_PER_TURN) -> int:
         """Handles up to `most` waiting messages, and returns their number."""
@@ -105,6 +106,7 @@ class Dispatcher:
         self._coordinator.rendezvous.hosts_are_starting(hosts, arrived=len(self.subscribers))
         if hosts > FEW_HOSTS:  # The lease, heartbeats and events then follow the rules for a large run at once.
             self.subscribers.size = max(self.subscribers.size, hosts)
+            self.subscribers.review_relays(self._membership.now)
             self._membership.world_size = max(self._membership.world_size, hosts)
 
     def take_closed(self, now: float, unsure: bool) -> int:
@@ -143,6 +145,8 @@ class Dispatcher:
     def flush(self, now: float, at_once: bool) -> None:
         self._ping_the_late(now)
         self._replace_lost_relays()
+        if self.relays.is_growing(self._membership.now) and not self._coordinator.ended:
+            self.subscribers.review_relays(self._membership.now)
         self.tell_hosts(now, at_once)
         self._connections.flush(timings.hold(self._coordinator.config.deadline, self._membership.world_size), now)
 

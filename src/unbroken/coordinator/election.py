@@ -10,7 +10,7 @@ import msgspec
 
 from unbroken import strict_json
 from unbroken.comm.etcd import Etcd
-from unbroken.comm.messages import Rank, term_of
+from unbroken.comm.messages import Rank, RouteTable, term_of
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.sockets import Keys
 from unbroken.events import Started
@@ -39,8 +39,8 @@ class Candidacy(msgspec.Struct, frozen=True):
     """Seconds for which the host has heard no coordinator."""
     hosts: int = 0
     """The number of hosts in the run, as far as this host knows."""
-    relays: tuple[str, ...] = ()
-    """The addresses of the previous coordinator's relays."""
+    routes: RouteTable = RouteTable()
+    """The previous coordinator's."""
     made: float = 0.0
     """When the agent created this candidacy, by the machine's monotonic clock."""
     timeline: int = 0
@@ -56,7 +56,8 @@ class Candidacy(msgspec.Struct, frozen=True):
 
     def claim(self, generation: int, address: str) -> "Claim":
         rank = self.inherited._replace(trains=True, seniority=max(self.inherited.seniority, -term_of(generation)))
-        return Claim(generation, address, rank, predecessor=self.predecessor, inherited=rank.workers)
+        routes = self.routes.changed(coordinator=address)
+        return Claim(generation, address, rank, False, _LOWEST, self.hosts, self.predecessor, rank.workers, routes)
 
 
 class Claim(msgspec.Struct, frozen=True):
@@ -75,6 +76,8 @@ class Claim(msgspec.Struct, frozen=True):
     """The last generation of an earlier coordinator that its host, or any of its workers, has taken part in."""
     inherited: int = 0
     """How many workers its host remembered at the election."""
+    routes: RouteTable = RouteTable()
+    """With these, a host can join a large run, or return to it, and never connect to the coordinator."""
 
 
 class Elected(msgspec.Struct, frozen=True, tag=True):

@@ -7,7 +7,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from unbroken.comm.etcd import EtcdAway
-from unbroken.comm.messages import Rank, term_of
+from unbroken.comm.messages import Rank, RouteTable, term_of
 from unbroken.comm.system import REAL_SYSTEM
 from unbroken.comm.timings import doubt_seconds, timeout_scale
 from unbroken.coordinator.election import Claim, Election, Leadership, lease_seconds
@@ -19,8 +19,8 @@ _CANDIDATE_SECONDS, _MAX_YIELDING_DEADLINES = 0.5, 2
 
 class Lease:
     def __init__(self, election: Election, claim: Claim, deadline: float) -> None:
-        # The server sets these three, and each renewal publishes them. `Claim` describes them.
-        self.rank, self.hosts, self.predecessor = Rank(), 0, 0
+        # The server sets these four, and each renewal publishes them. `Claim` describes them.
+        self.rank, self.hosts, self.predecessor, self.routes = Rank(), 0, 0, RouteTable()
         self.replaceable = True
         """Whether etcd takes reads and writes. If not, stepping down would leave the run with no coordinator."""
         self._refuses_writes = False
@@ -45,7 +45,7 @@ class Lease:
         return doubt_seconds(self._deadline) / 3
 
     def win(self, revision: int) -> bool:
-        self.rank = self._claim.rank
+        self.rank, self.hosts, self.routes = self._claim.rank, self._claim.hosts, self._claim.routes
         try:
             self._lease = self._election.etcd.grant(self._seconds)
             return self._election.take(self._claim, revision, self._lease)
@@ -112,7 +112,7 @@ class Lease:
     def _current_claim(self) -> Claim:
         hosts = self.hosts - self.hosts % _HOSTS_ROUNDED_TO
         predecessor = max(self._claim.predecessor, self.predecessor)
-        return replace(self._claim, rank=self.rank, hosts=hosts, predecessor=predecessor)
+        return replace(self._claim, rank=self.rank, hosts=hosts, predecessor=predecessor, routes=self.routes)
 
     def _renew_lease(self) -> bool:
         """False if it had to take a new lease instead, with which the claim must then be written."""

@@ -452,6 +452,7 @@ class Membership:
             older = max(min(record.report.coordinator_silence, replies) - usual, 0)
             silence = (self.now - unread - record.heard_at + older) / self._deadline
             unseen = self.elapsed - unread - record.seen_at if may_judge else 0.0
+            listened_at = self._listened_at(record, unread)
             if record.eviction:
                 if silence > _EVICTION_MEMORY:
                     self.liveness.move(worker, Liveness.UNKNOWN, self.now)
@@ -463,19 +464,29 @@ class Membership:
                 found[worker] = Eviction(Reason.STALE if has_reported else Reason.SILENT, unseen)
             elif record.report.hung_call:
                 found[worker] = Eviction(Reason.STUCK, record.report.hung_call)
-            elif record.heard_at - max(record.lagging_since, record.in_touch_since) > _DEAF * self._deadline:
+            elif listened_at - max(record.lagging_since, record.in_touch_since) > _DEAF * self._deadline:
                 found[worker] = Eviction(Reason.DEAF)
-            elif max(self.now - unread, record.heard_at) - record.lagging_since > UNSEEN * self._deadline:
+            elif max(self.now - unread, listened_at) - record.lagging_since > UNSEEN * self._deadline:
                 is_deaf = record.heard_at - record.lagging_since > _GAP * self._deadline
                 found[worker] = Eviction(Reason.DEAF if is_deaf else Reason.SILENT, self.now - record.heard_at)
         return found
 
-    def review_charges(self) -> None:
+    def _listened_at(self, record: _Record, unread: float) -> float:
+        """When the worker could last have taken its command. A report that has waited in a backlog may predate that."""
+        return record.heard_at - min(unread, self._age(record.report))
+
+    def withdraw_charges(self) -> None:
+        """Those of the workers that have taken their command, for a coordinator that is too busy for a review."""
+        for worker in self.sightings.charges.keys() & self.live.keys() - self._cut_charges.keys():
+            if self._records[worker].lagging_since == math.inf:
+                del self.sightings.charges[worker]
+
+    def review_charges(self, unread: float) -> None:
         """Notes in the table which evictions are coming that the watchers could not foresee by themselves."""
         table = self.sightings
         charges = {worker: charge for worker, charge in table.charges.items() if worker in self.awaited}
         for worker, record in self._troubled().items():
-            if worker in self.live and record.heard_at - record.lagging_since > _GAP * self._deadline:
+            if worker in self.live and self._listened_at(record, unread) - record.lagging_since > _GAP * self._deadline:
                 charges[worker] = Charge(record.lagging_since + self.skipped, Reason.DEAF.value)
         table.charges = {w: charge for w, charge in (charges | self._cut_charges).items() if w in table.present}
         if self.now > self._deadline:

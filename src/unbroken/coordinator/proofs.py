@@ -1,6 +1,6 @@
-"""The coordinator's side of a new host's proof that it has the run's own store, and not a copy of it.
+"""The run's side of a new host's proof that it has the run's own store, and not a copy of it.
 
-The host creates an empty file with a random name, and the coordinator says whether it finds that file.
+The host creates an empty file with a random name, and the coordinator or a relay says whether it finds that file.
 It also connects back, since a firewall may let the host call out and nobody call in.
 agent/proof.py is the host's side.
 """
@@ -36,10 +36,10 @@ class ProofReader:
         self,
         store: Store,
         post: Callable[[Callable[[], None]], None],
-        lenders: Callable[[], list[str]],
-        ask_worker: Callable[[str, m.StoreRequest], None],
+        lenders: Callable[[], list[str]] = list,
+        ask_worker: Callable[[str, m.StoreRequest], None] = lambda *_: None,
     ) -> None:
-        """`post` schedules a call on the coordinator's own thread. `lenders` gives the workers of other hosts."""
+        """`post` schedules a call on the process's main thread. `lenders` gives the workers of other hosts."""
         self._store, self._post, self._lenders, self._ask_worker = store, post, lenders, ask_worker
         self._threads = ReadThreads()
         self._numbers = itertools.count(-1, -1)  # `BorrowedStore` has the others.

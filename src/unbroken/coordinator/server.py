@@ -220,7 +220,7 @@ class _Server:
                 self._resign(term)
             self._carry_out(now)
             self._lease.rank, self._lease.predecessor = coordinator.rank, coordinator.side.predecessor
-            self._lease.hosts = self._subscribers.size
+            self._lease.hosts, self._lease.routes = self._subscribers.size, self._dispatcher.relays.table
             if (
                 not has_message(listener.router)
                 and (timeout_scale := timings.timeout_scale(coordinator.membership.world_size)) > 1

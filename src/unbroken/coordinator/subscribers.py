@@ -107,7 +107,8 @@ class Subscribers:
         self._send(route, EventBatch(after, missed, True, self.size, table, start_relay, watch, self.time, echo, rank))
 
     def review_relays(self, now: float) -> None:
-        self._relays.review({name: (host.heartbeat, host.heard_at) for name, host in self._hosts.items()}, now)
+        heartbeats = {name: (host.heartbeat, host.heard_at) for name, host in self._hosts.items()}
+        self._relays.review(heartbeats, now, self.size)
 
     def forget(self, closed: Container[bytes], now: float) -> None:
         """Forgets hosts that are silent or have no open route. A host that changes relays closes only one of two."""

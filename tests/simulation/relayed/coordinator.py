@@ -59,7 +59,7 @@ class RelayedLeader(Leader):
 
     def _poll(self) -> None:
         self._sockets.notify()
-        self.lease.hosts = self.dispatcher.subscribers.size
+        self.lease.hosts, self.lease.routes = self.dispatcher.subscribers.size, self.dispatcher.relays.table
         self.run.checks.look_for_the_dead(self)
         if not self.storage_thread.closing and self._may_exit():
             self._close()

@@ -1,8 +1,10 @@
 """A host with one core, on which packets and connections cost time. The prices are in journal/packets.md."""
 
+from collections import Counter
+
 from tests.simulation.world import World
 
-MESSAGE, BYTE, HANDSHAKE = 0.0005, 9e-9, 0.007
+MESSAGE, BYTE, HANDSHAKE = 0.0003, 9e-9, 0.007
 """Seconds at each end. A message's include its acknowledgement."""
 _NETWORK_S_SHARE = 0.93
 """The kernel and ZeroMQ's thread go first. The main threads of overrun coordinators got the remaining 7%."""
@@ -12,8 +14,8 @@ class Core:
     def __init__(self, world: World, speed: float = 1.0) -> None:
         self.speed = speed
         self.handshakes = 0
-        self.used = 0.0
-        """Seconds of all work so far."""
+        self.used = Counter[str]()
+        """The seconds of each kind of work."""
         self._world = world
         self._network_done_at = self._paid_at = self._debt = 0.0
 
@@ -31,7 +33,7 @@ class Core:
     def carry(self, seconds: float) -> float:
         """Queues work for the network. Returns how long it will be until that is done."""
         self._pay()
-        self.used += seconds / self.speed
+        self.used["network"] += seconds / self.speed
         self._network_done_at = self._world.now + self.queue_seconds + seconds / self.speed / _NETWORK_S_SHARE
         return self.queue_seconds
 
@@ -39,9 +41,9 @@ class Core:
         self.handshakes += 1
         return self.carry(HANDSHAKE)
 
-    def compute(self, seconds: float) -> None:
+    def compute(self, seconds: float, kind: str) -> None:
         self._pay()
-        self.used += seconds / self.speed
+        self.used[kind] += seconds / self.speed
         self._debt += seconds / self.speed
 
     def _pay(self) -> None:

@@ -12,6 +12,7 @@ from collections.abc import Callable
 from typing import Any
 
 from tests.simulation.arithmetic import Shape
+from tests.simulation.checks.evictions import EvictionCheck
 from tests.simulation.etcd import ElectionClient
 from tests.simulation.relayed.coordinator import RelayedLeader
 from tests.simulation.relayed.cores import MESSAGE, Core
@@ -20,15 +21,17 @@ from tests.simulation.run import RelayedRun
 from tests.simulation.script import Script, scenario
 from tests.simulation.world import DEADLINE
 from unbroken import events
+from unbroken.agent import routes
+from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
 from unbroken.plan.layout import LayoutConfig
 
-_TURN, _REPORT, _FULL_REPORT, _HOST_HEARTBEAT, _SIGHTING = 0.0003, 0.00005, 0.0003, 0.0003, 0.00001
-"""Seconds of the coordinator's main thread. With these, it takes 0.15 of its core at 500 calm hosts, as was measured."""
+_TURN, _REPORT, _FULL_REPORT, _HOST_HEARTBEAT, _SIGHTING = 0.0002, 0.00003, 0.00015, 0.00015, 0.000005
+"""Seconds of the coordinator's main thread. 500 calm hosts then take 0.22 of its core, where 0.15 was measured."""
 _WAKE_UP = 0.004
 _ETCD_S_PATIENCE = 0.5
 """A renewal of the claim takes two round trips, and fails if they take over a second."""
-_LOOK = 0.25
+_LOOK = 1.0
 _STEP_SECONDS = 10.0
 
 
@@ -46,7 +49,12 @@ class _Leader(RelayedLeader):
 
     def _charge(self, owner: object, name: str, seconds: Callable[..., float]) -> None:
         call = getattr(owner, name)
-        setattr(owner, name, lambda *arguments: (self._core.compute(seconds(*arguments)), call(*arguments))[1])
+
+        def charged(*arguments: Any) -> Any:
+            self._core.compute(seconds(*arguments), name)
+            return call(*arguments)
+
+        setattr(owner, name, charged)
 
     def _count_workers(self) -> None:
         super()._count_workers()
@@ -64,7 +72,7 @@ class _Leader(RelayedLeader):
         if debt := self._core.debt:
             return self.world.after(max(debt, _WAKE_UP), self, self._turn)
         waiting, self._waiting = self._waiting, []
-        self._core.compute(_TURN)
+        self._core.compute(_TURN, "turn")
         return super()._enter(lambda: [call(*arguments) for call, arguments in waiting])
 
     def _advance_clock(self, now: float) -> None:
@@ -99,7 +107,9 @@ class Crowd(Script):
         """Every core has that `speed`, and every further host so many `workers`."""
         shape, changes = Shape(4, False, hosts * workers), {"cadence": Cadence(50), "shortest_sleep": _STEP_SECONDS / 2}
         whole = scenario((workers,) * hosts, shape, LayoutConfig(1, 1), _STEP_SECONDS, **changes)
-        super().__init__(scenario((0, 0), shape, LayoutConfig(1, 1), time_scale=whole.time_scale, **changes), seed, True)
+        super().__init__(
+            scenario((0, 0), shape, LayoutConfig(1, 1), time_scale=whole.time_scale, **changes), seed, True
+        )
         self.run.speed, self._workers = speed, workers
         for core in self.run.cores.values():
             core.speed = speed
@@ -113,8 +123,10 @@ class Crowd(Script):
     def arrive(self, hosts: int, seconds: float) -> None:
         """So many hosts start now, and are ready for their proofs at random times within so many `seconds`."""
         self.run.yet_to_start += hosts
+        self.wait(DEADLINE / 4)  # Real hosts are counted as soon as they start, long before their proofs.
         for _ in range(hosts):
-            self.world.after(seconds * self.world.random.random(), None, self._prove)
+            ready_in, place = seconds * self.world.random.random(), self.world.random.random()
+            self.world.after(ready_in, None, self._prove, place, self.world.now + ready_in)
 
     def until_all_train(self, within: float) -> None:
         self.until(lambda: (layout := self.leader.machine.commit.laid_out) and len(layout.workers) == self.size, within)
@@ -126,19 +138,20 @@ class Crowd(Script):
             self.size -= len(host.workers)
             host.kill(quietly)
 
-    def _prove(self) -> None:
+    def _prove(self, place: float, began: float) -> None:
         claim = ElectionClient(self.run.etcd, self.run.etcd).look().claim
-        door = claim and self.run.listeners[claim.address].sockets
-        if not (door and door.owner.alive):
-            return self.world.after(self.world.about(_LOOK), None, self._prove)
+        address = claim and routes.door(claim.routes, place, (self.world.now - began) / DEADLINE)
+        if not (address and (door := self.run.listeners[address].sockets).owner.alive):
+            return self.world.after(self.world.about(_LOOK), None, self._prove, place, began)
         # One connection for the proof and one for the call back, the messages, and the request to the store.
         door.core.shake_hands()
         door.core.shake_hands()
-        return self.world.after(door.core.carry(8 * MESSAGE), None, self._join)
+        return self.world.after(door.core.carry(8 * MESSAGE), None, self._join, claim.routes, address)
 
-    def _join(self) -> None:
+    def _join(self, table: m.RouteTable, door: str) -> None:
         self.run.yet_to_start -= 1
         self.run.add_host(self._workers)
+        self.run.hosts[-1]._coordinator_client.try_first(table, door)
 
 
 def main() -> None:
@@ -149,22 +162,26 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=10.0, help="within which the hosts arrive")
     parser.add_argument("--fault", choices=("none", "early", "coordinator", "eighth", "relays", "slow"), default="none")
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--lenient", action="store_true", help="go on after a false or a late eviction")
     flags = parser.parse_args()
     crowd = Crowd(flags.hosts, flags.seed, flags.speed, flags.workers)
 
-    def tell(used: dict[Core, float]) -> None:
+    def tell() -> None:
         core, members = crowd.core, crowd.leader.machine.membership
+        largest = ", ".join(f"{name} {seconds:.2f}" for name, seconds in core.used.most_common(3))
         print(
             f"{crowd.world.now:5.1f} s: {len(crowd.run.leaders)} elections, {len(members.live)} live,",
             f"{len(members.suspected)} suspected, {len(crowd.events(events.Evicted))} evicted,",
             f"{len(crowd.events(events.LaidOut))} layouts, {len(crowd.leader.dispatcher.relays.table.relays)} relays;",
-            f"the coordinator's load {core.used - used.get(core, 0):.2f}, handshakes {core.handshakes};",
+            f"the coordinator's load {core.used.total():.2f} ({largest}), handshakes {core.handshakes};",
             f"the longest queue {max(one.queue_seconds for one in crowd.run.cores.values()):.2f} s",
             flush=True,
         )
-        crowd.world.after(1, None, tell, {one: one.used for one in crowd.run.cores.values()})
+        for one in crowd.run.cores.values():
+            one.used.clear()
+        crowd.world.after(1, None, tell)
 
-    tell({})
+    tell()
     try:
         _play(crowd, flags)
     finally:
@@ -174,16 +191,19 @@ def main() -> None:
 
 def _play(crowd: Crowd, flags: argparse.Namespace) -> None:
     crowd.arrive(flags.hosts, flags.seconds)
+    if flags.lenient:
+        crowd.run.checks.evicted = crowd.run.checks.look_for_the_dead = lambda *_: None
+        EvictionCheck.tick = EvictionCheck.evicted = lambda *_: None
     if flags.fault == "early":
         crowd.until(lambda: len(crowd.leader.machine.membership.live) > crowd.size / 2)
         crowd.lose([crowd.leader.home])
     crowd.until_all_train(within=60)
     crowd.wait(DEADLINE)
     if flags.fault == "slow":
-        crowd.core.speed /= 5
+        crowd.core.speed *= 0.07
     elif flags.fault == "relays":
         crowd.lose([host for host in crowd.run.hosts if host.connections.relaying])
-    elif flags.fault != "none":
+    elif flags.fault in ("coordinator", "eighth"):
         crowd.lose(crowd.run.hosts[::8] if flags.fault == "eighth" else [crowd.leader.home])
     crowd.wait(3 * DEADLINE)
 

@@ -69,7 +69,7 @@ def test_a_host_greets_a_new_second_relay_at_once() -> None:
     for now, relays in enumerate([("a:1", "b:1"), ("a:1", "c:1")]):
         selector.choose(m.RouteTable(relays=relays), alone=False)
         selector.answered(m.Route(selector.relays[0], 1), direct=False, silence=0)
-        assert sorted(selector.to_try(now, silence=0)) == list(relays)
+        assert sorted(selector.to_ask(now, silence=0)) == list(relays)
 
 
 def test_a_batch_that_was_held_up_is_old_even_if_no_other_relay_has_spoken() -> None:
