@@ -23,14 +23,16 @@ from typing import NamedTuple
 
 import psutil
 
+from harness.local.capping import Cap
 from harness.machine import UNBROKEN, commit, environment, open_sockets, pin, process_tree, processor
 from harness.settings import ROOT
 from harness.timing import Event
+from unbroken.comm.messages import term_of
 
 _JOB = ROOT / "benchmarks" / "jobs" / "tiny.py"
 _KINDS = "crash,freeze,cut,coordinator,slow,eighth"
 """Injected in turn, since a short random storm seldom draws `coordinator` and `eighth`, which matter most here."""
-_RECORDED_FLAGS = ("workers", "per_host", "deadline", "steps", "faults", "kinds", "calm", "gap")
+_RECORDED_FLAGS = ("workers", "per_host", "deadline", "steps", "faults", "kinds", "calm", "gap", "cap")
 
 
 class Cost(NamedTuple):
@@ -91,6 +93,7 @@ def train(flags: Namespace, scratch: Path) -> Event:
     argv = ["taskset", "--cpu-list", ",".join(map(str, shared)), *argv]
     with subprocess.Popen(argv, env=environment(variables), stdout=subprocess.PIPE) as chaos:
         monitor, began = Monitor(chaos.pid), time.time()
+        cap = Cap(chaos.pid, flags.cap) if flags.cap else None
         for line in chaos.stdout:
             events.append(event := json.loads(line))
             if event["event"] == "layout":
@@ -101,7 +104,8 @@ def train(flags: Namespace, scratch: Path) -> Event:
             print(f"{event['time'] - began:7.1f}  {_describe(event)}", file=sys.stderr, flush=True)
     if not events or events[-1]["event"] != "verdict":
         sys.exit("`unbroken chaos` ended without its report.")
-    return _figures(events, monitor, began, 6 * flags.deadline)
+    sockets = {"coordinator_sockets": cap.most_sockets} if cap else {}
+    return _figures(events, monitor, began, 6 * flags.deadline) | sockets
 
 
 def _write_faults(flags: Namespace, scratch: Path) -> Path:
@@ -139,6 +143,7 @@ def _figures(events: Sequence[Event], monitor: Monitor, began: float, patience: 
         "evidence": [finding["evidence"] for finding in report["findings"]],
         "struck": report["faults"],
         "first_step": round(steps[0]["time"] - began, 1),
+        "first_term": term_of(of("layout")[0]["generation"]),
         "layouts": [len(event["workers"]) for event in of("layout")],
         "evicted": Counter(event["reason"].split()[0] for event in of("evicted")),
         "healthy_evicted": sum(map(healthy, of("evicted"))),
@@ -167,6 +172,7 @@ def add_flags(parser: ArgumentParser) -> None:
     add("--kinds", default=_KINDS, help="the kinds of fault, which are injected in turn")
     add("--calm", type=float, default=30.0, help="seconds from step 1 to the first fault")
     add("--gap", type=float, default=15.0, help="seconds between faults")
+    add("--cap", type=float, help="the share of a core that each coordinator gets, such as 0.07")
     add("--flag", action="append", default=[], metavar="=--NAME=VALUE", help="an extra flag for `unbroken chaos`")
     add("--out", type=Path, help="also append the result to this file")
 

@@ -37,6 +37,8 @@ class UpstreamBatch(msgspec.Struct, frozen=True, tag=True):
     heartbeats: tuple[tuple[bytes, m.Heartbeat | None], ...] = ()
     """The connections whose last message had nothing new, which one `Ping` answers. None stands for an agent's."""
     serial: int = 0
+    round_trip: float = 0.0
+    """The seconds after which the coordinator last answered a batch. 0 until it has."""
 
     def with_shared_layouts(self) -> "UpstreamBatch":
         messages, places = list(self.messages), defaultdict(list)
@@ -89,7 +91,7 @@ class Window:
         self._deadline, self._serial, self._sent_at = deadline, 0, -math.inf
         self._unanswered: dict[int, float] = {}
         """When each batch was sent, by its serial number."""
-        self._round_trip = _KEEPALIVE * deadline
+        self._round_trip = 0.0
 
     @property
     def is_open(self) -> bool:
@@ -97,7 +99,8 @@ class Window:
 
     def lag(self, now: float) -> float:
         """The last round trip, or the present wait if that is longer."""
-        return max(self._round_trip, now - next(iter(self._unanswered.values()), now))
+        last = self._round_trip or _KEEPALIVE * self._deadline  # A coordinator that is new may well be slow.
+        return max(last, now - next(iter(self._unanswered.values()), now))
 
     def needs_keepalive(self, now: float) -> bool:
         return now - self._sent_at > _KEEPALIVE * self._deadline
@@ -105,7 +108,7 @@ class Window:
     def number(self, batch: UpstreamBatch, now: float) -> UpstreamBatch:
         self._serial += 1
         self._unanswered[self._serial] = self._sent_at = now
-        return replace(batch, serial=self._serial)
+        return replace(batch, serial=self._serial, round_trip=self._round_trip)
 
     def note(self, batch: DownstreamBatch, now: float) -> None:
         if batch.read in self._unanswered:

@@ -36,11 +36,12 @@ class Backlog:
         """Whether the check of the timeouts should wait."""
         return self._is_behind and now - self._caught_up_at < _LONGEST * self._deadline
 
-    def excused_seconds(self, now: float, delay: float = 0.0) -> float:
-        """How much of a worker's silence a backlog can explain, if it has just ended, or lasts.
+    def note_lag(self, now: float, lag: float) -> None:
+        """Relays keep a backlog to themselves, and say for how long they wait. A report and its answer each wait so."""
+        if lag > _HARMLESS * self._deadline:
+            self._excused_seconds = max(self.excused_seconds(now), min(2 * lag, _LONGEST * self._deadline))
+            self._recovered_at = max(self._recovered_at, now + min(lag, _MAX_RECOVERY * self._deadline))
 
-        In one that lasts, messages wait for `delay` seconds. An answer and the report that shows it each wait so long.
-        """
-        if self._is_behind and delay > _HARMLESS * self._deadline / 2:
-            return min(max(2 * delay, self.excused_seconds(now)), _LONGEST * self._deadline)
+    def excused_seconds(self, now: float) -> float:
+        """How much of a worker's silence a backlog that has just ended, or the relays' lag, can explain."""
         return self._excused_seconds if now < self._recovered_at else 0.0

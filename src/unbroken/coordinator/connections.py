@@ -1,6 +1,7 @@
 """The coordinator's connections, direct or through a relay. The cost of a message does not grow with their number."""
 
 import math
+import statistics
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -39,6 +40,9 @@ class Connections:
         self._relayed: dict[RoutingId, tuple[RoutingId, RoutingId]] = {}
         """For each connection that ends at a relay: the route to that relay, and the route from there on."""
         self._packers: dict[RoutingId, Packer] = defaultdict(Packer)
+        self._round_trips: dict[RoutingId, float] = {}
+        """By relay."""
+        self._latest_round_trip = 0.0
         self._closed: list[RoutingId] = []
         self._reports: dict[RoutingId, m.Report] = {}
         self._packed: dict[type, tuple[msgspec.Struct, bytes, m.SequenceNumber | None]] = {}
@@ -57,9 +61,10 @@ class Connections:
                 yield route, incoming
         self.has_backlog = most <= 0
 
-    def delay(self, now: float) -> float:
-        """For how long the relays' batches now wait to be read."""
-        return max(now - self._newest, 0.0) if self._relayed else 0.0
+    def take_lag(self) -> float:
+        """For how long most relays wait for their answers, if one has just said so. No single relay can raise that."""
+        latest, self._latest_round_trip = self._latest_round_trip, 0.0
+        return min(latest, statistics.median_low(self._round_trips.values())) if len(self._round_trips) > 1 else 0.0
 
     def has_read_all(self, now: float) -> None:
         self._newest = max(self._newest, now)
@@ -92,12 +97,15 @@ class Connections:
         closed, self._closed = own.union(self._closed), []
         orphaned = {route for route, (relay, _) in self._relayed.items() if relay in own} if own else set()
         for route in closed | orphaned:
+            self._round_trips.pop(route, None)
             self._reports.pop(route, None)
             self._relayed.pop(route, None)
         return closed, orphaned - closed
 
     def _unpack(self, relay: RoutingId, batch: UpstreamBatch) -> Iterator[tuple[RoutingId, Incoming]]:
         age, self._packers[relay].read = self._age(batch), batch.serial
+        self._round_trips[relay] = batch.round_trip
+        self._latest_round_trip = max(self._latest_round_trip, batch.round_trip)
         for last_hop, message in batch.whole_messages():
             self._relayed[route := relay + last_hop] = relay, last_hop
             incoming = self._expand(route, message)

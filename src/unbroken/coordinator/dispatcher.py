@@ -59,7 +59,7 @@ class Dispatcher:
             self.take_messages(now)
             coordinator.out.wall = wall_clock()
         self._backlog.note(now, self._connections.has_backlog)
-        if excused := self._backlog.excused_seconds(now, self._connections.delay(now)):
+        if excused := self._backlog.excused_seconds(now):
             self._membership.resumed_at = self._membership.now
         if frozen > _LONG_TURN * deadline or not self._backlog.is_being_read(now):
             coordinator.check_timeouts(unread=max(frozen, excused))
@@ -89,6 +89,8 @@ class Dispatcher:
                     if self._routes.get(message.worker) == route:
                         self._forget_route(message.worker)
                     self._coordinator.disconnect(message)
+        if lag := self._connections.take_lag():
+            self._backlog.note_lag(now, lag)
         if not messages:
             self._connections.has_read_all(now)
         return len(messages)

@@ -13,7 +13,6 @@ _NETWORK_S_SHARE = 0.93
 class Core:
     def __init__(self, world: World, speed: float = 1.0) -> None:
         self.speed = speed
-        self.handshakes = 0
         self.used = Counter[str]()
         """The seconds of each kind of work."""
         self._world = world
@@ -38,7 +37,6 @@ class Core:
         return self.queue_seconds
 
     def shake_hands(self) -> float:
-        self.handshakes += 1
         return self.carry(HANDSHAKE)
 
     def compute(self, seconds: float, kind: str) -> None:

@@ -23,7 +23,7 @@ from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.agent import routes
 from unbroken.comm import messages as m
-from unbroken.comm.settings import Cadence
+from unbroken.comm.settings import FAN_IN, Cadence
 from unbroken.plan.layout import LayoutConfig
 
 _TURN, _REPORT, _FULL_REPORT, _HOST_HEARTBEAT, _SIGHTING = 0.0002, 0.00003, 0.00015, 0.00015, 0.000005
@@ -51,7 +51,7 @@ class _Leader(RelayedLeader):
         call = getattr(owner, name)
 
         def charged(*arguments: Any) -> Any:
-            self._core.compute(seconds(*arguments), name)
+            self._core.compute(self.run.computing * seconds(*arguments), name)
             return call(*arguments)
 
         setattr(owner, name, charged)
@@ -96,6 +96,8 @@ class _Host(RelayedHost):
 class _Run(RelayedRun):
     _host = _Host
     speed, yet_to_start = 1.0, 0
+    computing = 1.0
+    """A factor on the time that a coordinator takes for each report and heartbeat."""
 
 
 class Crowd(Script):
@@ -103,9 +105,10 @@ class Crowd(Script):
 
     _relayed_run = _Run
 
-    def __init__(self, hosts: int, seed: int = 0, speed: float = 1.0, workers: int = 1) -> None:
+    def __init__(self, hosts: int, seed: int = 0, speed: float = 1.0, workers: int = 1, fan_in: int = FAN_IN) -> None:
         """Every core has that `speed`, and every further host so many `workers`."""
         shape, changes = Shape(4, False, hosts * workers), {"cadence": Cadence(50), "shortest_sleep": _STEP_SECONDS / 2}
+        changes["fan_in"] = fan_in
         whole = scenario((workers,) * hosts, shape, LayoutConfig(1, 1), _STEP_SECONDS, **changes)
         super().__init__(
             scenario((0, 0), shape, LayoutConfig(1, 1), time_scale=whole.time_scale, **changes), seed, True
@@ -119,6 +122,11 @@ class Crowd(Script):
     def core(self) -> Core:
         """The coordinator's."""
         return self.run.cores[self.leader.host]
+
+    @property
+    def connections(self) -> int:
+        """How many the coordinator has accepted so far."""
+        return self.run.listeners[self.leader.name]._admitted
 
     def arrive(self, hosts: int, seconds: float) -> None:
         """So many hosts start now, and are ready for their proofs at random times within so many `seconds`."""
@@ -173,7 +181,7 @@ def main() -> None:
             f"{crowd.world.now:5.1f} s: {len(crowd.run.leaders)} elections, {len(members.live)} live,",
             f"{len(members.suspected)} suspected, {len(crowd.events(events.Evicted))} evicted,",
             f"{len(crowd.events(events.LaidOut))} layouts, {len(crowd.leader.dispatcher.relays.table.relays)} relays;",
-            f"the coordinator's load {core.used.total():.2f} ({largest}), handshakes {core.handshakes};",
+            f"the coordinator's load {core.used.total():.2f} ({largest}), connections {crowd.connections};",
             f"the longest queue {max(one.queue_seconds for one in crowd.run.cores.values()):.2f} s",
             flush=True,
         )
@@ -192,7 +200,9 @@ def main() -> None:
 def _play(crowd: Crowd, flags: argparse.Namespace) -> None:
     crowd.arrive(flags.hosts, flags.seconds)
     if flags.lenient:
-        crowd.run.checks.evicted = crowd.run.checks.look_for_the_dead = lambda *_: None
+        crowd.run.checks.evicted = crowd.run.checks.look_for_the_dead = crowd.run.checks.promise._judge = lambda *_: (
+            None
+        )
         EvictionCheck.tick = EvictionCheck.evicted = lambda *_: None
     if flags.fault == "early":
         crowd.until(lambda: len(crowd.leader.machine.membership.live) > crowd.size / 2)
@@ -200,7 +210,7 @@ def _play(crowd: Crowd, flags: argparse.Namespace) -> None:
     crowd.until_all_train(within=60)
     crowd.wait(DEADLINE)
     if flags.fault == "slow":
-        crowd.core.speed *= 0.07
+        crowd.run.computing = 10
     elif flags.fault == "relays":
         crowd.lose([host for host in crowd.run.hosts if host.connections.relaying])
     elif flags.fault in ("coordinator", "eighth"):

@@ -1,0 +1,80 @@
+"""Hosts that arrive, return or change coordinator all at once must not overrun a coordinator that has one core.
+
+These runs have a fifth of the 500 hosts that once collapsed, at half of their speed, and a relay for every 12 hosts.
+"""
+
+import pytest
+
+from tests.simulation.relayed.crowds import Crowd
+from tests.simulation.world import DEADLINE
+from unbroken import events
+from unbroken.agent import routes
+from unbroken.agent.connections import AgentConnections
+
+_HOSTS, _FAN_IN = 100, 24
+_MOST_CONNECTIONS = 60
+"""A relay's host makes three, and any other that connects to the coordinator two."""
+
+
+def _arriving() -> Crowd:
+    crowd = Crowd(_HOSTS, speed=0.5, fan_in=_FAN_IN)
+    crowd.arrive(_HOSTS, seconds=2)
+    return crowd
+
+
+def _training() -> Crowd:
+    (crowd := _arriving()).until_all_train(within=3 * DEADLINE)
+    crowd.wait(DEADLINE / 2)
+    return crowd
+
+
+def test_a_crowd_starts_with_one_election_and_outlives_the_loss_of_an_eighth_with_the_coordinator() -> None:
+    crowd = _training()
+    assert len(crowd.run.leaders) == len(crowd.events(events.LaidOut)) == 1 and not crowd.evicted()
+    assert crowd.connections < _MOST_CONNECTIONS
+    crowd.lose(lost := crowd.run.hosts[::8])
+    crowd.until_all_train(within=2 * DEADLINE)
+    assert len(crowd.run.leaders) == 2 and crowd.connections < _MOST_CONNECTIONS
+    assert crowd.evicted() == {f"{host.name}-0-0" for host in lost if host.size}
+
+
+def test_the_same_crowd_overruns_the_coordinator_if_all_may_connect_to_it(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(routes, "door", lambda table, *_: table.coordinator)
+    monkeypatch.setattr(AgentConnections, "may_dial", True)
+    crowd = _arriving()
+    crowd.until(lambda: len(crowd.run.leaders) > 2, within=3 * DEADLINE)
+
+
+def test_the_coordinator_may_be_lost_while_the_crowd_arrives() -> None:
+    crowd = _arriving()
+    crowd.until(lambda: len(crowd.leader.machine.membership.live) > _HOSTS / 4)
+    crowd.lose([crowd.leader.home])
+    crowd.until_all_train(within=3 * DEADLINE)
+    assert len(crowd.run.leaders) == 2 and crowd.connections < _MOST_CONNECTIONS and not crowd.evicted()
+
+
+def test_hosts_that_return_from_a_long_cut_go_back_to_their_relays() -> None:
+    crowd = _training()
+    away = [host.name for host in crowd.run.hosts if not host.connections.is_direct][::3]
+    crowd.declare("partition", "cut_host")
+    heal = crowd.cut(away, [host.name for host in crowd.run.hosts if host.name not in away])
+    crowd.wait(2.2 * DEADLINE)
+    connections = crowd.connections
+    heal()
+    crowd.until(lambda: len(crowd.leader.machine.membership.live) == _HOSTS, within=DEADLINE)
+    assert len(crowd.run.leaders) == 1 and crowd.connections - connections < len(away)
+
+
+def test_a_slow_coordinator_is_not_bypassed_and_blames_nobody() -> None:
+    crowd = _training()
+    connections, followed = crowd.connections, [host.followed for host in crowd.run.hosts]
+    relay = next(host.thread.relay for host in crowd.run.hosts if host.connections.relaying)
+    crowd.run.computing = 14
+    crowd.until(lambda: relay._window.lag(crowd.world.now) > 0.25 * DEADLINE, within=DEADLINE)
+    crowd.wait(2.5 * DEADLINE)
+    crowd.run.computing = 1
+    crowd.wait(0.6 * DEADLINE)
+    assert relay._window.lag(crowd.world.now) < 0.05 * DEADLINE, "it has caught up"
+    assert len(crowd.run.leaders) == len(crowd.events(events.LaidOut)) == 1 and not crowd.evicted()
+    assert crowd.connections - connections < _HOSTS / 10
+    assert sum(host.followed != route for host, route in zip(crowd.run.hosts, followed, strict=True)) < _HOSTS / 10
