@@ -152,7 +152,9 @@ def _await_routes(coordinator: Socket, count: int, closed: bool) -> None:
     routes, codec = set(), Codec[UpstreamBatch](UpstreamBatch)
 
     def all_told() -> bool:
-        for bundle in (codec.decode(frames[-1]) for frames in drain(coordinator)):
+        for relay, data in drain(coordinator):
+            bundle = codec.decode(data)
+            coordinator.send_multipart([relay, encode(DownstreamBatch((), 0, 0, read=bundle.serial))])
             routes.update(bundle.closed if closed else (route for route, _ in bundle.messages))
         return len(routes) == count
 

@@ -365,7 +365,8 @@ class CoordinatorClient:
                 self._stand(replace_at)
 
     def _is_dead(self, leadership: Leadership) -> bool:
-        return self._backoff_elapsed and (self._has_died(leadership) or self._stays_in_doubt(leadership))
+        has_died = self._has_died(leadership)  # Even during the backoff, this confirms the death to the others.
+        return self._backoff_elapsed and (has_died or self._stays_in_doubt(leadership))
 
     def _has_died(self, leadership: Leadership) -> bool:
         """Whether the coordinator's port refuses connections. An open connection spares this possibly slow probe.
@@ -385,9 +386,15 @@ class CoordinatorClient:
             return generation != claim.generation or self._now - doubted_at > self._doubt_timeout / 2
         if generation == claim.generation:
             self._answered = ""  # It lives, so its refusals prove nothing.
-        elif self._election.doubt(claim, revision):
+        elif not self._leaves_the_doubt_to_others and self._election.doubt(claim, revision):
             self._own_doubt = claim.generation, self._now
         return False
+
+    @property
+    def _leaves_the_doubt_to_others(self) -> bool:
+        """Whoever doubts first must wait longest, and a large run's host without workers should be first to stand."""
+        is_spare = not self._candidacy.settings.workers and self.connections.table.turns > 1
+        return is_spare and self._now - self._lost_at < _CANDIDATE_INTERVAL / 2
 
     def _refuses(self, address: str) -> bool:
         """A method, so that the simulation can answer it without a network."""

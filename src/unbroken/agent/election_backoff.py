@@ -20,7 +20,7 @@ class ElectionBackoff:
 
     first_poll: float = 0.0  # From the loss of the coordinator until the host first polls etcd.
     poll_interval: float = 0.0
-    candidacy_delay: float = 0.0  # From the loss until the host may doubt the coordinator, or stand for election.
+    candidacy_delay: float = 0.0  # From the loss until the host may doubt a silent coordinator, or stand for election.
 
 
 def backoff(
@@ -39,7 +39,7 @@ def backoff(
     if hosts <= _SMALL_RUN or not (has_workers or has_cold_paths):
         return ElectionBackoff()
     if is_watcher:
-        return ElectionBackoff(_ELECTION_SECONDS / 2, 0.0, _ELECTION_SECONDS / 2)
+        return ElectionBackoff(0.0, 0.0, 0.8 * _ELECTION_SECONDS)
     if jitter * hosts < _EARLY_CANDIDATES or not has_workers:
         return ElectionBackoff(_ELECTION_SECONDS, 0.1, _ELECTION_SECONDS)
     interval = hosts / _POLLS_PER_SECOND

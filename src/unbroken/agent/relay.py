@@ -33,7 +33,7 @@ _RESEND = encode(m.Resend())
 # As multiples of the deadline.
 _TICK = 0.05
 _PAUSE, _BACKLOG = 0.15, 0.02  # After a pause this long, reports are treated as stale while the backlog drains.
-_REPORT_LASTS = 0.12  # While a report waits for the coordinator, its worker must keep sending heartbeats.
+_REPORT_LASTS = 0.12  # A worker that runs has sent a newer report or a heartbeat by then.
 _PULSE_LASTS = 0.25
 _CALL_INTERVAL = 0.15  # The least time between two roll calls that are passed on to the hosts, unless one has news.
 _IDLE_LIMIT = 4  # A relay that is neither listed nor used exits after this long.
@@ -207,8 +207,9 @@ class Relay:
     def _send_upward(self, now: float) -> None:
         window, batch = self._window, None
         if window.is_open and now >= self._bundler.due:
-            recent = now - _REPORT_LASTS * self._deadline
-            self._bundler.forget_reports(but_for={client for client, time in self._heard_at.items() if time > recent})
+            for client, heard_at in self._heard_at.items():
+                if now - heard_at > _REPORT_LASTS * self._deadline:
+                    self._bundler.note_silence(client, now - heard_at)
             batch = self._bundler.bundle(now)
         if self._upstream and (batch or window.needs_keepalive(now)):
             self._upstream.send(window.number(batch or UpstreamBatch((), ()), now))

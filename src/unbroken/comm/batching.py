@@ -7,7 +7,6 @@ So the slower the coordinator is, the less it is sent.
 
 import math
 from collections import defaultdict
-from collections.abc import Container
 
 import msgspec
 from msgspec.structs import replace
@@ -173,10 +172,16 @@ class Bundler:
         self._known.clear()
         self._offset = None
 
-    def forget_reports(self, but_for: Container[RoutingId] = ()) -> None:
-        """For when they have been held up. Old reports would make a worker look alive that has stalled since."""
-        self._states = {route: state for route, state in self._states.items() if route in but_for}
-        self._heartbeats = {route: heartbeat for route, heartbeat in self._heartbeats.items() if route in but_for}
+    def forget_reports(self) -> None:
+        """Call it after the relay was frozen. Old reports would make a worker look alive that has stalled since."""
+        self._states.clear()
+        self._heartbeats.clear()
+
+    def note_silence(self, route: RoutingId, seconds: float) -> None:
+        """For the same reason, a report that has waited must show for how long nothing has followed it."""
+        self._heartbeats.pop(route, None)
+        if isinstance(report := self._states.pop(route, None), m.Report):
+            self._states[route] = replace(report, coordinator_silence=report.coordinator_silence + seconds)
 
     def bundle(self, now: float) -> UpstreamBatch | None:
         if now < self.due:

@@ -31,7 +31,8 @@ _LARGE_BYTES = 2 << 20
 """A link that has carried so long a frame within the last deadline is read in the background, or it would stall."""
 _SHARED_BYTES = 24 << 20
 """The most memory that a worker's shared buffers take together, however many peers it has on its host."""
-_REDIAL_SECONDS = 0.1
+_REDIAL_SECONDS, _LONGEST_REDIAL = 0.1, 0.2
+"""The pause between two dials doubles with each that is refused, up to so many deadlines. That peer has likely died."""
 _CONNECT, _SLOW_HANDSHAKE = 0.25, 0.1
 """Deadlines after which a dial is repeated, and after which it `is_stuck`. After a cut, TCP would wait for seconds."""
 _CHORES_PER_TURN = 16
@@ -45,6 +46,7 @@ class _Peer:
     queue: deque[Record] = field(default_factory=deque)
     link: OutgoingLink | None = None
     dialled_at: float = -math.inf
+    pause: float = _REDIAL_SECONDS
 
 
 class _Chores:
@@ -203,7 +205,7 @@ class PeerConnections:
 
     def _open(self, peer: _Peer) -> None:
         """Does nothing while the host's name is being looked up, or if the address is invalid."""
-        if time.monotonic() - peer.dialled_at < _REDIAL_SECONDS:
+        if time.monotonic() - peer.dialled_at < peer.pause:
             return
         if address := self._network.names.numeric(peer.address) if peer.is_remote else peer.address:
             peer.dialled_at = time.monotonic()
@@ -220,6 +222,8 @@ class PeerConnections:
                 link.read()
             awaited = select.EPOLLIN | (select.EPOLLOUT if link.write(peer.queue) else 0)
         except OSError:
+            longer = min(2 * peer.pause, _LONGEST_REDIAL * self._deadline)
+            peer.pause = _REDIAL_SECONDS if link.is_open else max(longer, _REDIAL_SECONDS)
             self._close_link(peer)
         else:
             self._chores.watch(link.line, awaited, partial(self._advance, peer))

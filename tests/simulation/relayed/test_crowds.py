@@ -69,9 +69,10 @@ def test_a_slow_coordinator_is_not_bypassed_and_blames_nobody() -> None:
     crowd = _training()
     connections, followed = crowd.connections, [host.followed for host in crowd.run.hosts]
     relay = next(host.thread.relay for host in crowd.run.hosts if host.connections.relaying)
-    crowd.run.computing = 14
-    crowd.until(lambda: relay._window.lag(crowd.world.now) > 0.25 * DEADLINE, within=DEADLINE)
+    crowd.run.computing = 14  # It would need more than its core.
+    crowd.core.compute(0.2 * DEADLINE, "a long plan")
     crowd.wait(2.5 * DEADLINE)
+    assert relay._window.lag(crowd.world.now) > 0.1 * DEADLINE
     crowd.run.computing = 1
     crowd.wait(0.6 * DEADLINE)
     assert relay._window.lag(crowd.world.now) < 0.05 * DEADLINE, "it has caught up"
