@@ -1,0 +1,55 @@
+# A coordinator that cannot be overrun
+
+On 497 one-core hosts, `bbf2f81a` took 145 s to step 1 with 12 elections and 1,071 false evictions, and in a second try never began.
+A slow coordinator looked like a dead relay, so hosts connected to it directly, which slowed it further, and each successor was overrun in turn.
+The rule now is that **nothing that a host does because the coordinator is slow may reach the coordinator.** Its connections are bounded by the number of relays, and its messages by its own pace.
+
+## Making it show on one machine
+
+Packets are nearly free on one machine, so no test had seen it. Two now do.
+
+- **The simulation has hosts with one core** (`tests/simulation/relayed/cores.py`). A message costs 0.3 ms at each end and a connection 7 ms, and the network goes before the main thread, which keeps 7%.
+  With a first, dearer set of prices, the old code had 5 elections in 15 s at 25 arrivals a second, never heard more than 50 of 500 workers, and each successor accepted 600 to 1,300 connections. The real ones had accepted 1,230.
+- **`storm.py scale --cap 0.07`** gives every real coordinator 7% of a core. With 160 hosts on six cores, the old code had no layout after 140 s, and gave the same false advice about `--advertise` as on the real hosts.
+
+## Where slowness made load, and what it does now
+
+| before | now | where |
+|---|---|---|
+| Each new host made four connections to the coordinator: for its proof, the call back, its agent and its worker. | The claim lists the relays, and a relay takes the proof, reads the store and calls back. | `door` in `agent/routes.py` |
+| Relays were appointed after 128 workers had arrived. | They are appointed for the whole crowd, among the first hosts. Each makes room for twice its share of the others. | `coordinator/relays.py` |
+| A host with a late answer sent full heartbeats through all three of its relays: nine times the usual work. | It sends an `Inquiry`, which the relay answers with its own lag. The host moves only to a relay that fares better. | `RouteSelector.to_try` |
+| After 2.5 s it connected to the coordinator, and to the three watchers, who are the likely successors. | It stays with a live relay. If its own are dead it tries six more, and dials the coordinator only in its turn. | `RouteSelector.review` |
+| A relay sent up to 200 batches a second, whether or not they were read. | Two may be unanswered. Meanwhile a report replaces the one before, so a round never has more than one from each worker. | `Window` in `comm/batching.py` |
+| Every host with a direct route sent its whole table of sightings with each heartbeat until one was answered, and again for each eviction. | It sends that once a deadline, a watcher twice a second, and otherwise only the evictions. | `agent/connections.py` |
+| A coordinator that answered late took its workers for deaf. | What most relays say they wait is taken off every worker's silence, twice. | `Backlog.note_lag` |
+
+No timeout changed. Runs of up to 32 hosts have one turn, and take the routes that they took before. Relays now begin above 64 hosts with workers, as well as above 128 workers:
+128 hosts would send a coordinator 1,280 heartbeats a second, which by the prices above fills its core.
+
+## Options that lost
+
+- **A door that the coordinator opens,** as a share of the crowd in its claim. It is open in a calm run, so it bounds nothing when many hosts lose their relays at once. Moving it would rewrite the claim every second, and with it the revision that doubts rely on.
+- **A limit that doubles with the wait.** After a long cut it is wide open, and half a cluster returns at once. Turns that rotate need no reset, and at any time admit the same number.
+- **Seats in etcd.** Holders that are killed would block everyone for a lease.
+- **Trying ever more relays.** A stall of the whole network would give each relay a thousand handshakes.
+- **Dropping reports that have waited in a relay.** A worker's last words could be lost. They now go on with their age.
+- **A spare host as the first relay,** which saves a wave. It also wins the next election, and then had 230 handshakes as a relay behind it and 31 hosts to move.
+
+## What the first version got wrong
+
+- Flow control hides the backlog. The coordinator saw few waiting messages, thought itself prompt, and blamed the workers. So the relays now say how long they wait.
+- Relays' own hosts stayed behind other relays, since a host no longer left a route that answered.
+
+## The price
+
+If nearly all relays die at the same instant, only about a hundred hosts may dial the coordinator in each deadline. The others' workers are evicted, and return through the new relays.
+Relays are the first hosts of a random order, so that takes the loss of most of the cluster. With half of it lost, one survivor in 512 finds none of its nine.
+
+## Questions for real hosts
+
+The prices above are from two to four hosts, and the simulation has no store, no etcd load and no slow first packets. Only about 500 hosts can show:
+
+1. Does a start have one election and no eviction, also when the coordinator is lost in it, and when all hosts restart from a checkpoint?
+2. Where do its seconds go now? A joining host still makes 85 requests to the store.
+3. What does a failover cost, and does the spare host win it?
