@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from unbroken.agent.fork_client import ForkClient, RelayRole
 from unbroken.checkpoint.records.run import open_registered
 from unbroken.comm import messages as m
-from unbroken.comm.batching import Bundler, DownstreamBatch, UpstreamBatch, Window
+from unbroken.comm.batching import Bundler, DownstreamBatch, Window
 from unbroken.comm.listener import Listener, RoutingId, open_listener
 from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.sockets import Codec, Connection, Keys, Network, encode, pack
@@ -212,7 +212,7 @@ class Relay:
                     self._bundler.note_silence(client, now - heard_at)
             batch = self._bundler.bundle(now)
         if self._upstream and (batch or window.needs_keepalive(now)):
-            self._upstream.send(window.number(batch or UpstreamBatch((), ()), now))
+            self._upstream.send(window.number(batch, now))
 
     def dial(self, route: m.Route | None) -> None:
         """Connects to a new coordinator, and asks every client to send its state again."""

@@ -90,11 +90,13 @@ class Window:
         self._deadline, self._serial, self._sent_at = deadline, 0, -math.inf
         self._unanswered: dict[int, float] = {}
         """When each batch was sent, by its serial number."""
+        self._full: list[int] = []
+        """Those that were no keepalives, with which a long lag would otherwise fill the window."""
         self._round_trip = 0.0
 
     @property
     def is_open(self) -> bool:
-        return len(self._unanswered) < _UNANSWERED_BATCHES
+        return len(self._full) < _UNANSWERED_BATCHES
 
     def lag(self, now: float) -> float:
         """The last round trip, or the present wait if that is longer."""
@@ -104,15 +106,18 @@ class Window:
     def needs_keepalive(self, now: float) -> bool:
         return now - self._sent_at > _KEEPALIVE * self._deadline
 
-    def number(self, batch: UpstreamBatch, now: float) -> UpstreamBatch:
+    def number(self, batch: UpstreamBatch | None, now: float) -> UpstreamBatch:
+        """Readies a batch for sending. None stands for a keepalive."""
         self._serial += 1
+        self._full += [self._serial] if batch else []
         self._unanswered[self._serial] = self._sent_at = now
-        return replace(batch, serial=self._serial, round_trip=self._round_trip)
+        return replace(batch or UpstreamBatch((), ()), serial=self._serial, round_trip=self._round_trip)
 
     def note(self, batch: DownstreamBatch, now: float) -> None:
         if batch.read in self._unanswered:
             self._round_trip = now - self._unanswered[batch.read]
             self._unanswered = {serial: time for serial, time in self._unanswered.items() if serial > batch.read}
+            self._full = [serial for serial in self._full if serial > batch.read]
 
 
 class Bundler:

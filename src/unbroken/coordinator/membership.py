@@ -137,6 +137,9 @@ class Membership:
         """When each worker was evicted for silence. It is kept for a deadline, or until the eviction is reported."""
         self._missed_since: dict[str, float] = {}
         """Since when, by `elapsed`, a responsive peer has missed each of the awaited workers."""
+        self._assumed_at: dict[str, float] = {}
+        self._tabled_at: dict[str, float] = {}
+        """The sightings that were assumed for awaited workers before any table had come, and what the tables say."""
         self.watched_at = -math.inf
         """The latest sighting in any table that a host has brought."""
         self._cuts: dict[tuple[str, str], float] = {}
@@ -289,8 +292,9 @@ class Membership:
             if (verdict := copy.workers.get(event.worker)) and self._refutes(event, verdict.time + shift):
                 table.overrule(event.worker, verdict)
         news = table.adopt(copy, self.awaited, self.elapsed) + table.merge(copy, made_at, self.elapsed)
-        seen = (made_at + entry.time - copy.time for entry in copy.workers.values() if not entry.is_gone)
-        self.watched_at = max(self.watched_at, *seen, -math.inf)
+        seen = {worker: made_at + entry.time - copy.time for worker, entry in copy.workers.items() if not entry.is_gone}
+        self.watched_at = max(self.watched_at, *seen.values(), -math.inf)
+        self._correct_assumed_sightings(seen)
         for worker in sorted((self.live.keys() & table.gone.keys()) - self.leaving):
             if self.is_long_unseen(worker) and (seen_at := self._records[worker].seen_at) > table.gone[worker].time:
                 table.admit(worker, seen_at)  # Its present fault is a later one.
@@ -307,6 +311,14 @@ class Membership:
             if self.elapsed - charge.since < self._deadline:
                 table.charges[worker] = self._inherited_charges[worker] = max(charge, table.charges.get(worker, charge))
         return news
+
+    def _correct_assumed_sightings(self, seen: Mapping[str, float]) -> None:
+        """A layout may come before any table. A current table then shows which of its workers were missed earlier."""
+        gap, newest = _GAP * self._deadline, max(seen.values(), default=-math.inf)
+        for worker in self._assumed_at.keys() & seen.keys():
+            if newest > self._assumed_at[worker] - gap:
+                last = seen[worker] if seen[worker] < newest - gap else math.inf
+                self._tabled_at[worker] = max(last, self._tabled_at.get(worker, last))
 
     def _refutes(self, event: Evicted, time: float) -> bool:
         """Whether this coordinator was in touch with the worker when another process evicted it, by `elapsed`."""
@@ -343,6 +355,7 @@ class Membership:
                 self.awaited[worker] = self.elapsed
                 if worker not in table.present:
                     table.admit(worker, seen_at)
+                    self._assumed_at[worker] = seen_at
 
     def stop_waiting_for(self, workers: Iterable[str]) -> None:
         for worker in workers:
@@ -632,7 +645,10 @@ class Membership:
 
     def deadline_began(self, awaited: str) -> float:
         """By `elapsed`. The worker may have been cut off from this coordinator's host before the election."""
-        return min(self.sightings.deadline_began(awaited), self._missed_since.get(awaited, math.inf))
+        began = self.sightings.deadline_began(awaited)
+        if awaited in self._tabled_at and began < self._assumed_at[awaited] + _LATE * self._deadline:  # Nobody sees it.
+            began = min(began, self._tabled_at[awaited])
+        return min(began, self._missed_since.get(awaited, math.inf))
 
     def is_long_unseen(self, worker: str) -> bool:
         """By this coordinator itself."""

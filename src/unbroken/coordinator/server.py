@@ -47,6 +47,7 @@ from unbroken.coordinator.effects import (
 from unbroken.coordinator.election import Candidacy, Claim, Elected, Election, Resigned
 from unbroken.coordinator.lease import Lease
 from unbroken.coordinator.proofs import ProofReader
+from unbroken.coordinator.relays import Relays
 from unbroken.coordinator.status import describe
 from unbroken.coordinator.storage_thread import StorageThread
 from unbroken.errors import Refused, UnbrokenError
@@ -89,6 +90,8 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
     etcd = Etcd(settings.etcd, timeout=max(1.0, settings.deadline / 5), token=credentials.token)
     etcd.logins = candidacy.etcd_logins
     election = Election(etcd, credentials.run, keys)
+    if candidacy.started and not candidacy.owns_etcd:
+        candidacy = _for_the_crowd(candidacy, Crowd(etcd, credentials.token, settings.directory))
     claim = candidacy.claim(generation, address)
     lease = Lease(election, claim, settings.deadline)
     if lease.win(candidacy.revision):
@@ -98,6 +101,14 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
         gc.set_threshold(_OBJECTS_PER_COLLECTION)
         _Server(candidacy, claim, listener, store, lease, agent).run()
         lease.give_up()
+
+
+def _for_the_crowd(candidacy: Candidacy, crowd: Crowd) -> Candidacy:
+    """The hosts that wait for a coordinator come as soon as they see its claim, so that must have them take turns."""
+    settings, hosts = candidacy.settings, max(crowd.size() or 0, candidacy.hosts)
+    relays = Relays("", candidacy.routes, settings.fan_in, settings.deadline)
+    relays.review({}, 0.0, hosts)
+    return replace(candidacy, hosts=hosts, routes=relays.table) if relays.table.turns > 1 else candidacy
 
 
 def _ask(default: T, request: Callable[[], T], seconds: float) -> T:
