@@ -4,10 +4,14 @@ READY := .venv/.ready
 PEERS := build/peers/.ready
 BENCH ?= local-12 --title local-12-own
 SEEDS ?= 1
-# Five tests for every eight cores. Each starts up to a dozen processes, but mostly waits, and must pass on two cores.
+# For every eight cores, five tests that depend on the wall clock run at once. Each starts up to a dozen processes, but
+# mostly waits, and must pass on two cores. Three other tests use the time that is left: see tests/support/suite/.
 JOBS ?= $(shell echo $$(( ($$(nproc) * 5 + 3) / 8 )))
+BACKGROUND ?= $(shell echo $$(( $$(nproc) * 3 / 8 )))
+SUITE := $(BIN)/pytest -n $$(( $(JOBS) + $(BACKGROUND) )) --background $(BACKGROUND)
+QUICK := $(BIN)/pytest -n $$(nproc) --quick -q
 
-.PHONY: setup audit rehearse demo bench report bench-setup cluster-bundle storm storm-scale simulate fuzz platforms slurm test network-tools lint format
+.PHONY: setup audit rehearse demo bench report bench-setup cluster-bundle storm storm-scale simulate fuzz platforms slurm test suite quick record test-cuda network-tools lint format
 
 setup: $(READY)
 
@@ -71,6 +75,7 @@ simulate: $(READY)
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 46000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 47000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 1000 --first 48000000000
+	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 2000 --first 60000000000
 
 # As root, with iproute2 and nftables. Each seed takes about 6 minutes on each store: see tests/audit/README.md.
 audit: $(READY)
@@ -91,8 +96,9 @@ platforms:
 	set -e; for python in 3.11 3.14; do for torch in 'torch==2.11.0' torch; do \
 		rm -rf build/platform; \
 		micromamba create --quiet --yes --prefix "$(CURDIR)/build/platform" --channel conda-forge python=$$python pip; \
-		build/platform/bin/pip install --quiet "$$torch" . pytest pytest-timeout; \
-		build/platform/bin/pytest -q -s tests/platforms.py; \
+		build/platform/bin/pip install --quiet "$$torch" . pytest pytest-timeout hypothesis; \
+		build/platform/bin/pytest -q -s tests/platforms.py tests/numerics/test_split_backward.py \
+			tests/numerics/test_table_gradients.py tests/numerics/test_update_rules.py; \
 	done; done; rm -rf build/platform
 
 # As root, with Debian's slurmctld, slurmd, slurm-client, munge and iproute2. Slurm sees only loopback, and ends with the test.
@@ -101,8 +107,24 @@ slurm: $(READY)
 	PATH="$(CURDIR)/$(BIN):$$PATH" unshare --net --uts --pid --fork --kill-child --mount-proc sh -c \
 		'hostname localhost && ip link set lo up && ip address add 127.0.0.2/8 dev lo && pytest tests/slurm.py; exit $$?'
 
-test: lint network-tools
-	$(BIN)/pytest -n $(JOBS) --dist worksteal
+test: lint suite
+
+suite: $(READY) network-tools
+	$(SUITE)
+
+quick: $(READY)
+	$(QUICK)
+
+# Measures all tests anew. The quick run then finds those that only seemed quick, since another test had filled a cache.
+record: $(READY) network-tools
+	$(SUITE) --record
+	$(QUICK) --record
+
+# All that needs a real GPU. The benchmark needs one with 120 GB. BIN is the folder of a Python that has Unbroken's
+# dev extra and PyTorch's build for CUDA.
+test-cuda:
+	UNBROKEN_TEST_REAL_GPU=1 $(BIN)/python -m pytest -n 5 --dist worksteal --timeout 170 tests/device/test_cuda.py
+	$(BIN)/python benchmarks/gpu.py
 
 # As root, the tests that cut the network must run, and they need iproute2.
 network-tools:

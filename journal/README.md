@@ -24,12 +24,15 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [mixtures.md](mixtures.md) | A mixture is told where it stands, and a fork goes on in each of its sources. |
 | [pinned-data.md](pinned-data.md) | Data is pinned by its contents when it is first used, so an edit cannot change the bits. |
 | [one-arithmetic.md](one-arithmetic.md) | Only the newest arithmetic is kept. An older run resumes with its bits, or goes on as a fork. |
+| [own-names.md](own-names.md) | A recipe gets the names of the uncut model, and checkpoints keep theirs. |
+| [whole-sources.md](whole-sources.md) | A pretrained model gets every tensor of its source, or is refused. |
 | [huggingface.md](huggingface.md) | Each layer of a Hugging Face decoder runs its part of the model's own `forward`. |
 | [recipes.md](recipes.md) | bfloat16, checkpointing and `compile` wrap a layer's call. One tracker run for one training run. |
 | [preflight.md](preflight.md) | Before step 1, the layers are compared with a plain PyTorch loop, and a job that differs is refused. |
 | [spot-checks.md](spot-checks.md) | A fresh process recomputes samples of each step, to find inexact jobs and faulty machines. |
 | [chain-check.md](chain-check.md) | A spot check also runs a layer together with the next ones, if they could tell its outputs from copies. |
 | [portable-arithmetic.md](portable-arithmetic.md) | How to get the same bits on Intel and AMD processors, and what it costs. |
+| [platforms.md](platforms.md) | What broke on other Pythons, PyTorches and S3 set-ups, and how each is tested. |
 
 ## Surviving faults
 
@@ -40,6 +43,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [step-costs.md](step-costs.md) | Why the spot checks' budget of time was undone, and what the integer sum, the hashes and Python cost a step. |
 | [cold-code.md](cold-code.md) | An account of all that a worker spends beyond a plain loop, and the most that a leaner executor can gain. |
 | [checks-all.md](checks-all.md) | With `--checks all`, another machine repeats every pass before the vote. |
+| [cuda.md](cuda.md) | Training on GPUs, built and tested without one. |
 | [cuda-probes.md](cuda-probes.md) | A throwaway port on a real GPU: which bits repeat, and what exactness costs. |
 | [evidence.md](evidence.md) | An update counts only with both replicas' hashes, and a run that finds a faulty machine goes back by itself. |
 | [bad-machines.md](bad-machines.md) | Telling a bad machine from a bad job, in recomputed steps and in ties. |
@@ -133,6 +137,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 |---|---|
 | [launching.md](launching.md) | Launching on Slurm and Kubernetes, and with an etcd that uses TLS and logins. |
 | [security.md](security.md) | Keeping attackers out with one shared token. |
+| [true-goodput.md](true-goodput.md) | The goodput that we show follows from the gaps between steps. |
 | [watching.md](watching.md) | A dashboard and TensorBoard files that do not slow the run. |
 
 ## Testing
@@ -174,6 +179,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [coordinator-structure.md](coordinator-structure.md) | The coordinator as separate state machines, with one liveness state for each worker. |
 | [tidying.md](tidying.md) | An earlier reading of all the code as a newcomer would read it, and the bugs that it found. |
 | [manual.md](manual.md) | The manual has the usual case and one table a page. [details/](details/) has the passages that were cut. |
+| [reading-the-manual.md](reading-the-manual.md) | An independent reader, a model, trained its own job from the manual alone, and noted where it got lost. |
 
 ## Open questions
 

@@ -114,6 +114,8 @@ def _status_rows(report: "StatusReport") -> Iterator[tuple[str, str]]:
         yield "slow", f"{worker}, at {speed:.0%} of the usual speed"
     for worker, reason in report.missing.items():
         yield "missing", f"{worker}: {reason}"
+    for worker in report.left:
+        yield "left", worker
 
 
 def _history(args: Namespace) -> int:

@@ -294,7 +294,8 @@ class Membership:
         news = table.adopt(copy, self.awaited, self.elapsed) + table.merge(copy, made_at, self.elapsed)
         seen = {worker: made_at + entry.time - copy.time for worker, entry in copy.workers.items() if not entry.is_gone}
         self.watched_at = max(self.watched_at, *seen.values(), -math.inf)
-        self._correct_assumed_sightings(seen)
+        if not made_at:  # Otherwise the copy may just repeat what this coordinator has assumed.
+            self._correct_assumed_sightings(seen)
         for worker in sorted((self.live.keys() & table.gone.keys()) - self.leaving):
             if self.is_long_unseen(worker) and (seen_at := self._records[worker].seen_at) > table.gone[worker].time:
                 table.admit(worker, seen_at)  # Its present fault is a later one.
