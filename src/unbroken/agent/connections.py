@@ -37,7 +37,9 @@ class AgentConnections:
         warn: Callable[[str], None],
         start_relay: Callable[[], RelayProcess],
         listen: Callable[[Network], tuple[Listener, str]] = open_listener,
+        place: float | None = None,
     ) -> None:
+        """With the `place` that the host had in its start, it gets the relay to which its proof has opened a path."""
         self.jitter = jitter  # In [0, 1). It keeps a large run's hosts from all acting at once.
         self.poller = zmq.Poller()
         self.watcher = Watcher(host, settings.deadline)
@@ -47,7 +49,7 @@ class AgentConnections:
         self.was_let_in = False  # Whether the coordinator itself has taken this host's proof.
         self.heartbeat_due = False  # Whether the next heartbeat should be sent at once.
         self._network, self._settings, self._warn, self._start_relay = network, settings, warn, start_relay
-        self._selector = RouteSelector(host, jitter, settings.deadline)
+        self._selector = RouteSelector(host if place is None else str(place), jitter, settings.deadline)
         self._lines: dict[str, Connection[m.ToHost]] = {}
         self._relay: RelayProcess | None = None
         self._roll_calls = RollCalls(self.watcher, network, self.poller, *listen(network), settings.deadline)

@@ -188,7 +188,9 @@ def _assemble(
         agent=workers.name,
     )
     start_relay = partial(RelayProcess, fork_client, RelayRole(settings, credentials))
-    connections = AgentConnections(workers.name, random.random(), network, settings, warn, start_relay)
+    connections = AgentConnections(
+        workers.name, random.random(), network, settings, warn, start_relay, place=host.place
+    )
     client = CoordinatorClient(connections, election, fork_client, candidacy, warn)
     client.may_stand = membership.may_stand
     if membership.door:

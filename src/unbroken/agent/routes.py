@@ -23,8 +23,6 @@ _MUTE = 0.08
 _STATE_LASTS = 0.25
 _HOPELESS = 2
 """A relay that has waited for the coordinator for so long is no better than a dead one."""
-_NEXT_DOOR = 0.5
-"""How long a starting host waits for one relay to take its proof."""
 
 _MANY_RELAYS = 6
 """With more, a host keeps two in reserve. Or the loss of an eighth would send one host in 64 over a cold path."""
@@ -49,6 +47,7 @@ def door(table: m.RouteTable, place: float, deadlines: float) -> str:
     """Where a starting host should take its proof, when it has waited for so many `deadlines`. Empty if nowhere yet.
 
     The first hosts of a large run become its relays, and each relay makes room for twice its share of the others.
+    A host tries its relays in the order in which it will use them, each for a deadline.
     """
     has_room = place * table.turns < 2 * len(table.relays)
     relays_have_failed = deadlines > _HOPELESS or not has_room
@@ -57,13 +56,14 @@ def door(table: m.RouteTable, place: float, deadlines: float) -> str:
     if not has_room:
         return ""
     relays = _ranked(table.relays, str(place))
-    return relays[int(deadlines / _NEXT_DOOR) % len(relays)]
+    return relays[int(deadlines) % len(relays)]
 
 
 class RouteSelector:
     """One host's choice of route. `silence` is always the seconds since the current route last answered."""
 
     def __init__(self, host: str, jitter: float, deadline: float) -> None:
+        """`host` decides which relays it gets."""
         self.known = m.RouteTable()
         self.relays: tuple[str, ...] = ()
         """This host's relays, the preferred one first. Empty in a small run, or if the host must connect directly."""
