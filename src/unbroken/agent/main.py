@@ -202,11 +202,13 @@ def _assemble(
         agent=workers.name,
     )
     start_relay = partial(RelayProcess, fork_client, RelayRole(settings, credentials))
-    connections = AgentConnections(workers.name, random.random(), network, settings, warn, start_relay)
+    connections = AgentConnections(
+        workers.name, random.random(), network, settings, warn, start_relay, place=host.place
+    )
     client = CoordinatorClient(connections, election, fork_client, candidacy, warn)
     client.may_stand = membership.may_stand
-    if membership.coordinator:
-        client.try_first(membership.coordinator)
+    if membership.door:
+        client.try_first(membership.routes, membership.door)
     checker = job_checks.with_data_plan(checker, host)
     roles = (replace(checker, turn=turn) for turn in count())
     checkers = CheckDispatcher(lambda: fork_client.start(next(roles)), connections.poller, settings, warn)
