@@ -76,6 +76,7 @@ class CoordinatorClient:
         self.candidates: list[Child] = []
         """This host's live candidates. All but the last have been replaced, and will notice that when they wake."""
         self.may_stand = True
+        self.must_leave = False  # Set by `unbroken stop` and `unbroken drain`.
         self.crashed: list[Child] = []
         """The candidates that have crashed or been killed, until the supervisor takes them."""
         self._winner: Child | None = None
@@ -213,6 +214,7 @@ class CoordinatorClient:
             message = m.EventBatch(self.seen, (), catching_up=True, hosts=self.hosts, time=message.stamp.time)
         if not self.connections.answered(address, message, self._now):
             return ()
+        self.must_leave |= message.must_leave
         self._watcher.hear_coordinator(message)
         self._record_hosts(message.hosts)
         if message.rank:

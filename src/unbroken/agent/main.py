@@ -22,6 +22,7 @@ from unbroken.agent.launch_search import Glimpse
 from unbroken.agent.launch_watch import LaunchWatch
 from unbroken.agent.launching import Entrance, Membership
 from unbroken.agent.mounts import require_configured_mounts
+from unbroken.agent.order_keys import leave_order_key
 from unbroken.agent.relay import RelayProcess
 from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
 from unbroken.agent.spot_checks.marking import Marker
@@ -35,6 +36,7 @@ from unbroken.checkpoint.records.run import RunRecord, stored_run
 from unbroken.checkpoint.store import StoreError
 from unbroken.checkpoint.store.probe import require_exclusive_create
 from unbroken.checkpoint.store.timeouts import for_host
+from unbroken.comm import token_certificate
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.messages import Finding
 from unbroken.comm.settings import Settings
@@ -87,6 +89,7 @@ def run_agent(
             return _report_the_end(host, membership)
 
         # Take part in it.
+        leave_order_key(membership.credentials, stack)
         with membership.beacon.signalling():
             start = host.retry_with_one_reading(partial(_take_up_the_run, host, membership, announcer))
             _warn_of_risks(host)
@@ -150,8 +153,9 @@ def _warn_of_risks(host: Host) -> None:
             f"--exchange {exchange} sends activations and gradients without encryption or authentication. "
             "Use it only on a network that you trust, or use --exchange zeromq (see SECURITY.md)."
         )
+    is_users_own = not (host.is_local or host.settings.etcd.startswith(token_certificate.SCHEME))
     with suppress(EtcdAway):
-        if not host.is_local and (version := host.etcd.version()) in ("3.5.0", "3.5.1", "3.5.2"):
+        if is_users_own and (version := host.etcd.version()) in ("3.5.0", "3.5.1", "3.5.2"):
             host.feed.warn(
                 f"etcd {version} can lose writes in a crash. That costs an election here, but do upgrade it."
             )

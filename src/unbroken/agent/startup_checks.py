@@ -7,7 +7,7 @@ import os
 import socket
 import time
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 from unbroken.agent.launch_search import Writes
 from unbroken.checkpoint.catalog import saved_steps
@@ -55,6 +55,14 @@ def _refuse_to_overwrite(store: Store, directory: str) -> None:
             f"{directory} holds no run, but has files that a run would overwrite: {', '.join(found)}. "
             "Move them, or use another --dir."
         )
+
+
+def is_locked(directory: str) -> bool:
+    """Whether a `run` on this machine is using the directory."""
+    with suppress(Refused), ExitStack() as stack:
+        _lock(directory, stack)
+        return False
+    return True
 
 
 def _lock(directory: str, stack: ExitStack) -> None:

@@ -258,6 +258,8 @@ class Supervisor:
         self._tend_watcher(now)
         for event in self.client.tend(now, ready):
             self._handle_event(event)
+        if self.client.must_leave and not (self._ended or self.signals.received):
+            signal.raise_signal(signal.SIGTERM)
         self._tend_setbacks(now)
         # Read first: the watch looks for the run's end before it sets its error.
         superseded = WentBack("A finding has taken the run back") if self.marker.went_back else self.watch.error

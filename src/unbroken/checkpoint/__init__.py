@@ -23,6 +23,7 @@ fingerprints/       hashes of the rates to come; the memory that plans start fro
 pins/               hashes of the data, which every host must match
 ledger/             numbered entries that say who may write and which checkpoints count; snapshot.json sums them up
 status.json         what `status` shows, and the hosts' speeds and addresses for a restart
+orders/LAUNCH/      the signed orders of `save`, `stop` and `drain`
 no-coordinator      rewritten by `reference`, and by hosts without a coordinator, to show that they are alive
 fork/               the lists of a fork's first shards, and the weights of --weights-only
 saves/step-N/       manifest.json: the run's id, every shard's size and checksum, and every tensor's hash

@@ -8,6 +8,7 @@ import os
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 from typing import Protocol, TypeVar
 
 from unbroken.checkpoint.store import StoreError, open_store
@@ -57,6 +58,18 @@ class HostNotes:
 
     def write(self, name: str, data: bytes) -> None:
         self._ask(lambda: open_store(_root(), make=True).put(f"{self._topic}/{name}", data))
+
+    def write_secret(self, name: str, data: bytes) -> None:
+        """Only this user can enter the topic's folder."""
+
+        def write() -> None:
+            store, folder = open_store(_root(), make=True), Path(_root(), self._topic)
+            with suppress(OSError):
+                folder.mkdir(exist_ok=True)
+                folder.chmod(0o700)
+                store.put(f"{self._topic}/{name}", data)
+
+        self._ask(write)
 
     def delete(self, name: str) -> None:
         self._ask(lambda: open_store(_root()).delete(f"{self._topic}/{name}"))

@@ -34,7 +34,8 @@ def format_event(event: msgspec.Struct) -> str:
         case events.LaidOut():
             stages = Counter(worker.stage for worker in event.workers)
             sizes = " + ".join(str(stages[stage]) for stage in sorted(stages))
-            return f"layout: {len(stages)} stage{'s' * (len(stages) > 1)}, {sizes} workers, {event.schedule} schedule"
+            workers = f"{sizes} worker{'s' * (len(event.workers) > 1)}"
+            return f"layout: {len(stages)} stage{'s' * (len(stages) > 1)}, {workers}, {event.schedule} schedule"
         case events.Evaluated():
             figures = f"{format_loss(event.loss)}  {format_metrics(event.metrics)}"
             return f"evaluated step {event.step}: eval loss {figures.strip()}"
@@ -43,7 +44,8 @@ def format_event(event: msgspec.Struct) -> str:
         case events.Evicted():
             return f"evicted {event.worker}: {event.reason}"
         case events.Paused():
-            return f"paused: one pipeline needs {event.need} workers, and the run has {event.have}. {event.remedy}"
+            need = f"{event.need} worker{'s' * (event.need > 1)}"
+            return f"paused: one pipeline needs {need}, and the run has {event.have}. {event.remedy}"
         case events.Restored():
             return f"restored the checkpoint of step {event.step}" if event.step else "restored the initial weights"
         case events.Finished():

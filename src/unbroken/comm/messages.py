@@ -993,6 +993,8 @@ class EventBatch(_Message, frozen=True, omit_defaults=True):
     """`HostHeartbeat.sent` of the heartbeat that this answers. A host behind a relay needs none."""
     rank: Rank | None = None
     """The coordinator's, in an answer to a heartbeat."""
+    must_leave: bool = False
+    """Whether the user has ordered this host to stop, as after SIGTERM."""
 
 
 class Refusal(_Message, frozen=True):

@@ -6,6 +6,7 @@
     phases.py         its states; next_action.py says what follows a quiesce
     votes.py          whether a step's votes count; disputes.py does the same for the replicas' hashes
     stopping.py       a stop that was asked for; ending.py has the run's last event
+    orders.py         `unbroken save`, `stop` and `drain`
     membership.py     which workers are alive (the states are in liveness.py); rendezvous.py waits for them at a start
     sightings.py      when each worker was last seen; watchers.py replicates that to the hosts
     mandate.py        whether a coordinator that misses most workers may report them, or must make way

@@ -162,6 +162,8 @@ class Checkpointing:
         self.keep_every = config.keep_every
         self.had_wrong_shards = False
         """A bit has flipped, or a layer changes its weights during a pass and then changes them back."""
+        self.is_ordered = False
+        """Whether `unbroken save` is waiting for a checkpoint."""
         self._due = False
         """Whether `--save-every` has called for a checkpoint that has not started yet."""
         self._due_since = self._overdue_since = math.inf
@@ -191,6 +193,11 @@ class Checkpointing:
         """Whether `--save-every` calls for a checkpoint."""
         every, waited = self._config.cadence, self._membership.now - self._last_start
         return self._due or (step % every.steps == 0 if every.steps else waited >= (every.seconds or 0))
+
+    def order(self, is_ordered: bool) -> None:
+        """Call it again and again. An attempt that is under way may turn out to be of a step that is late enough."""
+        self.is_ordered = is_ordered
+        self._due |= is_ordered and self.checkpoint is None
 
     def start_if_due(self, step: int, forced: bool, seq: SequenceNumber, writers: Collection[str]) -> bool:
         """Returns whether an attempt starts. One that falls due during another starts at the first step after that."""

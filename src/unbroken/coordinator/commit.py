@@ -88,6 +88,8 @@ class CommitProtocol:
     paused: events.Paused | None = None
     laid_out: events.LaidOut | None = None
     """The last such events, for hosts that connect later. A layout ends a pause."""
+    held_in_pause: int = 0
+    """The step of which the workers of a paused run hold the whole state, or 0."""
     step_started_at: float = 0.0
     """When the current attempt at a step began."""
     _last_good_step: LastGoodStep = field(default_factory=LastGoodStep)
@@ -553,6 +555,10 @@ class CommitProtocol:
         if self.paused is None or (self.paused.have, self.paused.need, self.paused.memory) != lack:
             self.paused = events.Paused(self.out.wall, *lack)
             self.out.emit(self.paused)
+        self.held_in_pause = state.step if state else 0
+        is_saving = self.checkpointing.checkpoint is not None or self.stop.is_emergency
+        if self.checkpointing.is_ordered and state and state.step > self.log.saved and not is_saving:
+            self._save_in_place(state)
 
     # Assign: lay the workers out, and load their state.
 

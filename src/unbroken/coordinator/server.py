@@ -16,10 +16,11 @@ from msgspec.structs import replace
 
 from unbroken import events
 from unbroken.checkpoint.records.logs import highest_term
+from unbroken.checkpoint.records.orders import Order, OrderBox, order_key
 from unbroken.checkpoint.records.run import Status, open_registered, read_status
 from unbroken.checkpoint.store import Store
 from unbroken.checkpoint.store.borrowed import BorrowedStore
-from unbroken.checkpoint.store.timeouts import request_seconds
+from unbroken.checkpoint.store.timeouts import RepeatingStore, request_seconds
 from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.etcd import Etcd
@@ -46,6 +47,7 @@ from unbroken.coordinator.effects import (
 )
 from unbroken.coordinator.election import Candidacy, Claim, Elected, Election, Resigned
 from unbroken.coordinator.lease import Lease
+from unbroken.coordinator.orders import Orders
 from unbroken.coordinator.proofs import ProofReader
 from unbroken.coordinator.status import describe
 from unbroken.coordinator.storage_thread import StorageThread
@@ -173,6 +175,7 @@ class _Server:
         self._subscribers = self._dispatcher.subscribers
         self._proofs = ProofReader(store, self._inbox.post, self._coordinator.lenders, self._send_request)
         self._dispatcher.take_reply, self._dispatcher.take_proof_request = self._take_reply, self._proofs.take_request
+        self._orders = Orders(self._coordinator)
         self._leave_at: float | None = None
         self._host_is_stopping = False
         self._resigned = False
@@ -191,6 +194,7 @@ class _Server:
         self._lease.keep(lambda term: self._inbox.post(partial(self._resign, term)))
         if self._candidacy.started and not self._candidacy.owns_etcd:
             REAL_SYSTEM.start("crowd", self._count_the_crowd)
+        REAL_SYSTEM.start("orders", self._read_orders)
         tick_ms = min(math.ceil(1000 * deadline / _TICKS_PER_DEADLINE), _MAX_TICK_MS)
         last, busy = time.monotonic(), _BusyTimer()
         status_due = last + (0 if self._candidacy.started else CHECK_SECONDS / 2)  # A successor knows nothing yet.
@@ -243,6 +247,21 @@ class _Server:
             if (hosts := crowd.size()) is not None:
                 self._inbox.post(partial(self._dispatcher.hosts_are_starting, hosts))
             time.sleep(_CROWD_SECONDS)
+
+    def _read_orders(self) -> None:
+        """Runs on a thread of its own. The storage thread reports any trouble with the store."""
+        credentials = self._candidacy.credentials
+        store = RepeatingStore(self._store, request_seconds(self._candidacy.settings.deadline))
+        box = OrderBox(store, credentials.launch, order_key(credentials))
+        while True:
+            time.sleep(CHECK_SECONDS)
+            with suppress(UnbrokenError):
+                self._inbox.post(partial(self._obey, box.read()))
+
+    def _obey(self, standing: dict[str, Order | None]) -> None:
+        self._subscribers.tell_to_leave(self._orders.review(standing, self._subscribers.names))
+        if standing:
+            self._storage.status = self._status()
 
     @property
     def _is_in_mid_step(self) -> bool:
@@ -348,6 +367,8 @@ class _Server:
 
     def _status(self, stopped: bool = False) -> Status:
         table, etcd = self._dispatcher.relays.table, self._candidacy.settings.etcd
+        status = describe(self._coordinator, time.time(), table, etcd, stopped)
+        hosts = sorted({*self._subscribers.names, *map(m.host_of, self._coordinator.membership.live)})
         return replace(
-            describe(self._coordinator, time.time(), table, etcd, stopped), launch=self._candidacy.credentials.launch
+            status, launch=self._candidacy.credentials.launch, hosts=tuple(hosts), answers=self._orders.answers
         )

@@ -53,7 +53,8 @@ def _state(coordinator: Coordinator, stopped: bool) -> tuple[RunState, str]:
     if paused := coordinator.commit.paused:
         if restoring and len(coordinator.round.members) >= paused.need:  # A pause ends only with a layout.
             return "paused", restoring
-        return "paused", f"It has {paused.have} workers and needs {paused.need} for one pipeline. {paused.remedy}"
+        have = f"{paused.have} worker{'s' * (paused.have != 1)}"
+        return "paused", f"It has {have} and needs {paused.need} for one pipeline. {paused.remedy}"
     if coordinator.balancer.layout is None and not coordinator.log.saved:
         return "starting", ""
     return ("training", "") if isinstance(coordinator.command, Work) else ("recovering", restoring)

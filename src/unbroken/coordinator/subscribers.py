@@ -1,7 +1,7 @@
 """Publishes the run's events to the hosts, and repeats them for a host that has missed some."""
 
 from collections import deque
-from collections.abc import Callable, Container
+from collections.abc import Callable, Collection, Container
 from dataclasses import dataclass
 from itertools import islice
 
@@ -51,6 +51,16 @@ class Subscribers:
 
     def __len__(self) -> int:
         return len(self._hosts)
+
+    @property
+    def names(self) -> Collection[str]:
+        return self._hosts.keys()
+
+    def tell_to_leave(self, hosts: Collection[str]) -> None:
+        after = SequenceNumber(self._generation, self._count)
+        batch = EventBatch(after, (), hosts=self.size, time=self.time, must_leave=True)
+        for host in hosts:
+            self._send(self._hosts[host].route, batch)
 
     def publish(self, event: Event) -> None:
         self._unsent.append(replace(event, examples=None) if isinstance(event, Stepped) else event)

@@ -61,7 +61,7 @@ class Save(_Change, frozen=True, tag="save"):
     is_first: bool = False
     """Whether a fork begins with this checkpoint. It is then kept for good, and the run never goes back beyond it."""
     is_permanent: bool = False
-    """Whether `--keep-every` keeps this checkpoint for good. The ledger's state sets that, and no entry does."""
+    """Whether `--keep-every` or `save --keep` keeps it for good. The ledger's state sets that, and no `Save` does."""
     twins: tuple[int, ...] = ()
     """The earlier timelines whose permanent checkpoint of this step had the same state, and is replaced by this one."""
     stops: int = 0
@@ -96,6 +96,12 @@ class KeepEvery(_Change, frozen=True, tag="keep every"):
     """The run remembers `--keep-every`. 0 ends that, but the checkpoints that it has made permanent stay so."""
 
     steps: int
+
+
+class KeepForGood(_Change, frozen=True, tag="keep for good"):
+    """`unbroken save --keep` makes this checkpoint permanent."""
+
+    step: int
 
 
 class SpendFlags(_Change, frozen=True, tag="spend flags"):
@@ -192,6 +198,7 @@ Change = (
     | Abort
     | Keep
     | KeepEvery
+    | KeepForGood
     | SpendFlags
     | SetMetrics
     | WithdrawKeep

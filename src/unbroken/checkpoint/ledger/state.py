@@ -222,6 +222,8 @@ def apply(state: LedgerState, change: c.Change) -> LedgerState:
             return replace(_with_earlier_keep(state), keep=change)
         case c.KeepEvery():
             return _mark_permanent(_with_keep_every(_with_earlier_keep(state), change.steps))
+        case c.KeepForGood():
+            return _keep_for_good(state, change.step)
         case c.SpendFlags():
             return replace(state, spent_flags=change.flags)
         case c.WithdrawKeep():
@@ -300,6 +302,15 @@ def _mark_permanent(state: LedgerState) -> LedgerState:
     if not (every := state.keep_every):
         return state
     marked = (replace(save, is_permanent=True) if save.step % every == 0 else save for save in state.checkpoints)
+    return replace(state, checkpoints=tuple(marked))
+
+
+def _keep_for_good(state: LedgerState, step: int) -> LedgerState:
+    _require(step in state.saved_steps, "only a checkpoint that counts is kept for good")
+    if earlier := state.earlier_keep:  # A `WithdrawKeep` must not undo this.
+        ordinary = tuple(other for other in earlier.ordinary if other != step)
+        state = replace(state, earlier_keep=replace(earlier, ordinary=ordinary))
+    marked = (replace(save, is_permanent=True) if save.step == step else save for save in state.checkpoints)
     return replace(state, checkpoints=tuple(marked))
 
 

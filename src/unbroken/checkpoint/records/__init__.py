@@ -1,6 +1,7 @@
 """The files in a run's store other than its checkpoints.
 
 run          the run's identity (job and arithmetic) and its current status
+orders       what `unbroken save`, `stop` and `drain` ask of a live run
 logs         append-only logs: the coordinators' event history, and each worker's evidence for `unbroken verify`
 old_evidence deletes the oldest evidence, to leave room for checkpoints
 results      the recorded results that a resumed run must reproduce

@@ -59,6 +59,13 @@ class RunRecord(msgspec.Struct, frozen=True, rename={"layer_states": "parts"}):
         return self.origin.applied_to(self.job.order) if self.origin else self.job.order
 
 
+class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The coordinator has read an order: see orders.py."""
+
+    is_refused: bool = False  # Its signature is wrong.
+    step: int | None = None  # What the run held, and so has to save. 0 if it held nothing, and None if it cannot tell.
+
+
 class Status(msgspec.Struct, frozen=True):
     """The run's current state, which the coordinator rewrites every few seconds. No guarantee depends on it."""
 
@@ -85,6 +92,8 @@ class Status(msgspec.Struct, frozen=True):
     stepped_at: float = 0.0  # The Unix time of the last step that this coordinator knows of.
     failure: Failed | None = None  # Not set for a failed spot check, which has its own mark.
     leaving: int = 0  # How many workers belong to hosts that are stopping.
+    hosts: tuple[str, ...] = ()  # The names of the agents that are in the run.
+    answers: dict[str, Answer] | None = None  # By the orders' names. None from a version that takes no orders.
 
     @property
     def live(self) -> bool:

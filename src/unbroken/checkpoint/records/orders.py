@@ -1,0 +1,65 @@
+"""The orders of `unbroken save`, `stop` and `drain`: signed files in the store, which only the coordinator reads.
+
+An order stands until its file is deleted, so a coordinator that takes over finds it too. The answer is in the status.
+The folder and the key both follow from the launch's id, so no order acts on a later launch.
+"""
+
+import hmac
+from contextlib import suppress
+from typing import Literal
+
+import msgspec
+
+from unbroken.checkpoint.store import Store
+from unbroken.comm.settings import Credentials
+from unbroken.comm.sockets import Keys
+from unbroken.errors import Damaged
+
+_FOLDER, _LARGEST = "orders", 1 << 20
+
+
+class Order(msgspec.Struct, frozen=True):
+    kind: Literal["save", "stop", "drain"]
+    hosts: tuple[str, ...] = ()
+    """The agents to drain. A host that restarts has a new name, so it is not drained again."""
+
+
+def order_key(credentials: Credentials) -> bytes:
+    """Lets its holder give orders to one launch, and do nothing else."""
+    return Keys(credentials.token, credentials.run).sign(b"orders " + credentials.launch.encode())
+
+
+class OrderBox:
+    """The orders to one launch, by name."""
+
+    def __init__(self, store: Store, launch: str, key: bytes) -> None:
+        self._store, self._folder, self._key = store, f"{_FOLDER}/{launch}/", key
+        self._known: dict[str, Order | None] = {}
+
+    def place(self, name: str, order: Order) -> None:
+        """Also deletes the orders to other launches."""
+        for path in self._store.list(_FOLDER):
+            if not path.startswith(self._folder):
+                self._store.delete(path)
+        self._store.put(self._folder + name, self._seal(name, msgspec.json.encode(order)))
+
+    def withdraw(self, name: str) -> None:
+        self._store.delete(self._folder + name)
+
+    def read(self) -> dict[str, Order | None]:
+        """None stands for a file without the right signature. This takes one request, unless a file is new."""
+        names = [path.removeprefix(self._folder) for path in self._store.list(self._folder)]
+        self._known = {name: self._known.get(name) or self._read(name) for name in names}
+        return self._known
+
+    def _read(self, name: str) -> Order | None:
+        with suppress(Damaged, msgspec.DecodeError):
+            sealed = self._store.get(self._folder + name, _LARGEST) or b""
+            body = sealed.partition(b"\n")[2]
+            if hmac.compare_digest(sealed, self._seal(name, body)):
+                return msgspec.json.decode(body, type=Order)
+        return None
+
+    def _seal(self, name: str, body: bytes) -> bytes:
+        signature = hmac.digest(self._key, name.encode() + b"\n" + body, "sha256")
+        return signature.hex().encode() + b"\n" + body
