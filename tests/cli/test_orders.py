@@ -23,8 +23,8 @@ from unbroken.comm.settings import Credentials
 TOKEN = {"UNBROKEN_TOKEN": "a token that is only for the tests"}
 STOPPED = 128 + signal.SIGTERM
 RARELY = "--save-every", "10h"
-STEPS = 3000
-"""Enough that no run ends by itself, however slow the machine is."""
+STEPS = 500
+"""The job gets ever slower towards its end, so no run finishes by itself."""
 
 
 def _step(command: Command) -> int:

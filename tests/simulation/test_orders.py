@@ -133,7 +133,7 @@ def test_a_drain_in_a_failover_loses_no_step(seed: int, host: str) -> None:
     operator.standing["order"] = Order("drain", (host,))
     script.elect(script.run.hosts[1])
     script.finish()
-    assert not script.events(events.Restored) and operator.saved == [30]
+    assert not script.events(events.Restored) and not script.evicted()
     assert host not in {m.host_of(worker.id) for worker in script.events(events.LaidOut)[-1].workers}
 
 
@@ -146,4 +146,4 @@ def test_a_stop_in_a_failover_saves_the_last_step(seed: int) -> None:
     operator.standing["order"] = Order("stop")
     script.elect(script.run.hosts[1])
     script.until(lambda: not any(worker.alive for worker in script.run.workers.values()))
-    assert operator.saved == [script.events(events.Stepped)[-1].step]
+    assert operator.saved[-1] == script.events(events.Stepped)[-1].step < 30

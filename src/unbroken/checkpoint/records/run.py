@@ -94,6 +94,7 @@ class Status(msgspec.Struct, frozen=True):
     leaving: int = 0  # How many workers belong to hosts that are stopping.
     hosts: tuple[str, ...] = ()  # The names of the agents that are in the run.
     answers: dict[str, Answer] | None = None  # By the orders' names. None from a version that takes no orders.
+    left: tuple[str, ...] = ()  # The workers of `layout` whose hosts have stopped. Only a new layout drops them.
 
     @property
     def live(self) -> bool:

@@ -4,9 +4,10 @@ import math
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 
 from unbroken.checkpoint.records.logs import Bookmarks, last_segment_read, read_new_events, retractions, still_has
-from unbroken.checkpoint.records.run import Status, read_status
+from unbroken.checkpoint.records.run import Status, read_status, read_written_status
 from unbroken.checkpoint.store import open_store
 from unbroken.comm.system import REAL_SYSTEM
 from unbroken.errors import UnbrokenError
@@ -14,6 +15,7 @@ from unbroken.observe.dashboard.summary import Summary
 from unbroken.observe.dashboard.view import View, view
 
 _FRESH_SECONDS = 1.0  # Minimum time between reads of the store, however many clients there are.
+_SILENT_SECONDS = 4.0  # A live coordinator rewrites its status every second.
 _WAIT_SECONDS = 2.0  # How long a request waits for the history. After that it gets the part read so far.
 
 
@@ -23,7 +25,8 @@ class StoreReader:
     def __init__(self, directory: str) -> None:
         self._store, self._name = open_store(directory), directory.rstrip("/").rpartition("/")[2]
         self._summary, self._unread = Summary(), 1
-        self._status: Status | None = None
+        self._status: Status | None = None  # As it was written.
+        self._shown: Status | None = None
         self._status_error = self._history_error = ""
         self._read_at = -math.inf  # When the status was last read.
         self._written_after = self._written_before = -math.inf  # Bounds on when the status was written.
@@ -41,18 +44,18 @@ class StoreReader:
                 self._done.wait(_WAIT_SECONDS)
             with self._summary_lock:
                 error = self._status_error or self._history_error
-                return render(view(self._name, self._summary, self._status, self._status_age(), self._unread, error))
+                return render(view(self._name, self._summary, self._shown, self._status_age(), self._unread, error))
 
     def _status_age(self) -> float:
         """Seconds since the status was written, by the coordinator's timestamp, within the bounds observed locally."""
         now = time.monotonic()
         if not self._status:
-            return 0
+            return max(time.time() - self._shown.time, 0) if self._shown else 0
         return min(max(time.time() - self._status.time, now - self._written_before), now - self._written_after)
 
     def _read_status(self) -> None:
         try:
-            status, self._status_error = read_status(self._store), ""
+            status, self._status_error = read_written_status(self._store), ""
         except UnbrokenError as error:
             status, self._status_error = None, str(error)
         now = time.monotonic()
@@ -62,6 +65,12 @@ class StoreReader:
         elif not (status or self._status_error):  # The run has gone back, and has no coordinator yet.
             self._status = None
         self._read_at = now
+        # A stop may have had no time to write its status. But other hosts may outlive it, and then they soon write one.
+        if not self._status_error and (not status or (status.live and self._status_age() > _SILENT_SECONDS)):
+            with suppress(UnbrokenError):
+                self._shown = read_status(self._store)
+                return
+        self._shown = self._status
 
     def _read_history(self) -> None:
         bookmarks: Bookmarks = {}
