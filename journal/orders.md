@@ -33,3 +33,12 @@ Only the last was built. The others failed on paper.
 
 ## Measurements
 
+A tiny job on three cores, from the command's start to its exit. Most of it is the wait for the next reading of the orders and the next status.
+
+| run | `save` | `stop` | `drain` |
+|---|---|---|---|
+| `run` with one worker | 1.0 to 1.1 s, and 3.0 s with a frozen coordinator | 1.5 to 2.4 s | 1.5 s |
+| nine hosts, two of them relays | 1.8 to 2.0 s | 3.6 s, with one host frozen | 2.8 to 3.3 s |
+
+The frozen host woke after the stop, and exited 2.8 s later. Exit 2 comes at once for a run that has ended, and for a killed run only once `status` calls it dead.
+Nothing was measured on hundreds of hosts.
