@@ -1,6 +1,8 @@
 """Combines many messages into one, between a relay and the coordinator. It has no sockets or clocks.
 
-A relay neither changes nor answers a message, so the protocol is the same with relays as without.
+A relay neither changes nor answers a report or a heartbeat, so the protocol is the same with relays as without.
+It sends only as fast as the coordinator reads, and a message that has to wait gives way to its sender's next.
+So the slower the coordinator is, the less it is sent.
 """
 
 import math
@@ -16,6 +18,10 @@ from unbroken.plan.layout import Layout
 _GAP_SECONDS = 0.005
 """The least time between two upstream batches, however urgent."""
 _BATCH_BYTES = 4 << 20
+_UNANSWERED_BATCHES = 2
+"""With one, the last vote would often wait for the answer to some heartbeats."""
+_KEEPALIVE = 0.15
+"""A multiple of --deadline. After so long an empty batch goes out in any case, since the others may have been lost."""
 
 
 class UpstreamBatch(msgspec.Struct, frozen=True, tag=True):
@@ -29,6 +35,9 @@ class UpstreamBatch(msgspec.Struct, frozen=True, tag=True):
     """Each was taken out of the inventories at those places in `messages`. After a failover, they all have one."""
     heartbeats: tuple[tuple[bytes, m.Heartbeat | None], ...] = ()
     """The connections whose last message had nothing new, which one `Ping` answers. None stands for an agent's."""
+    serial: int = 0
+    round_trip: float = 0.0
+    """The seconds after which the coordinator last answered a batch. 0 until it has."""
 
     def with_shared_layouts(self) -> "UpstreamBatch":
         messages, places = list(self.messages), defaultdict(list)
@@ -70,6 +79,45 @@ class DownstreamBatch(msgspec.Struct, frozen=True, tag=True):
     hold: float
     """Seconds for which the relay may delay messages to the coordinator, in order to batch them."""
     sent: float
+    read: int = 0
+    """The serial number of the relay's last batch, if this answers it."""
+
+
+class Window:
+    """Flow control for a relay's batches to one coordinator."""
+
+    def __init__(self, deadline: float) -> None:
+        self._deadline, self._serial, self._sent_at = deadline, 0, -math.inf
+        self._unanswered: dict[int, float] = {}
+        """When each batch was sent, by its serial number."""
+        self._full: list[int] = []
+        """Those that were no keepalives, with which a long lag would otherwise fill the window."""
+        self._round_trip = 0.0
+
+    @property
+    def is_open(self) -> bool:
+        return len(self._full) < _UNANSWERED_BATCHES
+
+    def lag(self, now: float) -> float:
+        """The last round trip, or the present wait if that is longer."""
+        last = self._round_trip or _KEEPALIVE * self._deadline  # A coordinator that is new may well be slow.
+        return max(last, now - next(iter(self._unanswered.values()), now))
+
+    def needs_keepalive(self, now: float) -> bool:
+        return now - self._sent_at > _KEEPALIVE * self._deadline
+
+    def number(self, batch: UpstreamBatch | None, now: float) -> UpstreamBatch:
+        """Readies a batch for sending. None stands for a keepalive."""
+        self._serial += 1
+        self._full += [self._serial] if batch else []
+        self._unanswered[self._serial] = self._sent_at = now
+        return replace(batch or UpstreamBatch((), ()), serial=self._serial, round_trip=self._round_trip)
+
+    def note(self, batch: DownstreamBatch, now: float) -> None:
+        if batch.read in self._unanswered:
+            self._round_trip = now - self._unanswered[batch.read]
+            self._unanswered = {serial: time for serial, time in self._unanswered.items() if serial > batch.read}
+            self._full = [serial for serial in self._full if serial > batch.read]
 
 
 class Bundler:
@@ -78,7 +126,9 @@ class Bundler:
     def __init__(self) -> None:
         self.hold = 0.0
         """The longest that a message waits, in seconds."""
-        self._messages: list[tuple[RoutingId, m.ToCoordinator]] = []
+        self._states: dict[RoutingId, m.Report | m.HostHeartbeat] = {}
+        """Each is its sender's whole state, so only the last one counts."""
+        self._replies: list[tuple[RoutingId, m.ToCoordinator]] = []
         self._disconnects: list[tuple[RoutingId, m.ToCoordinator]] = []
         self._heartbeats: dict[RoutingId, m.Heartbeat | None] = {}
         self._closed: list[RoutingId] = []
@@ -108,8 +158,10 @@ class Bundler:
                 self._heartbeats[route] = None
             case m.Disconnect():
                 self._disconnects.append((route, message))
+            case m.Report() | m.HostHeartbeat():
+                self._states[route] = message
             case _:
-                self._messages.append((route, message))
+                self._replies.append((route, message))
         urgent = (isinstance(message, m.Report) and self._is_urgent(route, message)) or route not in self._known
         self._known.add(route)
         self._send_by(now if urgent else now + self.hold)
@@ -127,16 +179,22 @@ class Bundler:
 
     def forget_reports(self) -> None:
         """Call it after the relay was frozen. Old reports would make a worker look alive that has stalled since."""
-        self._messages.clear()
+        self._states.clear()
         self._heartbeats.clear()
+
+    def note_silence(self, route: RoutingId, seconds: float) -> None:
+        """For the same reason, a report that has waited must show for how long nothing has followed it."""
+        self._heartbeats.pop(route, None)
+        if isinstance(report := self._states.pop(route, None), m.Report):
+            self._states[route] = replace(report, coordinator_silence=report.coordinator_silence + seconds)
 
     def bundle(self, now: float) -> UpstreamBatch | None:
         if now < self.due:
             return None
         sent = None if self._offset is None else now + self._offset
-        messages, heartbeats = (*self._messages, *self._disconnects), tuple(self._heartbeats.items())
-        bundle = UpstreamBatch(messages, tuple(self._closed), sent, heartbeats=heartbeats)
-        self._messages, self._disconnects, self._heartbeats, self._closed = [], [], {}, []
+        messages = *self._replies, *self._states.items(), *self._disconnects
+        bundle = UpstreamBatch(messages, tuple(self._closed), sent, heartbeats=tuple(self._heartbeats.items()))
+        self._replies, self._states, self._disconnects, self._heartbeats, self._closed = [], {}, [], {}, []
         self._sent, self.due = now, math.inf
         return bundle.with_shared_layouts()
 
@@ -156,6 +214,8 @@ class Packer:
     """Batches messages from the coordinator. One for many receivers is sent once, and each receiver's order is kept."""
 
     def __init__(self) -> None:
+        self.read = 0
+        """For `DownstreamBatch.read`."""
         self._messages: list[tuple[bytes, m.SequenceNumber | None, list[RoutingId]]] = []
         self._places: dict[bytes, int] = {}
         self._last: dict[RoutingId, int] = {}
@@ -181,4 +241,4 @@ class Packer:
                 size = 0
             groups[-1].append(Envelope(data, seq, tuple(routes)))
             size += len(data)
-        return [DownstreamBatch(tuple(group), hold, now) for group in groups]
+        return [DownstreamBatch(tuple(group), hold, now, self.read) for group in groups or [[]]]

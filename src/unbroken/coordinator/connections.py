@@ -1,6 +1,7 @@
 """The coordinator's connections, direct or through a relay. The cost of a message does not grow with their number."""
 
 import math
+import statistics
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -25,6 +26,7 @@ class Heartbeats(msgspec.Struct, frozen=True):
 Incoming = m.Report | Heartbeats | m.Disconnect | m.HostHeartbeat | m.StoreReply | m.ProofRequest
 
 _AWAITED = m.Quiesce, m.Assign, m.Work
+_BATCHED_PER_MESSAGE = 8
 _DELAYED = 0.1
 """A multiple of --deadline. A relay's batch that is this old was held up by a network fault."""
 
@@ -38,6 +40,9 @@ class Connections:
         self._relayed: dict[RoutingId, tuple[RoutingId, RoutingId]] = {}
         """For each connection that ends at a relay: the route to that relay, and the route from there on."""
         self._packers: dict[RoutingId, Packer] = defaultdict(Packer)
+        self._round_trips: dict[RoutingId, float] = {}
+        """By relay."""
+        self._latest_round_trip = 0.0
         self._closed: list[RoutingId] = []
         self._reports: dict[RoutingId, m.Report] = {}
         self._packed: dict[type, tuple[msgspec.Struct, bytes, m.SequenceNumber | None]] = {}
@@ -45,14 +50,21 @@ class Connections:
         self._deadline, self._newest = deadline, -math.inf
 
     def receive(self, most: int) -> Iterator[tuple[RoutingId, Incoming]]:
-        received = list(self.listener.receive(most))
-        self.has_backlog = len(received) == most
-        for route, data in received:
+        """Stops after `most` messages. A relay's batch counts as several."""
+        while most > 0 and (received := list(self.listener.receive(1))):
+            (route, data), most = received[0], most - 1
             message = self._codec.decode(data)
             if isinstance(message, UpstreamBatch):
+                most -= (len(message.messages) + len(message.heartbeats)) // _BATCHED_PER_MESSAGE
                 yield from self._unpack(route, message)
             elif incoming := self._expand(route, message):
                 yield route, incoming
+        self.has_backlog = most <= 0
+
+    def take_lag(self) -> float:
+        """For how long most relays wait for their answers, if one has just said so. No single relay can raise that."""
+        latest, self._latest_round_trip = self._latest_round_trip, 0.0
+        return min(latest, statistics.median_low(self._round_trips.values())) if len(self._round_trips) > 1 else 0.0
 
     def has_read_all(self, now: float) -> None:
         self._newest = max(self._newest, now)
@@ -85,12 +97,15 @@ class Connections:
         closed, self._closed = own.union(self._closed), []
         orphaned = {route for route, (relay, _) in self._relayed.items() if relay in own} if own else set()
         for route in closed | orphaned:
+            self._round_trips.pop(route, None)
             self._reports.pop(route, None)
             self._relayed.pop(route, None)
         return closed, orphaned - closed
 
     def _unpack(self, relay: RoutingId, batch: UpstreamBatch) -> Iterator[tuple[RoutingId, Incoming]]:
-        age = self._age(batch)
+        age, self._packers[relay].read = self._age(batch), batch.serial
+        self._round_trips[relay] = batch.round_trip
+        self._latest_round_trip = max(self._latest_round_trip, batch.round_trip)
         for last_hop, message in batch.whole_messages():
             self._relayed[route := relay + last_hop] = relay, last_hop
             incoming = self._expand(route, message)
