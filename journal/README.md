@@ -40,6 +40,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | entry | subject |
 |---|---|
 | [commit.md](commit.md) | A step is applied on every worker or on none. |
+| [orders.md](orders.md) | `save`, `stop` and `drain` are signed files in the store, which only the coordinator reads. |
 | [checked-sums.md](checked-sums.md) | Each addition and rounding of the integer sum has a witness, most of them in every step. |
 | [step-costs.md](step-costs.md) | Why the spot checks' budget of time was undone, and what the integer sum, the hashes and Python cost a step. |
 | [cold-code.md](cold-code.md) | An account of all that a worker spends beyond a plain loop, and the most that a leaner executor can gain. |
