@@ -83,12 +83,20 @@ class LaidOut(_Event, frozen=True, tag="layout", omit_defaults=False):
 
 
 class Evaluated(_Event, frozen=True, tag="evaluated"):
-    """The loss on the held-out set, with the weights after `step`."""
+    """The loss on the held-out set, with the weights after `step`.
+
+    Several sets share one event, so that it is recorded whole or not at all. Users get one for each: see `each_set`.
+    """
 
     step: int
     loss: float | None  # None if it is not finite, which JSON cannot represent, or if it cannot be exact.
     count: int | float
     metrics: Metrics = {}
+    name: str = ""  # The set's key in `eval_dataset`, if that is a dictionary.
+    sets: "tuple[Evaluated, ...]" = ()  # The figures above are then those of all the sets together.
+
+    def each_set(self) -> "list[Evaluated]":
+        return [msgspec.structs.replace(one, time=self.time) for one in self.sets] or [self]
 
     def __post_init__(self) -> None:
         if not self.count:  # Without items there is no loss, although stored runs of 0.3.0 have a number.

@@ -94,7 +94,7 @@ class Job:
         Whether each epoch has a new random order. If False, examples are used in the order of their indices.
     collate: `(list of examples) -> (inputs, targets)`, default None
         Builds a micro-batch from its examples. If None, PyTorch's `default_collate` is used.
-    eval_dataset: map-style data set, default None
+    eval_dataset: map-style data set, or a dict of them by name, default None
         Held-out examples, in the same form as `dataset`. Evaluation does not affect training. Needs `eval_every`.
     eval_every: int, default None
         Steps between evaluations of `eval_dataset`. The initial and the final weights are evaluated too.
@@ -174,8 +174,18 @@ class Job:
         _check_dataset(self.dataset, "dataset", "the data set")
         if self.is_read_by_position:
             object.__setattr__(self, "dataset", self.dataset.in_order_of_a_run(self.seed, bool(self.shuffle)))
-        if self.eval_dataset is not None:
-            _check_dataset(self.eval_dataset, "eval_dataset", "the held-out set")
+        if _has_names(self.eval_dataset) and not all(name and name.isprintable() for name in self.eval_dataset):
+            raise _invalid("each name in eval_dataset must be one line of text")
+        for name, dataset in self.held_out_sets.items():
+            key = f"[{name!r}]" if name else ""
+            _check_dataset(dataset, f"eval_dataset{key}", f"the held-out set {name}".strip())
+
+    @property
+    def held_out_sets(self) -> Mapping[str, Any]:
+        """By name. A single set has the empty name."""
+        if self.eval_dataset is None:
+            return {}
+        return self.eval_dataset if _has_names(self.eval_dataset) else {"": self.eval_dataset}
 
     @property
     def is_read_by_position(self) -> bool:
@@ -265,6 +275,11 @@ class Job:
 def way_on(field: str, texts: Iterable[str]) -> str:
     """The end of a refusal that `unpinned` or `unchecked` lifts. Give it the texts that the field has already, too."""
     return f"add `{field}={json.dumps(list(texts), ensure_ascii=False)}` to the Job. A run resumes with that line"
+
+
+def _has_names(held_out: Any) -> bool:
+    """A dictionary with the keys 0, 1 and so on is a data set itself."""
+    return isinstance(held_out, Mapping) and bool(held_out) and all(isinstance(key, str) for key in held_out)
 
 
 def _check_dataset(dataset: Any, field: str, description: str) -> None:

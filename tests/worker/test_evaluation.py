@@ -20,9 +20,14 @@ from unbroken.agent.event_feed import EventFeed
 from unbroken.checkpoint.records.logs import history_log
 from unbroken.checkpoint.store import open_store
 from unbroken.errors import Refused
-from unbroken.numerics.model import empty_model
+from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.reference import build_whole, evaluate
 from unbroken.numerics.step_result import evaluation_loss
+
+
+def figures(model: Model, step: int, micro_batches: int) -> tuple[float | None, float, events.Metrics]:
+    evaluated = evaluate(model, step, micro_batches)
+    return evaluated.loss, evaluated.count, evaluated.metrics
 
 
 def scores(told: Sequence[Event]) -> dict[int, tuple[float, int]]:
@@ -46,7 +51,7 @@ def test_it_is_the_plain_loss_in_eval_mode_and_each_module_gets_its_own_mode_bac
         eval_every=1,
     )
     build_whole(model := empty_model(job))
-    loss, count, _ = evaluate(model, 0, micro_batches=3)
+    loss, count, _ = figures(model, 0, micro_batches=3)
     assert [module.training for module in model.layers[1].modules()] == [True, True, True, False]
     plain = nn.Sequential(*model.layers.values()).eval()
     assert (loss, count) == (pytest.approx((plain(x) - y).square().sum().item() / 7), 7)
@@ -130,16 +135,16 @@ def test_a_tensor_that_changes_after_it_was_sent_changes_no_loss(tmp_path: Path,
 def test_a_cache_is_dropped_between_two_evaluations_that_no_training_pass_separates() -> None:
     """As for the last two evaluations of a run, or on a worker that caught up by applying updates."""
     build_whole(model := empty_model(load("subtle", case="a cache that training drops")))
-    evaluate(model, 0, micro_batches=4)
+    figures(model, 0, micro_batches=4)
     build_whole(fresh := empty_model(model.job))
     for one in (model, fresh):
         one.layers[1].bias.data.add_(1)
-    assert evaluate(model, 1, micro_batches=4) == evaluate(fresh, 1, micro_batches=4)
+    assert figures(model, 1, micro_batches=4) == figures(fresh, 1, micro_batches=4)
 
 
 def test_dropping_caches_leaves_the_held_out_batch_as_it_was() -> None:
     build_whole(model := empty_model(load("subtle", case="a batch in an object")))
-    assert evaluate(model, 0, micro_batches=4) == evaluate(model, 1, micro_batches=4)
+    assert figures(model, 0, micro_batches=4) == figures(model, 1, micro_batches=4)
 
 
 def test_a_run_whose_steps_are_lowered_to_a_checkpoint_evaluates_it_once(tmp_path: Path) -> None:
@@ -199,10 +204,10 @@ def test_an_evaluation_lacks_a_flag_that_the_next_step_sets() -> None:
     )
     build_whole(model := empty_model(job))
     model.step_readers = (0,)
-    before = evaluate(model, 2, micro_batches=2)
+    before = figures(model, 2, micro_batches=2)
     with at_step(5):
         model.layers[0](torch.ones(2))
-    assert evaluate(model, 4, micro_batches=2) == before
+    assert figures(model, 4, micro_batches=2) == before
 
 
 def test_an_evaluation_without_items_has_no_loss_even_in_a_stored_run() -> None:

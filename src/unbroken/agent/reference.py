@@ -108,9 +108,9 @@ def reference(
 
         def evaluate_if_due(step: int) -> None:
             if (held_out := preflight.profile.held_out) and held_out.is_due(step, job.steps):
-                figures = evaluate(model, step, held_out.micro_batches)
+                evaluated = msgspec.structs.replace(evaluate(model, step, held_out.micro_batches), time=time.time())
                 data.check(f"After step {step}")
-                recorded.check_evaluation(evaluated := events.Evaluated(time.time(), step, *figures))
+                recorded.check_evaluation(evaluated)
                 report(evaluated)
 
         def save(step: int) -> Manifest:

@@ -18,7 +18,12 @@ Formatter = Callable[[msgspec.Struct], str]
 
 
 def encode_event(event: msgspec.Struct) -> bytes:
-    """One line of JSON. A skipped step has no loss and no gradient, though the stored event has zeros for them."""
+    """One line of JSON. A skipped step has no loss and no gradient, though the stored event has zeros for them.
+
+    An evaluation of several held-out sets takes a line for each.
+    """
+    if isinstance(event, events.Evaluated):
+        return b"\n".join(map(msgspec.json.encode, event.each_set()))
     if isinstance(event, events.Stepped) and event.skipped:
         return msgspec.json.encode(msgspec.to_builtins(event) | {"loss": None, "grad_norm": None})
     return msgspec.json.encode(event)
@@ -36,9 +41,13 @@ def format_event(event: msgspec.Struct) -> str:
             sizes = " + ".join(str(stages[stage]) for stage in sorted(stages))
             workers = f"{sizes} worker{'s' * (len(event.workers) > 1)}"
             return f"layout: {len(stages)} stage{'s' * (len(stages) > 1)}, {workers}, {event.schedule} schedule"
+        case events.Evaluated() if event.sets:
+            return "\n".join(map(format_event, event.each_set()))
         case events.Evaluated():
             figures = f"{format_loss(event.loss)}  {format_metrics(event.metrics)}"
-            return f"evaluated step {event.step}: eval loss {figures.strip()}"
+            return (
+                f"evaluated step {event.step}{f' on {event.name}' if event.name else ''}: eval loss {figures.strip()}"
+            )
         case events.Saved():
             return f"saved the checkpoint of step {event.step}"
         case events.Evicted():

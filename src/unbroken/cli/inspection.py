@@ -25,7 +25,7 @@ if TYPE_CHECKING:
 
 _ACTIVITY_LABELS = {"sum": "accumulate", "exchange": "all-reduce", "save": "checkpoint"}
 _REPLAYED_JOB = "_UNBROKEN_REPLAYED_JOB"
-"""The environment variable in which `replay` hands the job file to its own second start."""
+"""The environment variable in which `replay` and `evaluate` hand the job file to their own second start."""
 
 
 def register(add_command: AddCommand) -> None:
@@ -93,8 +93,8 @@ def _status_rows(report: "StatusReport") -> Iterator[tuple[str, str]]:
     yield "state", f"{report.state}. {report.detail}" if report.detail else report.state
     yield "step", f"{report.step} of {report.steps}"
     yield "loss", ("none" if report.step else "none yet") if report.loss is None else f"{report.loss:.4f}"
-    if evaluated := report.evaluated:
-        yield "eval loss", f"{format_loss(evaluated.loss)} at step {evaluated.step}"
+    for one in report.evaluated.each_set() if report.evaluated else ():
+        yield "eval loss", f"{format_loss(one.loss)} at step {one.step}{f' on {one.name}' if one.name else ''}"
     yield "checkpoint", f"step {report.saved}" if report.saved else "none yet"
     for fork in reversed(report.lineage):
         yield "fork of", fork.describe()
@@ -159,13 +159,18 @@ def _export(args: Namespace) -> int:
     return 0
 
 
-def _replay(args: Namespace) -> int:
-    directory = flags.directory(args)
+def in_own_arithmetic(find_job: Callable[[], JobFile]) -> JobFile:
+    """Starts this command again, in the environment that the job's arithmetic needs. Only then does it return."""
     if not (encoded := os.environ.pop(_REPLAYED_JOB, "")):
         # Always in a new process: S3's client has started threads in this one, and they do not survive a fork.
-        found = _replayed_job(args, directory)
+        found = find_job()
         flags.execute_again(environment(found.arithmetic) | {_REPLAYED_JOB: json.dumps(msgspec.to_builtins(found))})
-    file = msgspec.convert(json.loads(encoded), JobFile)
+    return msgspec.convert(json.loads(encoded), JobFile)
+
+
+def _replay(args: Namespace) -> int:
+    directory = flags.directory(args)
+    file = in_own_arithmetic(partial(_replayed_job, args, directory))
 
     def compare() -> int:
         from unbroken.observe.replay import replay

@@ -10,7 +10,7 @@ from contextlib import suppress
 from typing import NoReturn
 
 from unbroken import __version__
-from unbroken.cli import chaos, inspection, operate, plan, streams, train
+from unbroken.cli import chaos, evaluate, inspection, operate, plan, streams, train
 from unbroken.cli.parser import Parser
 from unbroken.errors import UnbrokenError
 
@@ -27,7 +27,7 @@ def command_line() -> Parser:
         command.set_defaults(command=run)
         return command
 
-    for module in (train, operate, plan, inspection, chaos):
+    for module in (train, operate, plan, inspection, evaluate, chaos):
         module.register(add_command)
     return parser
 

@@ -36,7 +36,7 @@ def register(add_command: AddCommand) -> None:
         flags.add_job_flags(parser)
         flags.add_output_flags(parser)
         about = "begin as a fork of another run's checkpoint, by default its newest; may stay on the line"
-        parser.option("--init-from DIR[@STEP]", _checkpoint_of_a_run, about, unset="begin at step 0")
+        parser.option("--init-from DIR[@STEP]", checkpoint_of_a_run, about, unset="begin at step 0")
         parser.option("--skip-examples N", _count_of_examples, "move a fork's position in the data on", unset="none")
         parser.switch("--weights-only", "let a fork take only the weights, and begin at step 0")
         # --changed-layers lets a fork change a setting such as dropout. It is off because an edit by mistake would give
@@ -66,7 +66,7 @@ def register(add_command: AddCommand) -> None:
     join.option("--bind ADDRESS", str, about, "", unset=f"{route}, or all with --advertise")
 
 
-def _checkpoint_of_a_run(text: str) -> InitFrom:
+def checkpoint_of_a_run(text: str) -> InitFrom:
     """Only digits after the last @ are a step. The path is made absolute, since a job may change directory."""
     place, at, step = text.rpartition("@")
     has_step = bool(at) and step.isdecimal()

@@ -11,8 +11,8 @@ from itertools import chain
 from unbroken.comm.messages import Vote
 from unbroken.coordinator.step_log import StepLog
 from unbroken.events import Evaluated
-from unbroken.numerics.metrics import combine_metrics
-from unbroken.numerics.step_result import evaluation_loss
+from unbroken.numerics.data_order import HeldOut
+from unbroken.numerics.step_result import evaluation_event
 from unbroken.preflight.profile import JobProfile
 
 
@@ -45,13 +45,16 @@ class Evaluations:
         """Raises `Diverged` if the run has reported another loss for `step` before."""
         shares, held_out = [vote.held_out for vote in votes], self.profile.held_out
         assert held_out and sorted(chain(*shares)) == list(range(held_out.micro_batches)), "each is evaluated once"
-        return checked_evaluation(self.log, step, votes, wall)
+        return checked_evaluation(self.log, held_out, step, votes, wall)
 
 
-def checked_evaluation(log: StepLog, step: int, votes: Collection[Vote], wall: float) -> Evaluated:
+def checked_evaluation(
+    log: StepLog, held_out: HeldOut | None, step: int, votes: Collection[Vote], wall: float
+) -> Evaluated:
     """Raises `Diverged` if the run has reported another loss for `step` before."""
-    metrics = combine_metrics(sums for vote in votes for sums in vote.held_out_metrics)
-    evaluated = Evaluated(wall, step, *evaluation_loss([vote.held_out for vote in votes]), metrics)
+    losses = {number: loss for vote in votes for number, loss in vote.held_out.items()}
+    metrics = {n: sums for vote in votes for n, sums in zip(vote.held_out, vote.held_out_metrics, strict=False)}
+    evaluated = evaluation_event(wall, step, held_out, losses, metrics)
     log.earlier.check_evaluation(evaluated)
     log.reported.check_evaluation(evaluated)
     return evaluated

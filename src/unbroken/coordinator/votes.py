@@ -115,7 +115,7 @@ class VoteCounter:
                 self.log.earlier.check_result(result)
                 self.log.reported.check_result(result)
             if self.round.work.evaluate:
-                checked_evaluation(self.log, step - 1, votes.values(), self.out.wall)
+                checked_evaluation(self.log, self.profile.held_out, step - 1, votes.values(), self.out.wall)
         except Diverged as error:
             if (result and self.referee.explains_divergence(step)) or self.recovery.diverged(error, step, self.round):
                 return Retry()

@@ -188,19 +188,48 @@ def longer_of(one: DataOrder, other: DataOrder) -> DataOrder:
     return max(one, other, key=lambda order: order.ramp[-1].last_step if order.ramp else math.inf)
 
 
-class HeldOut(msgspec.Struct, frozen=True):
-    """When the held-out set is evaluated. All of it is used, in order, in micro-batches of the usual size."""
+class HeldOut(msgspec.Struct, frozen=True, omit_defaults=True):
+    """When the held-out sets are evaluated. All of each is used, in order, in micro-batches of the usual size.
+
+    Examples and micro-batches are numbered through all the sets, and no micro-batch has examples of two.
+    """
 
     size: int
     micro_batch: int
     every: int
+    named: tuple[tuple[str, int], ...] = ()
+    """The name and the size of each set, if they have names."""
+
+    @property
+    def sizes(self) -> dict[str, int]:
+        return dict(self.named) or {"": self.size}
 
     @property
     def micro_batches(self) -> int:
-        return -(-self.size // self.micro_batch)
+        return sum(self._micro_batch_counts().values())
+
+    def place_of_micro_batch(self, number: int) -> tuple[str, int]:
+        """The name of its set, and its number within that."""
+        return _place_in(self._micro_batch_counts(), number)
+
+    def place_of_example(self, index: int) -> tuple[str, int]:
+        return _place_in(self.sizes, index)
 
     def is_due(self, step: int, last: int) -> bool:
         return step % self.every == 0 or step == last
 
     def __str__(self) -> str:
-        return f"{self.size} examples every {self.every} steps"
+        sizes = " + ".join(f"{size} ({name})" for name, size in self.named) or self.size
+        return f"{sizes} examples every {self.every} steps"
+
+    def _micro_batch_counts(self) -> dict[str, int]:
+        return {name: -(-size // self.micro_batch) for name, size in self.sizes.items()}
+
+
+def _place_in(counts: dict[str, int], number: int) -> tuple[str, int]:
+    *earlier, last = counts
+    for name in earlier:
+        if number < counts[name]:
+            return name, number
+        number -= counts[name]
+    return last, number

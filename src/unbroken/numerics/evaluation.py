@@ -82,11 +82,12 @@ class Evaluation:
         if batch and index == 0:
             arguments, relations = batch.inputs, batch.relations
         watch = Watch(RelatedInputs(arguments, relations), inputs) if guard and relations else None
-        call = model.calls(f"the forward pass of {name}", where, "evaluate", index, micro_batch)
+        in_its_set = model.held_out.place_of_micro_batch(micro_batch)[1] if model.held_out else micro_batch
+        call = model.calls(f"the forward pass of {name}", where, "evaluate", index, in_its_set)
         with call, eval_mode(module):
             output = model.forward(index)(*arguments)
         if batch and index == last:
-            with model.calls("the loss", where, "held-out loss", micro_batch), torch.no_grad():
+            with model.calls("the loss", where, "held-out loss", in_its_set), torch.no_grad():
                 result = model.loss(output, batch.target)
             _, self._losses[micro_batch] = take_loss(result, model.device)
             output = ()

@@ -3,15 +3,14 @@
 from collections.abc import Iterator
 
 from unbroken.errors import JobFailed
-from unbroken.events import Metrics
+from unbroken.events import Evaluated
 from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.digests import Digests
 from unbroken.numerics.evaluation import Evaluation
-from unbroken.numerics.metrics import combine_metrics
 from unbroken.numerics.model import Model
 from unbroken.numerics.names import describe_state
 from unbroken.numerics.step import Step
-from unbroken.numerics.step_result import StepResult, combine_step_stats, evaluation_loss, nondeterminism_error
+from unbroken.numerics.step_result import StepResult, combine_step_stats, evaluation_event, nondeterminism_error
 
 
 def build_whole(model: Model) -> None:
@@ -51,13 +50,13 @@ def _compute(model: Model, bucket: Bucket, number: int) -> tuple[Step, StepResul
     raise nondeterminism_error(number)
 
 
-def evaluate(model: Model, step: int, micro_batches: int) -> tuple[float | None, int | float, Metrics]:
-    """The loss, count and metrics on the held-out set, for a model that holds the state after `step`."""
+def evaluate(model: Model, step: int, micro_batches: int) -> Evaluated:
+    """The figures on the held-out sets, without a time, for a model that holds the state after `step`."""
     evaluation, digests = Evaluation(model, step), model.digests()
     for micro_batch in range(micro_batches):
         evaluation.forward(range(len(model.job.layers)), micro_batch)
     _check_unchanged(model, digests, step)
-    return *evaluation_loss([evaluation.losses]), combine_metrics(evaluation.metrics.values())
+    return evaluation_event(0.0, step, model.held_out, evaluation.losses, evaluation.metrics)
 
 
 def _check_unchanged(model: Model, digests: dict[str, Digests], step: int) -> None:

@@ -1,14 +1,15 @@
 """Combines the workers' step statistics into the step's loss, count and norm. Their order does not matter."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
 
 from unbroken.errors import JobFailed
-from unbroken.events import Metrics
+from unbroken.events import Evaluated, Metrics
+from unbroken.numerics.data_order import HeldOut
 from unbroken.numerics.metrics import MetricSums, combine_metrics, mean, totals
 from unbroken.numerics.rate_hashes import RateShare, carried_hash
 
@@ -166,6 +167,22 @@ def evaluation_loss(shares: Iterable[Losses]) -> tuple[float | None, int | float
     """The loss and count of an evaluation. A loss that is not finite is None, and does not stop the training."""
     loss, count = totals([pair for share in shares for pair in share.values()])
     return mean(loss, count), 0 if math.isnan(count) else _as_int(count)
+
+
+def evaluation_event(
+    time: float, step: int, held_out: HeldOut | None, losses: Losses, metrics: Mapping[int, MetricSums]
+) -> Evaluated:
+    """`losses` and `metrics` are by held-out micro-batch."""
+
+    def of(numbers: Collection[int], name: str = "") -> Evaluated:
+        loss, count = evaluation_loss([{number: losses[number] for number in numbers}])
+        return Evaluated(0.0, step, loss, count, combine_metrics(metrics.get(number, {}) for number in numbers), name)
+
+    by_set: dict[str, list[int]] = {}
+    if held_out and held_out.named:
+        for number in sorted(losses):
+            by_set.setdefault(held_out.place_of_micro_batch(number)[0], []).append(number)
+    return replace(of(losses), time=time, sets=tuple(of(numbers, name) for name, numbers in by_set.items()))
 
 
 def _as_int(count: float) -> int | float:

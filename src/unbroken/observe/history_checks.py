@@ -57,11 +57,14 @@ def evaluations(terms: Sequence[Term]) -> dict[int, Evaluated]:
 
 def compare_evaluations(terms: Sequence[Term], others: Mapping[int, Evaluated], name: str) -> Iterator[Finding]:
     for event in (event for term in terms for event in term if isinstance(event, Evaluated)):
-        other = others.get(event.step, event)
-        if (a := (event.loss, event.count)) != (b := (other.loss, other.count)):
-            yield Promise.EXACT, f"the evaluation of step {event.step} differs from {name}: loss and count {a} and {b}"
-        for metric, own, theirs in differing_metrics(event.metrics, other.metrics):
-            yield Promise.EXACT, f"the evaluation of step {event.step} differs from {name}: {metric} {own} and {theirs}"
+        by_name = {one.name: one for one in others.get(event.step, event).each_set()}
+        for one in event.each_set():
+            other = by_name.get(one.name, one)
+            differs = f"the evaluation of step {one.step}{f' on {one.name}' if one.name else ''} differs from {name}"
+            if (a := (one.loss, one.count)) != (b := (other.loss, other.count)):
+                yield Promise.EXACT, f"{differs}: loss and count {a} and {b}"
+            for metric, own, theirs in differing_metrics(one.metrics, other.metrics):
+                yield Promise.EXACT, f"{differs}: {metric} {own} and {theirs}"
 
 
 def check_evaluations(

@@ -100,17 +100,25 @@ def _load_model(
 ) -> tuple[Model, PreflightResult]:
     """Loads the model as of step `start`. Refuses a changed job or processor, which would look like corruption."""
     preflight, bits = older_runs.guarded(preflight_in_child(file), store, directory), read_bits(store)
-    job = with_plan(open_job(file, older_run=preflight.older_run), preflight.optimizers)
     if differences := [
         *job_differences(run.job, preflight.job),
         *(bits_differences(bits, preflight.bits) if bits else ()),
     ]:
         raise Refused(f"The run cannot be replayed with {file.path} here: {differences[0]}.")
-    model = empty_model(as_forked(dataclasses.replace(job, steps=last), for_run(preflight, run, directory)))
+    return model_at(start, directory, store, run, file, preflight, last), preflight
+
+
+def model_at(
+    step: int, directory: str, store: Store, run: RunRecord, file: JobFile, preflight: PreflightResult, last: int = 0
+) -> Model:
+    """The whole model, with the state of that checkpoint. With `last`, its job ends at that step."""
+    job = with_plan(open_job(file, older_run=preflight.older_run), preflight.optimizers)
+    job = dataclasses.replace(job, steps=last or job.steps)
+    model = empty_model(as_forked(job, for_run(preflight, run, directory)))
     model.sparse_dims = preflight.profile.sparse_dims
     build_whole(model)
-    load_checkpoint(model, store, start)
-    return model, preflight
+    load_checkpoint(model, store, step)
+    return model
 
 
 def _refuse_other_first_weights(before: Mapping[str, Digests], evidence: list[Evidence]) -> None:

@@ -25,7 +25,10 @@ def scalars_of(event: events.Event, totals: Totals) -> dict[str, float]:
                 "checkpoint/restores": totals.restores,
             }
         case events.Evaluated():
-            return _tagged("eval", {"loss": event.loss} | event.metrics)
+            tagged: dict[str, float] = {}
+            for one in event.each_set():
+                tagged |= _tagged(f"eval/{one.name}" if one.name else "eval", {"loss": one.loss} | one.metrics)
+            return tagged
         case events.Saved():
             between = event.time - saved_at if saved_at else totals.elapsed
             return {"checkpoint/step": event.step, "checkpoint/seconds_between": between}

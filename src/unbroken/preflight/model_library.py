@@ -86,8 +86,7 @@ def _training_batches(model: Model) -> Iterator[tuple[tuple[Any, ...], Any]]:
 
 
 def _held_out_batches(model: Model) -> Iterator[tuple[tuple[Any, ...], Any]]:
-    size = 0 if model.job.eval_dataset is None else model.held_out_size
-    for micro_batch in range(min(_MOST_MICRO_BATCHES, -(-size // model.job.micro_batch))):
+    for micro_batch in range(min(_MOST_MICRO_BATCHES, model.held_out.micro_batches if model.held_out else 0)):
         with suppress(JobFailed):
             batch = load_held_out(model, micro_batch, "at set-up")
             yield batch.inputs, batch.target

@@ -123,7 +123,7 @@ def work(
         model.before_load = lambda *micro_batch: data.add_examples(partial(example_hashes, model, *micro_batch))
     data.each_block = partial(model.calls, DATA_FILES, "in a step", "pins")
     model.sparse_dims, model.order = profile.sparse_dims, profile.order
-    model.held_out_size = profile.held_out.size if profile.held_out else 0
+    model.held_out = profile.held_out
     store = open_registered(settings.directory, credentials.run)
     writer = Writer(store, name, lambda writing: inbox.post(partial(protocol.wrote, writing)), deadline)
     spot_checks = SpotChecks(profile, transport, agent, inbox.post)

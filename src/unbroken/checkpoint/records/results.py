@@ -71,11 +71,14 @@ class RecordedResults:
 
     def check_evaluation(self, evaluated: Evaluated) -> None:
         if recorded := self.evaluations.get(evaluated.step):
-            _compare(evaluated, recorded, "loss", "count", prefix="held-out ")
+            for now, before in zip(evaluated.each_set(), recorded.each_set(), strict=False):
+                _compare(now, before, "loss", "count", prefix=f"held-out {now.name} " if now.name else "held-out ")
 
 
 def without_metrics(event: E) -> E:
     """Only `lr` stays, which is not the loss's."""
+    if isinstance(event, Evaluated):
+        event = replace(event, sets=tuple(map(without_metrics, event.sets)))
     if isinstance(event, Stepped | Evaluated):
         return replace(event, metrics={name: value for name, value in event.metrics.items() if name == "lr"})
     return event

@@ -72,7 +72,7 @@ def check_examples(model: Model, examples: Mapping[int, str]) -> None:
         index, name = example_of(key)
         with suppress(JobFailed):
             with _as_in_step_1(key), model.calls(name, "", "another sample", index):
-                _reading(model, key).example(index)
+                _example(model, key)
             if _hash_example(model, key) != examples[key]:
                 raise Refused(
                     f"{name.capitalize()} cannot be made exact: example {index} depends on what was read before, which "
@@ -87,12 +87,16 @@ def _as_in_step_1(key: int) -> AbstractContextManager[None]:
     return at_step(1 if key >= 0 else HELD_OUT_STEP)
 
 
-def _reading(model: Model, key: int) -> Reading:
-    return Reading(model.job.dataset) if key >= 0 else Reading(model.job.eval_dataset, is_held_out=True)
+def _example(model: Model, key: int) -> object:
+    if key >= 0:
+        return Reading(model.job.dataset).example(key)
+    assert model.held_out is not None
+    name, index = model.held_out.place_of_example(example_of(key)[0])
+    return Reading(model.job.held_out_sets[name], is_held_out=True).example(index)
 
 
 def _hash_example(model: Model, key: int) -> str:
     index, name = example_of(key)
     seed = "sample" if key >= 0 else "held-out example"
     with _as_in_step_1(key), model.loading(), model.calls(name, "", seed, index):
-        return example_digest(_reading(model, key).example(index))[:8]
+        return example_digest(_example(model, key))[:8]

@@ -1,0 +1,63 @@
+"""`unbroken evaluate`: the held-out loss of a kept checkpoint, computed in one process. It writes nothing."""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from unbroken.agent import older_runs
+from unbroken.agent.reference import preflight_in_child
+from unbroken.checkpoint.catalog import is_kept, saved_steps
+from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
+from unbroken.checkpoint.records.run import RunRecord, read_bits
+from unbroken.checkpoint.store import Store
+from unbroken.errors import Damaged, Refused
+from unbroken.events import Evaluated
+from unbroken.numerics import reference
+from unbroken.numerics.job_file import JobFile
+from unbroken.observe.history import open_run
+from unbroken.observe.replay import model_at
+from unbroken.preflight.fingerprint import PreflightResult, bits_differences, job_differences
+
+
+def evaluate(directory: str, file: JobFile, step: int | None, warn: Callable[[str], None]) -> Evaluated:
+    """Without a `step`, the newest checkpoint is taken. Only the job's evaluation may differ from the run's."""
+    store, run = open_run(directory)
+    _choose_step(store, step)  # Before the preflight, which takes a while.
+    preflight = older_runs.guarded(preflight_in_child(file), store, directory)
+    if not (held_out := preflight.profile.held_out):
+        raise Refused(f"{file.path} has no held-out set. Give its Job an eval_dataset and an eval_every.")
+    step = _choose_step(store, step)
+    if difference := _difference(store, run, preflight, step, warn):
+        raise Refused(f"The run cannot be evaluated with {file.path}: {difference}. Only the evaluation may differ.")
+    try:
+        model = model_at(step, directory, store, run, file, preflight)
+    except Damaged:
+        if is_kept(store, step):
+            raise
+        raise Refused(f"The run has pruned step {step} meanwhile. Keep one with `unbroken save --keep`.") from None
+    model.step_readers = preflight.profile.step_readers
+    return reference.evaluate(model, step, held_out.micro_batches)
+
+
+def _choose_step(store: Store, step: int | None) -> int:
+    kept = saved_steps(store)
+    if not kept:
+        raise Refused("The run has no checkpoint yet. `unbroken save` has a live run write one.")
+    if step is not None and step not in kept:
+        raise Refused(f"The run has no checkpoint of step {step}. It has {', '.join(map(str, kept))}.")
+    refuse_if_in_doubt(store, from_save=step)
+    return kept[-1] if step is None else step
+
+
+def _difference(
+    store: Store, run: RunRecord, preflight: PreflightResult, step: int, warn: Callable[[str], None]
+) -> str:
+    """Another processor is fine, although its fingerprints of the layers then say nothing."""
+    here, bits = preflight.job, read_bits(store)
+    differences = list(job_differences(replace(run.job, held_out=here.held_out), here, trained=step))
+    if bits and not differences:
+        if any(bits_differences(replace(bits, examples={}, layers={}, without_ramp={}), preflight.bits)):
+            warn("This machine's arithmetic is not the run's: last digits may differ, and layers are not compared.")
+        else:
+            differences += bits_differences(replace(bits, examples={}), preflight.bits)
+    return differences[0] if differences else ""

@@ -1,0 +1,81 @@
+"""Several held-out sets, and `unbroken evaluate`. A plain PyTorch loop over the export is the judge."""
+
+import dataclasses
+import os
+import signal
+from collections.abc import Sequence
+from pathlib import Path
+
+import pytest
+import torch
+from torch import nn
+
+from tests.support.fault_trial import Trial, boss, dp_groups, settled
+from tests.support.harness import JOBS, Event, sets, unbroken
+from unbroken.errors import Refused
+from unbroken.exports import load_export
+from unbroken.job import Job, load_job
+from unbroken.numerics.model import empty_model
+from unbroken.numerics.reference import build_whole, evaluate
+from unbroken.observe.export import export
+
+JOB = JOBS / "several_sets.py"
+
+
+def load(**arguments: object) -> Job:
+    return load_job(JOB, sets(**arguments)[1::2])
+
+
+def scores(events: Sequence[Event]) -> dict[tuple[int, str], tuple[float, int, float]]:
+    evaluated = (event for event in events if event["event"] == "evaluated")
+    return {(e["step"], e["name"]): (e["loss"], e["count"], e["metrics"]["error"]) for e in evaluated}
+
+
+def test_each_set_is_reported_through_faults_and_a_checkpoint_is_evaluated_later(tmp_path: Path) -> None:
+    with Trial(tmp_path, "--keep-every", 20, job=JOB) as trial:
+        run = trial.run(3)
+        os.kill(dp_groups(layout := settled(run, 3))[0][0], signal.SIGKILL)
+        os.kill(boss(layout), signal.SIGKILL)
+        trial.finish(run)
+    directory, reported = trial.directory, scores(run.events)
+    assert list(reported) == [(step, name) for step in (0, 10, 20, 30) for name in ("web", "code")]
+    assert scores(unbroken("history", directory).events) == reported
+
+    files = {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+    later = scores(unbroken("evaluate", JOB, f"{directory}@20", "--json", *sets(sets="maths,code,web")).events)
+    assert later.items() > {key: value for key, value in reported.items() if key[0] == 20}.items()
+    assert "20, 30." in unbroken("evaluate", JOB, f"{directory}@7", status=2).errors
+    assert "Only the evaluation may differ" in unbroken("evaluate", JOB, directory, *sets(noise=1.0), status=2).errors
+    assert files == {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+    job = load(sets="maths,code,web")
+    export(str(directory), str(tmp_path / "export"), step=20)
+    load_export(model := nn.Sequential(*(build() for build in job.layers)), tmp_path / "export")
+    for name, dataset in job.eval_dataset.items():
+        inputs, targets = dataset.tensors
+        error = (model(inputs) - targets).detach()
+        plain = error.square().sum().item() / len(inputs), len(inputs), error.abs().sum().item() / len(inputs)
+        assert later[20, name] == pytest.approx(plain, rel=1e-5)
+
+
+def test_a_set_has_the_result_that_it_would_have_alone() -> None:
+    def evaluated(names: str) -> list[tuple[object, ...]]:
+        build_whole(model := empty_model(load(sets=names, noise=1.0)))
+        each = evaluate(model, 0, model.held_out.micro_batches).each_set()
+        return [(one.loss, one.count, one.metrics) for one in each]
+
+    assert evaluated("web,code,maths") == [*evaluated("web"), *evaluated("code"), *evaluated("maths")]
+
+
+@pytest.mark.parametrize(
+    ("held_out", "message"),
+    [({}, "is empty"), ({"a": []}, "set a is empty"), ({"a": None}, "map-style"), ({"": [1]}, "one line of text")],
+)
+def test_a_bad_dictionary_of_sets_is_refused(held_out: dict[str, object], message: str) -> None:
+    with pytest.raises(Refused, match=message):
+        dataclasses.replace(load(), eval_dataset=held_out)
+
+
+def test_a_dictionary_by_index_is_one_data_set() -> None:
+    by_index = {0: (torch.ones(8), torch.ones(8))}
+    assert dataclasses.replace(load(), eval_dataset=by_index).held_out_sets == {"": by_index}
