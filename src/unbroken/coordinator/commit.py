@@ -668,6 +668,8 @@ class CommitProtocol:
         elif repaired and self.laid_out is None and (last := self.log.recorded_step(command.step)):
             # An earlier coordinator began this step, at about the time at which it reported the one before.
             self._step_timer.begin(command.step + 1, self.membership.now - max(out.wall - last.time, 0.0))
+        if self.laid_out is None:
+            self.log.held_up = False  # This event shows the start or the failover.
         self.laid_out = events.LaidOut(out.wall, generation, self.config.process, places, layout.schedule, repaired)
         out.emit(self.laid_out)
         self.paused, self.step_started_at = None, self.membership.now
