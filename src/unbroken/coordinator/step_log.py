@@ -58,7 +58,7 @@ class StepLog:
         self.pins: Pins = {}
         """Of the run's data files. It lacks those that only the store has until `found_pins`."""
         self.held_up = True
-        """For the next `Stepped.held_up`. A step that a coordinator reports before its first layout has waited for it."""
+        """For the next `Stepped.held_up`. A step that precedes the first layout has waited for a failover."""
         self._added_pins: Pins = {}
         self._order, self._held_out = order, 0
         self._examples: dict[int, tuple[int, ...]] = {}
