@@ -57,3 +57,8 @@ def test_no_going_back_writes_there(whole: Path, tmp_path: Path, command: str, m
         cluster = ("--etcd", etcd.endpoints) if command == "join" else ()
         assert f"`--init-from {run}@6`" in unbroken(*line, *cluster, *sets(steps=8), status=1).errors
     assert contents(run) == before
+
+
+def test_a_from_save_that_is_left_on_the_line_begins_no_fork(whole: Path, tmp_path: Path) -> None:
+    line = "run", JOB, "--dir", tmp_path / "fork", "--workers", 1, "--init-from", whole, "--from-save", 4
+    assert f"`--init-from {whole}@4`" in unbroken(*line, status=2).errors and not contents(tmp_path / "fork")

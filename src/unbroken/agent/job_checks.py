@@ -110,6 +110,7 @@ def for_the_run(job: CheckedJob, run: RunRecord, directory: str) -> CheckedJob:
 
 
 def _copy_parent_s_checkpoint(host: Host, preflight: PreflightResult, flag: InitFrom) -> Origin | None:
+    init_from.refuse_to_go_back(flag, host.settings.from_save)
     host.store.read_anew()  # The copy takes long, and changes the store.
     if not (data := host.fork_client.run(InitFromRole(host.settings, preflight, flag))):
         raise JobFailed(f"The process that copied the checkpoint of {flag} has died. The same command goes on with it.")

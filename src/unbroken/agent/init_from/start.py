@@ -48,6 +48,13 @@ def expected_step(flag: InitFrom | None, store: Store, directory: str, stack: Ex
     return 0
 
 
+def refuse_to_go_back(flag: InitFrom, from_save: int | None) -> None:
+    """For a fork that has yet to begin. It will have only its first checkpoint."""
+    if from_save is not None and from_save != find_parent(flag, _LOOKUP_SECONDS).fork_s_first_step:
+        named = f"--init-from {flag.directory}@{from_save}"
+        raise refusal(flag, f"--from-save is for a run's own checkpoints. To fork that step, use `{named}` instead.")
+
+
 def parent_s_verdicts(flag: InitFrom | None) -> list[bytes]:
     """They serve a fork that has its parent's job."""
     return read_verdicts(for_host(open_store(flag.directory), _LOOKUP_SECONDS)) if flag else []
