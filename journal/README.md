@@ -40,6 +40,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | entry | subject |
 |---|---|
 | [commit.md](commit.md) | A step is applied on every worker or on none. |
+| [orders.md](orders.md) | `save`, `stop` and `drain` are signed files in the store, which only the coordinator reads. |
 | [checked-sums.md](checked-sums.md) | Each addition and rounding of the integer sum has a witness, most of them in every step. |
 | [step-costs.md](step-costs.md) | Why the spot checks' budget of time was undone, and what the integer sum, the hashes and Python cost a step. |
 | [cold-code.md](cold-code.md) | An account of all that a worker spends beyond a plain loop, and the most that a leaner executor can gain. |
@@ -128,6 +129,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [scale.md](scale.md) | A thousand workers under one coordinator. |
 | [relays.md](relays.md) | Relays batch the hosts' messages, so that few connections end at the coordinator. |
 | [large-runs.md](large-runs.md) | Planning for large runs: stragglers, returning hosts, needless layouts and too many peers. |
+| [bounded-load.md](bounded-load.md) | However many hosts arrive or return, and however slow it is, the coordinator gets no more than it can read. |
 | [control-plane.md](control-plane.md) | The coordinator's cost for each worker, and a start of 1,000 hosts at once. |
 | [large-model.md](large-model.md) | Training, moving and checkpointing a model that no host can hold. |
 | [projection.md](projection.md) | The planner's figures for 40 billion parameters on 512 and 10,000 accelerator hosts. |

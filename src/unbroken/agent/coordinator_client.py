@@ -76,6 +76,7 @@ class CoordinatorClient:
         self.candidates: list[Child] = []
         """This host's live candidates. All but the last have been replaced, and will notice that when they wake."""
         self.may_stand = True
+        self.must_leave = False  # Set by `unbroken stop` and `unbroken drain`.
         self.crashed: list[Child] = []
         """The candidates that have crashed or been killed, until the supervisor takes them."""
         self._winner: Child | None = None
@@ -177,10 +178,15 @@ class CoordinatorClient:
             connections.heartbeat_due = True
         return [*events, *evictions]
 
-    def try_first(self, address: str) -> None:
-        """For a host that starts. A live coordinator's claim can lapse, and its own hosts would not notice that."""
-        if not self._refuses(address):
-            self._incumbent = address
+    def try_first(self, routes: m.RouteTable, door: str) -> None:
+        """For a host that starts, and whose proof was taken at the address `door`.
+
+        A live coordinator's claim can lapse, and its own hosts would not notice that.
+        """
+        self.connections.was_let_in = door == routes.coordinator
+        self.connections.learn(routes)
+        if not (self.connections.was_let_in and self._refuses(door)):
+            self._incumbent = routes.coordinator
 
     def mark_run_started(self) -> None:
         self._candidacy = msgspec.structs.replace(self._candidacy, started=None)
@@ -213,6 +219,7 @@ class CoordinatorClient:
             message = m.EventBatch(self.seen, (), catching_up=True, hosts=self.hosts, time=message.stamp.time)
         if not self.connections.answered(address, message, self._now):
             return ()
+        self.must_leave |= message.must_leave
         self._watcher.hear_coordinator(message)
         self._record_hosts(message.hosts)
         if message.rank:
@@ -360,7 +367,8 @@ class CoordinatorClient:
                 self._stand(replace_at)
 
     def _is_dead(self, leadership: Leadership) -> bool:
-        return self._backoff_elapsed and (self._has_died(leadership) or self._stays_in_doubt(leadership))
+        has_died = self._has_died(leadership)  # Even during the backoff, this confirms the death to the others.
+        return self._backoff_elapsed and (has_died or self._stays_in_doubt(leadership))
 
     def _has_died(self, leadership: Leadership) -> bool:
         """Whether the coordinator's port refuses connections. An open connection spares this possibly slow probe.
@@ -380,9 +388,15 @@ class CoordinatorClient:
             return generation != claim.generation or self._now - doubted_at > self._doubt_timeout / 2
         if generation == claim.generation:
             self._answered = ""  # It lives, so its refusals prove nothing.
-        elif self._election.doubt(claim, revision):
+        elif not self._leaves_the_doubt_to_others and self._election.doubt(claim, revision):
             self._own_doubt = claim.generation, self._now
         return False
+
+    @property
+    def _leaves_the_doubt_to_others(self) -> bool:
+        """Whoever doubts first must wait longest, and a large run's host without workers should be first to stand."""
+        is_spare = not self._candidacy.settings.workers and self.connections.table.turns > 1
+        return is_spare and self._now - self._lost_at < _CANDIDATE_INTERVAL / 2
 
     def _refuses(self, address: str) -> bool:
         """A method, so that the simulation can answer it without a network."""
@@ -417,6 +431,7 @@ class CoordinatorClient:
             self._incumbent = ""
             if not self.connections.route:
                 self._record_hosts(claim.hosts)
+            self.connections.learn(claim.routes)
             if not dead and claim.address != self.connections.coordinator:
                 return self._connect(claim.address)
         frozen = self.connections.coordinating and self.silence > _LOCAL_SILENCE_LIMIT * self._deadline
@@ -442,7 +457,7 @@ class CoordinatorClient:
             self._candidacy,
             revision=revision,
             vacancy=self.silence,
-            relays=self.connections.relays,
+            routes=self.connections.table,
             made=time.monotonic(),
             predecessor=self.standing.generation,
             inherited=self.standing.rank,
@@ -462,7 +477,8 @@ class CoordinatorClient:
             self._candidacy = msgspec.structs.replace(self._candidacy, hosts=hosts)
 
     def _connect(self, address: str) -> None:
-        if address != self.connections.coordinator:
+        is_own = address == self.connections.own_coordinator
+        if address != self.connections.coordinator and (is_own or self.connections.may_dial):
             with suppress(zmq.ZMQError):  # A malformed address counts as unreachable.
                 self.connections.connect(address)
             self._connected_to, self._heard, self._lost_at = "", self._now, self._now
