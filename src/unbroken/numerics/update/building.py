@@ -14,7 +14,7 @@ from unbroken.device.older_bits import Change
 from unbroken.errors import Refused
 from unbroken.job import Job
 from unbroken.numerics.calls import Calls
-from unbroken.numerics.names import BUILDING
+from unbroken.numerics.names import BUILDING, describe_state
 from unbroken.numerics.planned_optimizer import optimizer_function
 from unbroken.numerics.update.audited import is_stock
 from unbroken.numerics.update.guard import Guard, guarded
@@ -63,12 +63,12 @@ class Built(NamedTuple):
                         values[key] = [item.item() if isinstance(item, numpy.generic) else item for item in value]
 
 
-def build(job: Job, calls: Calls, name: str, named: Named, subject: str) -> Built:
-    """`name` is the layer state's, which messages call `subject`.
+def build(job: Job, calls: Calls, name: str, named: Named, subject: str = "") -> Built:
+    """`name` is the layer state's, and `subject` is any other way for messages to name that.
 
     Unless the job is `per_layer`, its functions can neither read stand-ins nor draw.
     """
-    guards = list[Guard]()
+    subject, guards = subject or describe_state(name), list[Guard]()
     memories = {parameter: (parameter.untyped_storage(), memory_id(parameter)) for _, parameter in named}
     hooks = {parameter: hook_numbers(parameter) for _, parameter in named}
 
