@@ -27,6 +27,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [own-names.md](own-names.md) | A recipe gets the names of the uncut model, and checkpoints keep theirs. |
 | [whole-sources.md](whole-sources.md) | A pretrained model gets every tensor of its source, or is refused. |
 | [huggingface.md](huggingface.md) | Each layer of a Hugging Face decoder runs its part of the model's own `forward`. |
+| [held-out-sets.md](held-out-sets.md) | Several held-out sets are one evaluation inside, and several events outside. |
 | [recipes.md](recipes.md) | bfloat16, checkpointing and `compile` wrap a layer's call. One tracker run for one training run. |
 | [preflight.md](preflight.md) | Before step 1, the layers are compared with a plain PyTorch loop, and a job that differs is refused. |
 | [leftovers.md](leftovers.md) | A count, a generator or a flag that a pass leaves behind is refused, unless it goes only into logs. |
