@@ -93,11 +93,12 @@ def test_a_large_run_evicts_no_worker_that_the_watchers_see_while_its_first_pack
 
 @pytest.mark.parametrize("went_back", [False, True])
 def test_the_ledger_hands_a_bar_on_unless_the_run_has_gone_back_since(went_back: bool) -> None:
-    state = apply(LedgerState(), Bar((m.HOST, "bad-a1"), 5, until=3.0))
+    state = apply(LedgerState(), Bar((m.HOST, "bad-a1"), 5, until=3.0, beside=("bad-b2",)))
     if went_back:
         state = apply(state, GoBack(events.Started(0.0, None, 0, None, 10, timeline=1)))
     machine = CoordinatorHarness(term=m.first_term(went_back) + 2).machine
     machine.read_ledger(state)
     blame = machine.recovery.blame
-    assert blame.doubted(["bad-a1-0-7", "bad-b2-0-0"]) == (set() if went_back else {"bad-a1-0-7"})
+    doubted = blame.doubted(["bad-a1-0-7", "bad-b2-0-0", "bad-later-0-0"])
+    assert doubted == (set() if went_back else {"bad-a1-0-7", "bad-later-0-0"})
     assert [blame.seconds_left(bar) for bar in blame.offenders()] == ([] if went_back else [3.0])
