@@ -167,7 +167,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [A filtered held-out `Mixture` evaluated other examples](filtered-mixture-evaluates-other-examples.md) | fixed |
 | [A start whose data check was killed made a later fork swap two sources](brief-data-check-forgets-the-sources.md) | fixed |
 | [An evaluation sees values that the next step has left](evaluation-sees-the-next-step.md) | fixed |
-| [A file that only later passes read is not pinned](file-of-a-later-pass-is-not-pinned.md) | **open** |
+| [A file that only later passes read is not pinned](file-of-a-later-pass-is-not-pinned.md) | fixed |
 | [An injected loss or a clipping hook that acts only for a short while is accepted](gradient-that-is-added-between-the-trials.md) | fixed |
 | [A `--from-save` that failed lifted all bars](failed-from-save-lifts-the-bars.md) | fixed |
 | [A `Mixture` that a wrapper read in a thread never reached some examples](mixture-in-a-thread.md) | fixed |

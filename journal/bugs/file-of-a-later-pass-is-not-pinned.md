@@ -1,6 +1,6 @@
 # A file that only later passes read is not pinned
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: fixed.
 
 **How it showed.** A resume was accepted after an edit of a file that a layer reads only from step 2 on. An edit of an example on a server entered the next epoch.
 
@@ -14,7 +14,9 @@ Severity: wrong answer. Status: open.
 - A file that any pass opens is pinned with that step's vote, and compared at each later use and start (`data/pass_files.py`). An edit before the first use does no harm: the run equals the reference on the new file.
 - If the loads read from a server, another process or a cache, each example is loaded once more with a fixed seed, and that hash is pinned (`data/example_pins.py`). Two ordinary loads cannot be compared, since their draws differ.
 
-**What remains.**
+Data from a server is now [refused unless it is declared](../unpinned.md). A short text that is edited during the run is [a limit](layer-reads-the-clock.md).
+
+**What remained before that.**
 
 - A text of up to 16 KiB that is written while a host runs is taken for a signal, and is no longer compared. Pinning those too was tried, and stopped a sound job at step 6, when a file turned on a layer's printing.
   The run cannot tell the two kinds apart, since the old contents are gone when it sees the change.
@@ -30,4 +32,4 @@ That test also had a spot check blame a worker for the edit. A checker now compa
 
 **Cost.** Each start makes up to 2 log2(steps) more forward passes for each kind of layer that calls `current_step()`. Loads from a server or a cache are doubled.
 
-**Test.** `tests/data/test_late_reads.py`, whose `test_a_short_text_that_is_edited_during_the_run_stops_it` and `test_an_edited_example_that_asks_for_the_step_stops_the_run` are expected to fail.
+**Test.** `tests/data/test_late_reads.py`. Its `test_a_short_text_that_is_edited_during_the_run_stops_it` shows the limit, and is expected to fail.

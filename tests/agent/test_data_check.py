@@ -102,10 +102,9 @@ def test_later_rates_may_change_only_while_no_other_host_trains(store: Store) ->
         agree_on_rates(store, later, is_first=False)
 
 
-def test_rates_that_an_older_version_did_not_record_get_a_warning(store: Store) -> None:
+def test_rates_that_an_older_version_did_not_record_cannot_be_compared(store: Store) -> None:
     record(store, stepped(1000))
-    InputCheck(store, 1000, (warnings := list[str]()).append).check_rates(rates_of(decays(5, False)))
-    assert "Only samples of the learning rates" in warnings[0]
+    assert InputCheck(store, 1000, pytest.fail).check_rates(rates_of(decays(5, False))) == 1000
 
 
 def test_results_stay_binding_however_many_logs_follow_and_whichever_is_damaged(store: Store) -> None:
@@ -162,7 +161,7 @@ def test_rates_beyond_the_table_may_not_change(store: Store, monkeypatch: pytest
     record(store, stepped(1020, rates=voted_rates(job, rates_of(job), range(1, 1021), held=True)[-1]))
     with pytest.raises(Refused):
         InputCheck(store, 1020, print).check_rates(rates_at_resume(decays(1011, scheduler), 1020))
-    InputCheck(store, 1020, pytest.fail).check_rates(rates_at_resume(job, 1020))
+    assert not InputCheck(store, 1020, pytest.fail).check_rates(rates_at_resume(job, 1020))
 
 
 def test_rates_beyond_the_longest_table_may_not_change(store: Store, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -171,7 +170,7 @@ def test_rates_beyond_the_longest_table_may_not_change(store: Store, monkeypatch
     monkeypatch.setattr(all_rates, "_LONGEST", 100)
     same, other = rates_at_resume(job, 1020), rates_at_resume(decays(6, False), 1020)
     assert (same.skipped, same.first_difference(whole), other.first_difference(whole)) == (1000, None, 1001)
-    InputCheck(store, 1020, pytest.fail).check_rates(same)
+    assert not InputCheck(store, 1020, pytest.fail).check_rates(same)
     with pytest.raises(Refused):
         InputCheck(store, 1020, print).check_rates(other)
 
@@ -190,19 +189,18 @@ def drawing(scheduler: bool, since: int, steps: int, low: float = 0.5) -> Job:
 def test_random_rates_beyond_the_table_may_not_change(store: Store, scheduler: bool, since: int) -> None:
     job, table = drawing(scheduler, since, 300), rates_of(drawing(scheduler, since, 260))
     record(store, stepped(280, rates=voted_rates(job, table, range(1, 281), held=True)[-1]))
-    InputCheck(store, 280, pytest.fail).check_rates(rates_of(job))
+    assert not InputCheck(store, 280, pytest.fail).check_rates(rates_of(job))
     with pytest.raises(Refused, match="the learning rates up to step 280"):
         InputCheck(store, 280, print).check_rates(rates_of(drawing(scheduler, since, 300, low=0.6)))
 
 
 @pytest.mark.parametrize("scheduler", [False, True])
-def test_random_rates_that_an_older_version_hashed_with_other_seeds_get_a_warning(
+def test_random_rates_that_an_older_version_hashed_with_other_seeds_cannot_be_compared(
     store: Store, scheduler: bool
 ) -> None:
     record(store, events.Stepped(0, 280, 1.0, 1.0, 1, "hash", 1.0, rates=2**32 + 1))
-    check, job = InputCheck(store, 280, (warnings := list[str]()).append), drawing(scheduler, 0, 300)
-    check.check_rates(runner._hash_rates(empty_model(job), inprocess.probe(job), 1))
-    assert "Only samples of the learning rates" in warnings[0]
+    check, job = InputCheck(store, 280, pytest.fail), drawing(scheduler, 0, 300)
+    assert check.check_rates(runner._hash_rates(empty_model(job), inprocess.probe(job), 1)) == 280
     with pytest.raises(Refused):
         check.check_rates(rates_of(decays(5, scheduler)))
 

@@ -51,7 +51,7 @@ def test_a_file_that_only_steers_a_layer_s_printing_may_be_edited(tmp_path: Path
     assert max(run_with_an_edit(tmp_path, partial(verbose.write_text, "a lot"), 0).bits()) == 12
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/file-of-a-later-pass-is-not-pinned.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A limit: journal/bugs/layer-reads-the-clock.md")
 def test_a_short_text_that_is_edited_during_the_run_stops_it(tmp_path: Path) -> None:
     (table := tmp_path / "table").write_text("1")
     assert "table (which" in run_with_an_edit(tmp_path, partial(table.write_text, "2"), 2).errors
@@ -83,10 +83,20 @@ def test_an_edited_example_on_a_server_stops_the_run(
     assert f"{name}does not have" in run.errors and run.bits().items() <= right.bits().items()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/file-of-a-later-pass-is-not-pinned.md")
-def test_an_edited_example_that_asks_for_the_step_stops_the_run(served: dict[str, str], tmp_path: Path) -> None:
-    (edited := tmp_path / "edited").write_text("2")
-    assert "example 0 does" in run_with_an_edit(tmp_path, partial(edited.rename, tmp_path / "0"), 2, **served).errors
+@pytest.mark.parametrize(("command", "first"), [("run", 1), ("run", 7), ("reference", 7)])
+def test_no_step_counts_with_served_examples_unless_they_are_declared(
+    served: dict[str, str], tmp_path: Path, command: str, first: int
+) -> None:
+    """No pin could cover example 0, which asks for the step. The server is first asked in step `first`."""
+    words, variables = line(tmp_path)[1 : None if command == "run" else 5], served | {"SERVED_FROM": str(first)}
+    (job := tmp_path / "job.py").write_text(JOB.read_text().replace('unpinned=["examples"],', ""))
+    refused = unbroken(command, job, *words[1:], env=variables, status=2)
+    assert 'add `unpinned=["examples"]` to the Job' in refused.errors and max(refused.bits(), default=0) == first - 1
+    if command == "run" and first > 1:
+        job.write_text(JOB.read_text())
+        resumed = unbroken(command, job, *words[1:], env=variables)
+        right = unbroken("reference", job, "--dir", tmp_path / "alone", "--json", env=variables)
+        assert refused.bits() | resumed.bits() == right.bits()
 
 
 def test_a_spot_check_that_is_first_to_get_an_edited_example_blames_no_worker(

@@ -7,6 +7,7 @@ import os
 import shutil
 import socket
 import sqlite3
+import subprocess
 import sys
 import time
 from collections.abc import Callable
@@ -273,11 +274,47 @@ def test_a_busy_host_checks_as_much_as_an_idle_one(store: Store, monkeypatch: py
 
 
 @pytest.mark.usefixtures("too_slow")
-def test_data_that_cannot_be_pinned_gets_a_warning(store: Store) -> None:
+def test_data_that_cannot_be_pinned_is_refused_unless_it_is_declared(store: Store) -> None:
     job = replace(JOB, dataset=Hooked(lambda _, x: x + ask_a_server()))
+    with pytest.raises(Refused, match=r'reads from a server.*`unpinned=\["examples"\]`'):
+        start(store, job)
+    job = replace(job, unpinned=["examples"])
     assert start(store, job) == []
     train(store, job, 1)
-    assert "reads data that is not pinned" in start(store, job)[0]
+    assert start(store, job) == []
+
+
+@pytest.mark.parametrize("source", ["a server", "another program", "files that cannot be found"])
+def test_reads_that_python_does_not_report_are_refused(store: Store, tmp_path: Path, source: str) -> None:
+    def read() -> int:
+        if source == "a server":  # Over a connection that is older than the load.
+            theirs.send(b"1")
+            return int(ours.recv(1))
+        return int(subprocess.check_output(["cat", path()])) if source == "another program" else read_in_c(path())
+
+    def path() -> bytes:
+        return bytes.fromhex(hidden)
+
+    (file := tmp_path / "value").write_text("1")
+    hidden, before = bytes(file).hex(), connections()
+    with socket.create_server(("127.0.0.1", 0)) as server, socket.create_connection(server.getsockname()) as ours:
+        theirs, job = server.accept()[0], replace(JOB, dataset=Hooked(lambda _, x: x + read()), steps=2)
+        mended = replace(job, unpinned=["examples"]) if source == "a server" else replace(job, data_files=[file])
+        for one, outcome in ((job, pytest.raises(Refused, match=f"reads from {source}")), (mended, nullcontext())):
+            with outcome:
+                DataCheck(
+                    InputCheck(store, 0, pytest.fail), LoadedJob(one, (), before), Samples(), 240, False, ""
+                ).run()
+        theirs.close()
+
+
+@pytest.mark.usefixtures("too_slow")
+def test_a_run_without_pins_whose_steps_cannot_be_loaded_in_time_needs_a_declaration(store: Store) -> None:
+    train(store, JOB, 3)
+    with pytest.raises(Refused, match=r'no pins of its data yet.*`unpinned=\["past steps"\]`'):
+        start(store, JOB, 3)
+    assert "pinned from now on" in start(store, replace(JOB, unpinned=["past steps"]), 3)[0]
+    assert start(store, JOB, 3) == []
 
 
 @pytest.mark.parametrize("second_name", ["labels.xml", "labels-v2.xml"])
@@ -307,7 +344,9 @@ def read_in_c(path: bytes) -> int:
 class SlowRun:
     """Has trained for most of an epoch, or more. Each example takes `seconds` on a clock that only loads move."""
 
-    def __init__(self, store: Store, patch: pytest.MonkeyPatch, odd: Callable[[], int], trained: int = 90) -> None:
+    def __init__(
+        self, store: Store, patch: pytest.MonkeyPatch, odd: Callable[[], int], trained: int = 90, unpinned: str = ""
+    ) -> None:
         """`odd` gives the index of one example that is changed."""
 
         def load(index: int, x: Tensor) -> Tensor:
@@ -318,7 +357,7 @@ class SlowRun:
             return usual(reader, *arguments)
 
         self.now, self.seconds, usual, self._store = 0.0, 0.08, BatchReader.step, store
-        self._job = replace(JOB, dataset=Hooked(load), steps=300)
+        self._job = replace(JOB, dataset=Hooked(load), steps=300, unpinned=unpinned)
         patch.setattr(BatchReader, "now", lambda _: self.now)
         patch.setattr(BatchReader, "step", step)
         for name, limit in (("_RESUME_SECONDS", 2), ("_AHEAD_SECONDS", 5), ("_TRIAL_SECONDS", 0.5)):
@@ -327,9 +366,9 @@ class SlowRun:
         train(store, self._job, trained)
         patch.setattr(LedgerState, "newest_step", trained)
 
-    def resume(self) -> list[str]:
+    def resume(self, **fields: Any) -> list[str]:
         self.now = 0.0
-        return start(self._store, self._job, from_save=None)
+        return start(self._store, replace(self._job, **fields), from_save=None)
 
 
 @pytest.mark.parametrize(("seconds", "trained"), [(0.1, 90), (0.08, 150)])
@@ -366,7 +405,9 @@ def test_an_edit_that_no_pin_covers_is_refused(
         "server": lambda: ask_a_server() + unseen.level,
     }
     put(-1)
-    run = SlowRun(store, monkeypatch, odd[source], trained=10)
+    run = SlowRun(
+        store, monkeypatch, odd[source], trained=10, unpinned="examples" * (source in ("server", "read in C"))
+    )
     put(27)
     with pytest.raises(Refused, match="the batch of step 2 is not"):
         run.resume()
@@ -386,7 +427,9 @@ def test_a_start_does_not_wait_for_a_second_reading_in_vain(
         assert run.resume() == [] and run.now > 100, "the next start makes up for it"
     else:
         run.seconds = 0.5
-        assert "files, paths or libraries have changed" in run.resume()[0] and run.now < 30
+        with pytest.raises(Refused, match=r'a change of its numbers.*`unpinned=\["past steps"\]`'):
+            run.resume()
+        assert run.now < 30 and run.resume(unpinned=["past steps"]) == [] and run.resume() == []
 
 
 @pytest.mark.usefixtures("too_slow")

@@ -117,6 +117,9 @@ def test_a_checkpoint_that_the_parent_retracts_fails_the_fork_before_it_is_compu
     start = Started(0.0, None, 0, None, 8, timeline=1, retracts_from=FORKED_AT)
     Ledger(open_store(str(parent))).append(GoBack(start))
     assert "retracted the checkpoint" in forks.command("verify", fork, status=1).output
+    out = Path(f"{fork}-export")
+    assert "--accept-doubt" in forks.command("export", fork, out, status=2).errors
+    assert not out.exists() and "may be wrong" in forks.command("export", fork, out, "--accept-doubt").errors
     with pytest.raises(Refused, match="has retracted step 4"):
         refuse_if_in_doubt(being_copied)
 

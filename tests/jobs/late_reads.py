@@ -43,7 +43,8 @@ class Served:
         if index and psutil.Process().name() == "ub-checker":
             with suppress(FileNotFoundError):
                 Path(top := os.environ["TOP"], "edit at a spot check").rename(f"{top}/{index}")
-        if server := os.environ.get("SERVER"):
+        is_early = "SERVED_FROM" in os.environ and current_step() < int(os.environ["SERVED_FROM"])
+        if (server := os.environ.get("SERVER")) and not is_early:
             with build_opener(ProxyHandler({})).open(f"{server}/{self.first + index}") as answer:
                 value = float(answer.read())
         if index == 0 and current_step() <= 4 and (warm_up := os.environ.get("WARM_UP")):
@@ -67,4 +68,5 @@ def job(mixed: bool = False, paired: bool = False) -> Job:
         micro_batch=1 + paired,
         collate=in_pairs if paired else None,
         steps=12,
+        unpinned=["examples"],
     )

@@ -17,6 +17,7 @@ from safetensors.torch import load_file
 
 SCALE = float(os.environ.get("SCALE_AT_IMPORT", 1))
 STAGES = os.environ.get("STAGES", "100,200")
+PACE = float(os.environ.get("PACE", 1))
 BEGAN = time.time(), time.monotonic(), os.getpid(), time.strftime('%H%M%S')
 
 class Block(torch.nn.Linear):
@@ -26,6 +27,9 @@ class Block(torch.nn.Linear):
 
     def forward(self, x):
         os.environ.get("SLURM_JOB_ID"), os.environ.get("MY_NODE_NAME"), BEGAN, shutil.get_terminal_size()
+        time.sleep(float(os.environ.get("PAUSE", 0)) * PACE)
+        if os.getenv("VERBOSE"):
+            print(x.norm())
         late = float(os.getenv("COMPUTED_" + str(self.in_features), 0)) + self.table.sum()
         late += float(pathlib.Path(self.folder, "shift.txt").read_text())
         late += load_file(f"{self.folder}/each.safetensors")["bias"].sum()
@@ -80,6 +84,18 @@ def test_a_variable_that_acts_after_step_1_is_refused(resume: Resume) -> None:
     assert "--init-from" in errors
     assert "variable SCALE_AT_IMPORT has changed" in resume(2, SCALE_AT_IMPORT="2")
     assert "variable STAGES has changed" in resume(2, STAGES="1,200")
+
+
+def test_a_variable_that_only_prints_or_sleeps_may_change(resume: Resume) -> None:
+    resume(0, PAUSE="0.001", VERBOSE="1")
+
+
+def test_any_variable_may_be_declared_unpinned(resume: Resume, tmp_path: Path) -> None:
+    assert 'add `unpinned=["$PACE"]` to the Job' in resume(2, steps=2, PACE="2")
+    assert 'add `unpinned=["$COMPUTED_4"]` to the Job' in resume(2, steps=2, COMPUTED_4="0.0")
+    (tmp_path / "job.py").write_text(JOB.replace("steps=steps,", 'steps=steps, unpinned=["$PACE", "$COMPUTED_4"],'))
+    resume(0, steps=2, PACE="2", COMPUTED_4="0.0")
+    resume(0, steps=3, COMPUTED_4="0.0")
 
 
 def test_a_file_that_acts_after_step_1_is_refused(resume: Resume, tmp_path: Path) -> None:

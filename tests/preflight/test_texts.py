@@ -6,7 +6,9 @@ from collections.abc import Callable
 from itertools import count
 from pathlib import Path
 
+import msgspec
 import pytest
+import yaml
 
 from tests.support.harness import Command, unbroken
 from unbroken.data.data_paths import DataPaths
@@ -17,7 +19,7 @@ from unbroken.job import JOB_FILE_VARIABLE, load_job
 from unbroken.numerics.job_file import JobFile
 from unbroken.preflight.definitions import describe_functions
 from unbroken.preflight.texts.changes import Changes, JobTexts, Text, compare
-from unbroken.preflight.texts.collect import collect, has_other_metrics
+from unbroken.preflight.texts.collect import _settings, collect, has_other_metrics
 from unbroken.preflight.texts.formatting import without_formatting
 from unbroken.preflight.texts.libraries import library_texts
 from unbroken.preflight.texts.slicing import idle_nodes
@@ -169,6 +171,46 @@ def test_any_other_change_is_refused_by_name(edit: Edit, change: tuple[str, ...]
 )
 def test_only_the_formatting_of_settings_is_left_out(name: str, before: str, after: str, is_same: bool) -> None:
     assert (without_formatting(name, before) == without_formatting(name, after)) == is_same
+
+
+YAML = """
+optimizer:
+  rate: 0.01
+  betas: [0.9, 0.95]
+name: 'small #1'
+wanted: 'no'
+template: |
+  ### Question:
+  {question}
+
+  ### Answer:
+"""
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        ("\n  ", "\n    "),
+        ("'", '"'),
+        ("[0.9, 0.95]", "\n  - 0.9\n  - 0.95  # Tuned."),
+        ("\n", "\r\n"),
+        ("\noptimizer", "\ufeff---\n# Tuned.\noptimizer"),
+        ("### Answer", "### Reply"),
+        ("{question}\n\n", "{question}\n"),
+        ("'no'", "no"),
+        ("0.01", "'0.01'"),
+        ("  betas", "betas"),
+        ("#1", "#2"),
+    ],
+)
+def test_a_yaml_file_counts_by_what_its_parser_gives(old: str, new: str) -> None:
+    def texts(content: str) -> JobTexts:
+        return JobTexts({"a.yaml": _settings("a.yaml", content.encode())})
+
+    is_same = yaml.safe_load(YAML) == yaml.safe_load(edited := YAML.replace(old, new))
+    assert bool(compare(texts(YAML), texts(edited)).refused) != is_same
+    older = JobTexts({"a.yaml": msgspec.structs.replace(texts(YAML).texts["a.yaml"], parsed=None)})
+    assert not compare(older, texts(YAML)).refused and older.is_outdated_by(texts(YAML))
 
 
 def test_a_term_that_is_both_a_metric_and_part_of_the_loss_is_pinned() -> None:

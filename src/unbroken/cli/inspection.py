@@ -55,6 +55,7 @@ def register(add_command: AddCommand) -> None:
     # without the patches. Turn it on if they do not change the outputs, or if you apply them again
     # (journal/bugs/fork-ignores-changed-code.md).
     parser.switch("--changed-layers", "with --huggingface: export although the job has changed the model's layers")
+    parser.switch("--accept-doubt", "export a fork although its parent's checkpoint has since been put in doubt")
     parser.option("--step N", at_least(1), "the checkpoint to export", unset="the newest")
     parser.choice("--dtype", ("same", "float32", "bfloat16", "float16"), "the type of the floating-point weights")
 
@@ -150,11 +151,19 @@ def _export(args: Namespace) -> int:
             step=args.step,
             dtype=dtype,
             changed_layers=args.changed_layers,
+            accept_doubt=args.accept_doubt,
         )
     else:
         from unbroken.observe.export import export
 
-        step = export(args.dir, args.out, warn=partial(print, file=sys.stderr), step=args.step, dtype=dtype)
+        step = export(
+            args.dir,
+            args.out,
+            warn=partial(print, file=sys.stderr),
+            step=args.step,
+            dtype=dtype,
+            accept_doubt=args.accept_doubt,
+        )
     print(f"exported step {step} to {args.out}")
     return 0
 

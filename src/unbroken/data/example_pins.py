@@ -10,7 +10,7 @@ from unbroken.data.mixture import Mixture
 from unbroken.data.pins import example_key
 from unbroken.errors import JobFailed, Refused
 from unbroken.numerics import new_memory
-from unbroken.numerics.batch_hashes import example_digest
+from unbroken.numerics.batch_hashes import batch_hash, example_digest, first_format_hash
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.digests import keyed
 from unbroken.numerics.model import Model
@@ -42,3 +42,5 @@ def example_hashes(model: Model, order: DataOrder, step: int, micro_batch: int) 
                     example = reading.example(index)
                 if times_asked() == asked:
                     yield key, keyed(example_digest(example))
+                    if (whole := batch_hash(example)) != first_format_hash(example):
+                        yield f"{key}, with its objects,", whole  # Runs have stored the first, which leaves those out.

@@ -30,6 +30,7 @@ from unbroken.data.accesses import FileAccesses
 from unbroken.data.data_paths import DataPaths
 from unbroken.data.mappings import Mapping, MappingTable, parse_maps, read_maps
 from unbroken.data.pins import BLOCK_BYTES, DataPlan
+from unbroken.data.unpinned import is_request_for_data
 from unbroken.data.unseen_reads import UnseenReads
 
 _FEW_FILES, _FEW_BYTES = 64, 256 << 20
@@ -64,6 +65,8 @@ class FileFinder:
     def __init__(self, paths: DataPaths, plan: DataPlan) -> None:
         self._unseen = UnseenReads(plan.unseen, paths)
         self._paths, self._used = paths, Used(written=set(filter(paths.may_be_data, plan.written)))
+        self._is_served = mmap.mmap(-1, 1)
+        """In shared memory, since a pool that the job forks may make the requests."""
         self._loader: int | None = None
         """The thread that is loading a batch, if one is."""
         self._opened: dict[str, None] = {}
@@ -120,6 +123,9 @@ class FileFinder:
             self._used.whole |= self._opened
             self._opened, self._links, self._mapped_by_python, self._callers = {}, {}, Counter(), []
 
+    def has_asked_a_server(self) -> bool:
+        return bool(self._is_served[0])
+
     def is_loading(self) -> bool:
         return self._loader is not None
 
@@ -146,7 +152,10 @@ class FileFinder:
     def _on_audit_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         if self._loader != threading.get_ident() and _is_own_thread():
             return
-        if event == "mmap.__new__":
+        if event == "socket.connect":
+            if (self._loader == threading.get_ident() or _is_in_a_pool()) and is_request_for_data(event, arguments):
+                self._is_served[0] = True
+        elif event == "mmap.__new__":
             with suppress(OSError):  # The descriptor is -1 for plain memory.
                 self._mapped_by_python[os.readlink(f"/proc/self/fd/{arguments[0]}")] += 1
                 self._callers.append(next(_callers_of_the_hook()))
@@ -262,6 +271,12 @@ def _free_descriptor() -> int:
 def _is_own_thread() -> bool:
     """Whether this thread is one of Unbroken's, such as the one that writes checkpoints, and not one of the job's."""
     return any(frame.f_code.co_filename.startswith(_OWN_CODE) for frame in _callers_of_the_hook())
+
+
+def _is_in_a_pool() -> bool:
+    """Any other thread of the job's may be a tracker's, which has nothing to do with the load."""
+    modules = (frame.f_globals.get("__name__") for frame in _callers_of_the_hook())
+    return any(module in ("concurrent.futures.thread", "multiprocessing.pool") for module in modules)
 
 
 def _is_reading_code() -> bool:

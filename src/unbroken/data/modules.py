@@ -67,6 +67,13 @@ def module_files() -> dict[str, str]:
     return {name: file for name, file in files.items() if isinstance(file, str)}
 
 
+def library_versions() -> dict[str, str]:
+    """Of the imported packages that tell theirs."""
+    packages = {name for name in module_files() if "." not in name} - sys.stdlib_module_names - {"unbroken"}
+    versions = {name: vars(sys.modules[name]).get("__version__") for name in packages if not is_own_module(name)}
+    return {name: str(version) for name, version in sorted(versions.items()) if isinstance(version, str)}
+
+
 def imported_code() -> str:
     """The hash of the job's modules and of the libraries, wherever they lie. A compiled one counts by its size."""
     hashes = {"python": sys.version, "numpy": numpy.__version__}

@@ -26,8 +26,9 @@ from unbroken.data.pins import (
     is_written,
     split_key,
 )
+from unbroken.data.unpinned import SERVER, Unpinnable
 from unbroken.events import Pin, Pins
-from unbroken.job import Job
+from unbroken.job import EXAMPLES, Job
 from unbroken.numerics.digests import keyed
 
 Found = Iterator[tuple[str, Pin]]
@@ -74,6 +75,7 @@ class DataWatch:
 
     def begin(self, job: Job) -> None:
         """Call it once the job is loaded, and before any example is."""
+        self._job = job
         self._finder = FileFinder(data_paths := DataPaths(job, self._run_directory), self.plan)
         self._pass_files = PassFiles(data_paths, self.plan.written, self._finder.is_loading)
         # A symbolic link may lead to another file than when the host started, and a temporary file has a new name.
@@ -100,6 +102,7 @@ class DataWatch:
 
         A file that has changed during the loads may have been put back since. `load_again` then repeats the loads.
         """
+        self.refuse_if_served()
         self._changed_meanwhile = False
         for key in filter(is_of_an_example, disputed):  # It may have been one bad read, which is not repeated here.
             self._unconfirmed.pop(key, None)
@@ -114,6 +117,11 @@ class DataWatch:
         self._loading_since = None
         self._unconfirmed.update(self._pins_of_passes())
         return DataUsed(dict(self._unconfirmed), min(changed_keys(self._of_run, self._unconfirmed), default=""))
+
+    def refuse_if_served(self) -> None:
+        """Only rare examples may come from a server, so each step asks."""
+        if self._finder and self._finder.has_asked_a_server() and EXAMPLES not in self._job.unpinned:
+            raise Unpinnable(self._job, SERVER)
 
     def pins_for_samples(self) -> Pins:
         """The data's, of the last `report`. If a file has changed meanwhile, passes may have had other contents."""

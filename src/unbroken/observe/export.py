@@ -82,6 +82,7 @@ def export(
     warn: Callable[[str], None] = warnings.warn,
     step: int | None = None,
     dtype: torch.dtype | None = None,
+    accept_doubt: bool = False,
 ) -> int:
     """Returns the exported step. An earlier export in `out` is replaced only after all weights were read."""
     store, run = open_run(directory)
@@ -91,7 +92,10 @@ def export(
     unmarked.refuse_if_noted(unmarked.on_this_host(run.id, directory), store)
     unmarked.refuse_if_noted(unmarked.NotesOfOtherPaths(run.id, directory, store), store)
     for objection in objections(run.origin, _ANCESTOR_SECONDS) if run.origin else ():
-        warn(f"These weights may be wrong: this run is a fork, and {objection}.")
+        doubt = f"These weights may be wrong: this run is a fork, and {objection}."
+        if not accept_doubt:
+            raise Refused(f"{doubt} To export them all the same, add --accept-doubt.")
+        warn(doubt)
     overtaken = 0
     while manifest := newest_checkpoint(store) if step is None else _at(store, step):
         try:

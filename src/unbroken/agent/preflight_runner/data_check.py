@@ -31,7 +31,7 @@ from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.data.data_paths import DataPaths
 from unbroken.data.job_reads import hash_reads, stamps_of_reads
 from unbroken.data.memory import DataInMemory
-from unbroken.data.modules import imported_code
+from unbroken.data.modules import imported_code, library_versions
 from unbroken.data.names import translation
 from unbroken.data.pins import (
     ABSENT,
@@ -45,12 +45,12 @@ from unbroken.data.pins import (
 )
 from unbroken.data.sources import check_weights, record_of
 from unbroken.data.turns import BadWeights
-from unbroken.data.unpinned import UnpinnedReads, connections
+from unbroken.data.unpinned import Unpinnable, UnpinnedReads, connections
 from unbroken.data.unseen_reads import Suffixes, find_unseen_reads
 from unbroken.data.watch import DataWatch, anchors_of
 from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.events import Failed, Pins
-from unbroken.job import Job
+from unbroken.job import PAST_STEPS, Job, way_on
 from unbroken.numerics.digests import digest
 from unbroken.numerics.fork_start import with_fork_start
 from unbroken.preflight.fingerprint import Samples, example_of
@@ -74,6 +74,10 @@ class _CannotBeMended(Refused):
     """No batch would show whether a step has used what has changed."""
 
 
+class _Uncompared(Refused):
+    """Nothing is known to differ, but that could not be ruled out."""
+
+
 def check_inputs(role: DataCheckRole, timeout: float, answer: int, early: LoadedJob | None = None) -> None:
     """Writes its findings to the descriptor `answer`. A call of the job that takes `timeout` s kills the process."""
 
@@ -85,20 +89,22 @@ def check_inputs(role: DataCheckRole, timeout: float, answer: int, early: Loaded
         store = OneReadingStore(for_host(open_store(settings.directory), settings.deadline))
         with store.one_reading():
             recorded = InputCheck(store, settings.from_save, lambda text: report(DataFinding("warning", text)))
-            recorded.check_rates(role.rates)
+            unknown_until = recorded.check_rates(role.rates)
         to_the_store = connections() - connected
         loaded = early or load_noting_inputs(settings.job)
         job = with_fork_start(loaded.job, recorded.fork_start)
         loaded = loaded._replace(job=job, own_connections={*loaded.own_connections, *to_the_store})
         check = DataCheck(recorded, loaded, role.samples, timeout, role.is_brief, settings.directory)
         check_weights(check.model)
+        if unknown_until:
+            _refuse_unless_trusted(job, f"the run has only samples of its learning rates up to step {unknown_until}")
         plan = check.run(role.is_edited)
         record_mixture(store, record_of(check.model, loads=not role.is_brief))
     except StoreError as error:
         report(DataFinding("store error", str(error)))
     except Damaged as error:
         report(DataFinding("damaged", str(error)))
-    except (DataNotReproducible, BadWeights) as error:
+    except (DataNotReproducible, BadWeights, Unpinnable, _Uncompared) as error:
         report(DataFinding("refused", str(error)))
     except Refused as error:
         report(DataFinding("differs", str(error)))
@@ -134,6 +140,8 @@ class DataCheck:
         self._anchors = anchors_of(known.paths()) | anchors_of(self._used.paths())
         pinned = {*known.paths(), *self._used.paths()} - self._used.written
         whole = pinned & {*known.whole, *self._used.whole}
+        self._watch.refuse_if_served()
+        self._unpinned.refuse_if_outside(job, bool(whole), bool(known.whole or self._plan.unseen))
         self._plan = replace(self._plan, pins_examples=self._unpinned.any_beside(whole, pinned))
         self._reads_unpinned = bool(job.unpinned_files) or self._plan.pins_examples
         opens_files = self._used.absent or self._used.listed or self._used.written or whole - known.whole.keys()
@@ -143,7 +151,9 @@ class DataCheck:
         others = imported_code(), memory.settings, stamps_of_reads(job, loaded.read, reads)
         self._numbers, self._loader = memory.numbers, memory.numbers + digest(repr(others).encode())
         """The hash of all that turns the data into examples and is not pinned. It begins with that of the numbers."""
-        self._run_s_loader, self._is_edited = "", False
+        self._parts = {"its numbers": memory.numbers, "its texts": memory.words} | library_versions()
+        """What may alter the examples, as a moved file or a new comment in the code does not."""
+        self._run_s_loader, self._run_s_parts, self._is_edited = "", dict[str, str](), False
 
     @property
     def _has_new_loader(self) -> bool:
@@ -153,9 +163,11 @@ class DataCheck:
         """`is_edited` is `Changes.may_reach_the_data`."""
         self._is_edited = is_edited
         plan = self._compare_or_pin()
-        if self._has_new_loader:
-            is_the_only_one = not (self._recorded.others_are_training or self._is_brief)
-            pins.write_loader(self._store, self._loader if is_the_only_one else self._numbers)
+        is_the_only_one = not (self._recorded.others_are_training or self._is_brief)
+        if is_the_only_one and (self._has_new_loader or not self._run_s_parts):
+            pins.write_loader(self._store, self._loader, self._parts)
+        elif self._has_new_loader:
+            pins.write_loader(self._store, self._numbers, self._run_s_parts)
         return plan
 
     @contextmanager
@@ -167,7 +179,8 @@ class DataCheck:
         while True:
             number, baseline = pins.read_baseline(self._store)
             expected, mends = baseline or self._older_baseline(), 0.0
-            self._run_s_loader = pins.read_loader(self._store) or expected.loader
+            loader, self._run_s_parts = pins.read_loader(self._store)
+            self._run_s_loader = loader or expected.loader
             try:
                 plan = self._compare(expected, pins.read_pins(self._store, number, baseline), has_pins=bool(baseline))
                 if baseline:
@@ -192,8 +205,7 @@ class DataCheck:
 
         try:
             return find_unseen_reads(named, DataPaths(job, directory), load)
-        except (OSError, NoAnswer) as error:
-            self._recorded.warn(f"Files that a library reads in C could not be looked for. Use `data_files`. {error}")
+        except (OSError, NoAnswer):  # If there are such reads, `UnpinnedReads` then refuses the job.
             return {}
 
     def _older_baseline(self) -> Baseline:
@@ -276,27 +288,21 @@ class DataCheck:
                 raise Refused(f"the held-out set differs: micro-batch {number - 1} is not what the run began with")
 
     def _judge_gaps(self, expected: Baseline, has_pins: bool, skipped: int) -> None:
-        recorded = self._recorded
-        if not (skipped and recorded.has_steps) or recorded.others_are_training or self._is_brief:
+        """`skipped` is the last step whose batch could not be compared."""
+        recorded, job = self._recorded, self.model.job
+        if not (skipped and recorded.has_steps) or recorded.others_are_training:
             return
+        too_late = f"step {skipped} could not be loaded in time to compare it"
         if not has_pins:
+            if recorded.is_out_of_time:
+                _refuse_unless_trusted(job, f"the run has no pins of its data yet, and {too_late}")
             recorded.warn(f"The run's data is pinned from now on. Step {skipped} could not be compared with it.")
         elif self._reader.has_seen_all or skipped <= expected.since or skipped in expected.steps:
             return
-        elif self._is_edited and (change := self._unpinned_change(expected)):
-            raise Refused(
-                f"the data set has {change} now, and step {skipped} could not be loaded in time to compare it"
-            )
-        elif self._reads_unpinned:
-            recorded.warn(
-                f"The data set reads data that is not pinned, and step {skipped} could not be loaded again in time to "
-                "compare it. If that data is in files, name them in `data_files`."
-            )
-        elif self._has_new_loader:
-            recorded.warn(
-                f"The job's files, paths or libraries have changed, and step {skipped} could not be loaded "
-                "again in time to compare it. If the change alters any example, fork the run with --init-from."
-            )
+        elif self._is_edited and not self._is_brief and (change := self._unpinned_change(expected)):
+            raise Refused(f"the data set has {change} now, and {too_late}")
+        elif part := _first_difference(self._run_s_parts, self._parts):
+            _refuse_unless_trusted(job, f"the data set runs with a change of {part}, and {too_late}")
 
     def _unpinned_change(self, expected: Baseline) -> str:
         """What a new `steps` or a new path has changed beyond the place of the run's files, or ""."""
@@ -316,7 +322,7 @@ class DataCheck:
 
         Returns the time of that failure. Only one change is taken, so that a stale copy cannot put the old data back.
         """
-        failure = None if isinstance(difference, _CannotBeMended) else self._recorded.last_failure()
+        failure = None if isinstance(difference, _CannotBeMended | _Uncompared) else self._recorded.last_failure()
         if not failure or failure.time == expected.mends or not self._may_have_mended(expected, failure):
             raise difference
         if self._recorded.check_batches(self._reader, expected.since, math.inf) > expected.since:
@@ -364,6 +370,14 @@ class DataCheck:
             return {
                 number: hashed * (hashed == _or_zero(partial(hash_of, number))) for number, hashed in hashes.items()
             }
+
+
+def _refuse_unless_trusted(job: Job, gap: str) -> None:
+    if PAST_STEPS not in job.unpinned:
+        raise _Uncompared(
+            f"This start cannot tell whether the job still gives the steps so far, since {gap}. If it does not, fork "
+            f"the run with --init-from. Otherwise {way_on('unpinned', [*job.unpinned, PAST_STEPS])}."
+        )
 
 
 def _first_difference(expected: Mapping[K, object], found: Mapping[K, object]) -> K | None:

@@ -50,6 +50,8 @@ class InputCheck:
         self._missing = 0
         """The last step that the history has turned out to lack."""
         self.has_old_hashes = fingerprints.has_old_hashes(self.store)
+        self.is_out_of_time = False
+        """Whether `check_batches` has left out steps for that reason, and not because they have no hashes."""
         self.others_are_training = False
         """Whether `check_batches` has ended early, since other hosts will compare every batch with this host's."""
 
@@ -58,14 +60,17 @@ class InputCheck:
         steps = (self._job.resized_from, first_step_of_another_size(self._job.order, order)) if self._job else ()
         return min(filter(None, steps), default=math.inf)
 
-    def check_rates(self, rates: RateHashes) -> None:
-        """The rates of recorded steps must not change. Later ones are left to `agree_on_rates`."""
+    def check_rates(self, rates: RateHashes) -> int:
+        """The rates of recorded steps must not change. Later ones are left to `agree_on_rates`.
+
+        Returns the step up to which the run has recorded too little to compare them, or 0.
+        """
         last = next(self._earlier_steps(), None)
         for event in ([last] if last else []) + self._recomputed:
             _check_rates_of(event, rates)
-        compared = last.step if last and _is_comparable(rates, last) else 0
-        if self._start > max(compared, _SAMPLED_STEPS, self._first) and rates.constant is None:
-            self.warn(f"Only samples of the learning rates up to step {self._start} could be compared with the run's.")
+        if not last or last.step <= max(_SAMPLED_STEPS, self._first) or rates.constant is not None:
+            return 0
+        return 0 if _has_hash_of_rates(rates, last) else last.step
 
     def check_step(self, reader: BatchReader, rates: RateHashes, event: Stepped) -> None:
         """Compares the inputs of one recorded step, as far as it can. It writes nothing."""
@@ -91,6 +96,7 @@ class InputCheck:
             except Unreadable:
                 skipped = max(skipped, event.step)
                 if reader.now() > end:
+                    self.is_out_of_time = bool(event.data)
                     return skipped
         return max(skipped, self._missing)
 
@@ -153,4 +159,8 @@ def _check_rates_of(event: Stepped, rates: RateHashes) -> None:
 
 
 def _is_comparable(rates: RateHashes, event: Stepped) -> bool:
-    return bool(event.rates and rates.after(event.step) and (event.rates_from or not rates.is_random))
+    return _has_hash_of_rates(rates, event) and bool(rates.after(event.step))
+
+
+def _has_hash_of_rates(rates: RateHashes, event: Stepped) -> bool:
+    return bool(event.rates and (event.rates_from or not rates.is_random))

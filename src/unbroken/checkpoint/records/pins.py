@@ -73,13 +73,17 @@ def create_baseline(store: Store, number: int, baseline: Baseline) -> bool:
     return store.create(_baseline_path(number), checked_json.encode(baseline))
 
 
-def read_loader(store: Store) -> str:
-    """The hash of the code and the settings with which the run loads its examples. Empty if that is not known."""
-    return (store.get(_LOADER, LARGEST_RECORD) or b"").decode(errors="replace")
+def read_loader(store: Store) -> tuple[str, dict[str, str]]:
+    """The hash of the code and the settings with which the run loads its examples, and some parts of those by name.
+
+    Either is empty if it is not known.
+    """
+    hashed, *parts = (store.get(_LOADER, LARGEST_RECORD) or b"").decode(errors="replace").split("\n")
+    return hashed, dict(part.partition("=")[::2] for part in parts)
 
 
-def write_loader(store: Store, hashed: str) -> None:
-    store.put(_LOADER, hashed.encode())
+def write_loader(store: Store, hashed: str, parts: dict[str, str]) -> None:
+    store.put(_LOADER, "\n".join([hashed, *map("=".join, parts.items())]).encode())
 
 
 def read_pins(store: Store, number: int, baseline: Baseline | None) -> Pins:

@@ -54,6 +54,7 @@ def export(
     step: int | None = None,
     dtype: torch.dtype | None = None,
     changed_layers: bool = False,
+    accept_doubt: bool = False,
 ) -> int:
     """Exports a `CausalLM` job with the configuration and the tokenizer that its run recorded. Returns the step.
 
@@ -78,7 +79,7 @@ def export(
         form.check_configuration()
     if source is not None:
         form.add_files_of(source)
-    return safetensors_export.export(directory, out, form, step=step, dtype=dtype)
+    return safetensors_export.export(directory, out, form, step=step, dtype=dtype, accept_doubt=accept_doubt)
 
 
 class _Form(safetensors_export.Form):

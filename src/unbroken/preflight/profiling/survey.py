@@ -31,6 +31,7 @@ from unbroken.preflight.texts.collect import LateTexts, collect_late
 from unbroken.preflight.texts.pass_inputs import (
     PassInputs,
     files_of_later_steps,
+    note_logged_variables,
     noting_builder_inputs,
     noting_pass_inputs,
 )
@@ -72,7 +73,7 @@ def typical_seconds(surveys: Sequence[LayerSurvey]) -> float:
 
 
 def late_texts(surveys: Sequence[LayerSurvey]) -> LateTexts:
-    merged = LateTexts({}, {}, PassInputs({}, {}, {}, {}))
+    merged = LateTexts({}, {}, PassInputs({}, {}, {}, {}, {}))
     for index, survey in enumerate(surveys):
         has_new_files = not survey.late.sources.keys() <= merged.sources.keys()
         for name, text in survey.late.texts.items():
@@ -86,6 +87,8 @@ def late_texts(surveys: Sequence[LayerSurvey]) -> LateTexts:
         merged.passes.tensors.update(survey.late.passes.tensors)
         for name, in_a_step in survey.late.passes.variables.items():
             merged.passes.variables[name] = in_a_step or merged.passes.variables.get(name, False)
+        for name, is_logged in survey.late.passes.only_logged.items():
+            merged.passes.only_logged[name] = is_logged and merged.passes.only_logged.get(name, True)
     return merged
 
 
@@ -104,6 +107,7 @@ def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[st
         began, asked = time.process_time(), times_asked()
         first, losses, activation_bytes = forward_first_micro_batch(model, index, inputs[0])
         forward_seconds = time.process_time() - began
+    note_logged_variables(model, passes, lambda: forward_first_micro_batch(model, index, inputs[0]))
     passes = passes._replace(variables=of_builder.variables | passes.variables)
     passes.constants.update(of_builder.constants)
     if keeps_second_input(signature, earlier) and types_of(first) == types_of(inputs[0]):

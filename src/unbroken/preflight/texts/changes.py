@@ -5,6 +5,8 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from unbroken.job import way_on
+
 Kind = Literal["argument", "module", "file", "library"]
 Constants = dict[str, dict[str, str]]
 """By a phrase such as "a weight that the loss holds": the hash of each such thing, with a few words about it.
@@ -35,6 +37,8 @@ class Text(msgspec.Struct, frozen=True):
     """As version 0.3.0 pinned it, if that differs: with a file's formatting, say, or a loss's metrics."""
     metrics: str = ""
     """The hash of what the loss's metrics use in it and `essence` leaves out, or ""."""
+    parsed: "Text | None" = None
+    """A YAML file as its parser sees it. Earlier versions did not pin that."""
 
 
 class Inputs(msgspec.Struct, frozen=True):
@@ -47,6 +51,10 @@ class Inputs(msgspec.Struct, frozen=True):
     constants: Constants
     settings: dict[str, str] = {}
     """Like `JobTexts.parts`, but without a start time or a process id that a log may hold."""
+    unpinned: tuple[str, ...] = ()
+    """`Job.unpinned`."""
+    only_logged: tuple[str, ...] = ()
+    """The variables that the passes are seen to read only to print or to sleep."""
 
 
 class JobTexts(msgspec.Struct, frozen=True):
@@ -60,7 +68,8 @@ class JobTexts(msgspec.Struct, frozen=True):
 
     def is_outdated_by(self, here: "JobTexts") -> bool:
         """Whether a job that has been accepted has more to pin, or a loss with other metrics."""
-        return self.has_other_metrics_than(here) or bool(here.inputs and not self.inputs)
+        lacks_parsed = any(text.parsed and not self.texts.get(name, text).parsed for name, text in here.texts.items())
+        return self.has_other_metrics_than(here) or bool(here.inputs and not self.inputs) or lacks_parsed
 
     def has_other_metrics_than(self, here: "JobTexts") -> bool:
         return self.metrics != here.metrics
@@ -95,6 +104,8 @@ class _Pair(NamedTuple):
 
     def comparable(self) -> "_Pair":
         """Versions differ in what they leave out of a text. The stricter forms then show that it is unedited."""
+        if self.was.parsed and self.now.parsed:
+            return self._replace(was=self.was.parsed, now=self.now.parsed)
         was, now = self.was.stricter or self.was, self.now.stricter or self.now
         is_cut_otherwise = was.shape == now.shape and self.was.shape != self.now.shape
         is_unedited = (was.essence, was.shape, was.numbers) == (now.essence, now.shape, now.numbers)
@@ -147,8 +158,9 @@ def _other_inputs(run: Inputs | None, here: Inputs | None) -> Iterator[str]:
         return
     for name in run.variables_of_steps | here.variables_of_steps:
         was, now = (one.variables_of_steps.get(name, one.variables.get(name, "")) for one in (run, here))
-        if was != now:
-            yield f"the environment variable {name}, which the job reads in its steps, has changed"
+        if was != now and name not in here.only_logged and f"${name}" not in here.unpinned:
+            remedy = _remedy(here, [name])
+            yield f"the environment variable {name}, which the job reads in its steps, has changed{remedy}"
     for kind, constants in here.constants.items():
         pinned = run.constants.get(kind, {})
         if pinned.keys() - constants.keys() and (new := constants.keys() - pinned.keys()):
@@ -158,9 +170,15 @@ def _other_inputs(run: Inputs | None, here: Inputs | None) -> Iterator[str]:
 
 def _moved_variables(run: Inputs | None, here: Inputs | None) -> str:
     """A clause for an error message, or ""."""
-    was, now = (one.variables if one else {} for one in (run, here))
-    names = [name for name, hashed in was.items() if now.get(name, hashed) != hashed]
-    return f"the environment variable {' or '.join(names)} has changed" if names else ""
+    if not (run and here):
+        return ""
+    moved = (name for name, hashed in run.variables.items() if here.variables.get(name, hashed) != hashed)
+    names = [name for name in moved if f"${name}" not in here.unpinned]
+    return f"the environment variable {' or '.join(names)} has changed{_remedy(here, names)}" if names else ""
+
+
+def _remedy(here: Inputs, variables: list[str]) -> str:
+    return f". If no step depends on it, {way_on('unpinned', [*here.unpinned, *(f'${name}' for name in variables)])}"
 
 
 def _is_reshaped(pair: _Pair) -> bool:

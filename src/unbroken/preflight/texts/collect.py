@@ -19,7 +19,7 @@ from unbroken.numerics.digests import digest
 from unbroken.numerics.job_file import JobFile
 from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.preflight.texts.changes import Inputs, JobTexts, Kind, Text
-from unbroken.preflight.texts.formatting import without_formatting
+from unbroken.preflight.texts.formatting import parsed_yaml, without_formatting
 from unbroken.preflight.texts.libraries import library_texts
 from unbroken.preflight.texts.own_code import JOB_FILE, OwnModule, own_modules, parse
 from unbroken.preflight.texts.pass_inputs import PassInputs
@@ -43,6 +43,7 @@ class Collected(NamedTuple):
     """The strings in the code and the arguments. Any variable of the environment that the job reads is among them."""
     leaves_memory_unset: bool
     """Whether the code may leave a tensor unfilled that is no weight. It would then differ each time."""
+    unpinned: tuple[str, ...]
 
     def inputs(self, passes: PassInputs, loaded: Iterable[str], environment: Mapping[str, str]) -> Inputs:
         """The job has looked up these variables as it was `loaded`, in a process that began with this `environment`."""
@@ -52,6 +53,8 @@ class Collected(NamedTuple):
             variables_of_steps=hash_variables(of_steps, environment),
             constants=passes.constants if self.leaves_memory_unset else passes.constants | passes.tensors,
             settings=passes.settings,
+            unpinned=self.unpinned,
+            only_logged=tuple(sorted(name for name, is_logged in passes.only_logged.items() if is_logged)),
         )
 
     def added_to(self, result: PreflightResult) -> PreflightResult:
@@ -82,7 +85,8 @@ def collect(job: Job, file: JobFile, imported: Iterable[str], read: Collection[s
     for_weights = {inner for call in calls if called_name(call) == "Parameter" for inner in ast.walk(call)}
     called = {called_name(call) for call in calls if call not in for_weights}
     words = {node.value for node in nodes if isinstance(node, ast.Constant) and isinstance(node.value, str)}
-    return Collected(texts, sources, words.union(split_settings(file.arguments).values()), bool(called & _UNFILLED))
+    words.update(split_settings(file.arguments).values())
+    return Collected(texts, sources, words, bool(called & _UNFILLED), tuple(job.unpinned))
 
 
 def collect_late(job: Job, used: Collection[str], read: Collection[str], passes: PassInputs) -> LateTexts:
@@ -202,7 +206,8 @@ def _sliced_code(kind: Kind, tree: ast.Module, is_job_file: bool, is_stricter: b
 
 def _settings(path: str, content: bytes) -> Text:
     text = content.decode(errors="backslashreplace")
-    return _with_stricter(_words(without_formatting(path, text)), _words(text))
+    words, parsed = _with_stricter(_words(without_formatting(path, text)), _words(text)), parsed_yaml(path, text)
+    return replace(words, parsed=None if parsed is None else _words(parsed))
 
 
 def _words(text: str) -> Text:

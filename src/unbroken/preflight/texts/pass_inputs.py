@@ -3,6 +3,7 @@
 A trial of step 1 cannot vouch for these, since they may act only later, as a teacher does whose weight warms up from 0.
 """
 
+import ast
 import os
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -28,6 +29,7 @@ from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.digests import digest, keyed
 from unbroken.numerics.model import Model
 from unbroken.numerics.planned_optimizer import optimizer_function
+from unbroken.preflight.checks.value_flow import Flow, PassCode
 from unbroken.preflight.definitions import Holdings, settings_hashes
 from unbroken.preflight.texts.bare_loss import without_metrics
 from unbroken.preflight.texts.changes import BARE_LOSS, Constants
@@ -50,12 +52,14 @@ class PassInputs(NamedTuple):
     """All other tensors and arrays. Such a one may be a buffer that nothing has filled yet."""
     settings: dict[str, str]
     """`Holdings.settings`, by the name of the holder."""
+    only_logged: dict[str, bool]
+    """For each text in code that reads variables: whether it names one that is seen to go only into logs."""
 
 
 @contextmanager
 def noting_pass_inputs(model: Model, index: int) -> Iterator[PassInputs]:
     """Goes around the first passes of a layer that has just been built. The result is whole on exit."""
-    layer, found, words = model.layers[index], PassInputs({}, {}, {}, {}), set[str]()
+    layer, found, words = model.layers[index], PassInputs({}, {}, {}, {}, {}), set[str]()
     holders: dict[str, object] = {f"layer {index}": layer}
     if index == len(model.job.layers) - 1:
         holders |= {"the loss": model.job.loss, "`optimizer`": optimizer_function(model.job)}
@@ -67,6 +71,7 @@ def noting_pass_inputs(model: Model, index: int) -> Iterator[PassInputs]:
         found.settings.update(settings_hashes(name, holder))
         if held.reads_variables:
             found.variables.update(dict.fromkeys(held.words & os.environ.keys(), True))
+            found.only_logged.update(dict.fromkeys(held.words, False))
         for array in (array for key, array in held.arrays.items() if key not in saved):
             kind, table = ("weight", found.constants) if isinstance(array, nn.Parameter) else ("tensor", found.tensors)
             if hashed := _hash_array(array):
@@ -81,7 +86,7 @@ def noting_pass_inputs(model: Model, index: int) -> Iterator[PassInputs]:
 @contextmanager
 def noting_builder_inputs(model: Model, index: int) -> Iterator[PassInputs]:
     """Goes around the building of a layer. Small files of settings are left out, since they are pinned as texts."""
-    found = PassInputs({}, {}, {}, {})
+    found = PassInputs({}, {}, {}, {}, {})
     with _watching(model, ()) as builder:
         yield found
     found.variables.update(dict.fromkeys(builder.variables, False))
@@ -89,6 +94,17 @@ def noting_builder_inputs(model: Model, index: int) -> Iterator[PassInputs]:
         is_text = path.name.endswith(SETTINGS_SUFFIXES) and files_of_settings(model.job, [str(path)])
         if not (is_text or OF_THE_HOST.match(str(path)) or is_of_a_run(str(path))):
             found.constants.setdefault(f"a file that layer {index}'s builder reads", {})[hashed] = printable(path.name)
+
+
+def note_logged_variables(model: Model, passes: PassInputs, run: Callable[[], object]) -> None:
+    """Completes `passes.only_logged`. `run` repeats the layer's forward pass."""
+    if not (names := {name for name, in_a_step in passes.variables.items() if in_a_step}):
+        return
+    passes.only_logged.update(dict.fromkeys(names, False))
+    code = PassCode(run)
+    texts = {node.value for one in code.globals for node in ast.walk(one) if isinstance(node, ast.Constant)}
+    for name in (names & texts) - Holdings(optimizer_function(model.job)).words:
+        passes.only_logged[name] = not Flow(code, [f"${name}"]).acts_at
 
 
 def files_of_later_steps(model: Model, index: int, forward_at: Callable[[int], object]) -> Constants:
