@@ -23,6 +23,7 @@ from unbroken.agent.launch_search import Glimpse
 from unbroken.agent.launch_watch import LaunchWatch
 from unbroken.agent.launching import Entrance, Membership
 from unbroken.agent.mounts import require_configured_mounts
+from unbroken.agent.order_keys import leave_order_key
 from unbroken.agent.relay import RelayProcess
 from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
 from unbroken.agent.spot_checks.marking import Marker
@@ -33,16 +34,16 @@ from unbroken.checkpoint import forgotten
 from unbroken.checkpoint.notes import HostNotes
 from unbroken.checkpoint.records import unmarked
 from unbroken.checkpoint.records.run import RunRecord, stored_run
-from unbroken.checkpoint.store import StoreError
 from unbroken.checkpoint.store.probe import require_exclusive_create
 from unbroken.checkpoint.store.timeouts import for_host
+from unbroken.comm import token_certificate
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.messages import Finding
 from unbroken.comm.settings import Settings
 from unbroken.comm.sockets import Keys, Network
 from unbroken.comm.system import REAL_SYSTEM, set_urgent
-from unbroken.coordinator.election import Candidacy, Election
-from unbroken.errors import MustStartAgain, error_for
+from unbroken.coordinator.election import Candidacy, Election, has_claim
+from unbroken.errors import LedgerLost, MustStartAgain, error_for
 from unbroken.preflight.fingerprint import PreflightResult
 
 _SETTLE_SECONDS = 0.5  # How long a new cluster waits for more hosts before its first layout.
@@ -88,6 +89,7 @@ def run_agent(
             return _report_the_end(host, membership)
 
         # Take part in it.
+        leave_order_key(membership.credentials, stack)
         with membership.beacon.signalling():
             start = host.retry_with_one_reading(partial(_take_up_the_run, host, membership, announcer))
             _warn_of_risks(host)
@@ -97,12 +99,10 @@ def run_agent(
 def _wait_for_the_store(host: Host, memory: Memory) -> None:
     directory = host.settings.directory
     host.retry(partial(for_host(host.store).ask, "find", directory, partial(require_configured_mounts, directory)))
-    if host.settings.timeline == 1:
-        with suppress(StoreError):  # What follows waits for the store.
-            forgotten.replace_a_missing_ledger(host.store)
     checks.claim_directory(host.store, directory, host.stack, host.is_local, host.settings.deadline, host.feed.warn)
     if not host.is_local:
         host.retry(partial(_check_what_is_remembered, host, memory))
+        host.retry(partial(_refuse_a_ledger_that_is_behind, host))
     host.retry(partial(require_exclusive_create, host.store, directory))
 
 
@@ -112,6 +112,23 @@ def _check_what_is_remembered(host: Host, memory: Memory) -> None:
     except EtcdAway:
         # The run may have finished, and its etcd with it. A host that goes on to launch checks again.
         if stored_run(host.store) is None:
+            raise
+    except LedgerLost:  # This refusal names the way on.
+        forgotten.refuse_if_behind(host.store, host.settings.directory)
+        raise
+
+
+def _refuse_a_ledger_that_is_behind(host: Host) -> None:
+    """Before anything is written. While the run is live, a ledger can only seem behind, in a mount's cache."""
+    if (run := stored_run(host.store)) is None:
+        return
+    with suppress(EtcdAway):
+        if has_claim(host.etcd, run):
+            return
+    try:
+        forgotten.refuse_if_behind(host.store, host.settings.directory)
+    except LedgerLost:
+        if not has_claim(host.etcd, run):
             raise
 
 
@@ -151,8 +168,9 @@ def _warn_of_risks(host: Host) -> None:
             f"--exchange {exchange} sends activations and gradients without encryption or authentication. "
             "Use it only on a network that you trust, or use --exchange zeromq (see SECURITY.md)."
         )
+    is_users_own = not (host.is_local or host.settings.etcd.startswith(token_certificate.SCHEME))
     with suppress(EtcdAway):
-        if not host.is_local and (version := host.etcd.version()) in ("3.5.0", "3.5.1", "3.5.2"):
+        if is_users_own and (version := host.etcd.version()) in ("3.5.0", "3.5.1", "3.5.2"):
             host.feed.warn(
                 f"etcd {version} can lose writes in a crash. That costs an election here, but do upgrade it."
             )
@@ -188,11 +206,13 @@ def _assemble(
         agent=workers.name,
     )
     start_relay = partial(RelayProcess, fork_client, RelayRole(settings, credentials))
-    connections = AgentConnections(workers.name, random.random(), network, settings, warn, start_relay)
+    connections = AgentConnections(
+        workers.name, random.random(), network, settings, warn, start_relay, place=host.place
+    )
     client = CoordinatorClient(connections, election, fork_client, candidacy, warn)
     client.may_stand = membership.may_stand
-    if membership.coordinator:
-        client.try_first(membership.coordinator)
+    if membership.door:
+        client.try_first(membership.routes, membership.door)
     checker = job_checks.with_data_plan(checker, host)
     roles = (replace(checker, turn=turn) for turn in count())
     checkers = CheckDispatcher(lambda: fork_client.start(next(roles)), connections.poller, settings, warn)

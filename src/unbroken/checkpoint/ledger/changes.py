@@ -61,7 +61,7 @@ class Save(_Change, frozen=True, tag="save"):
     is_first: bool = False
     """Whether a fork begins with this checkpoint. It is then kept for good, and the run never goes back beyond it."""
     is_permanent: bool = False
-    """Whether `--keep-every` keeps this checkpoint for good. The ledger's state sets that, and no entry does."""
+    """Whether `--keep-every` or `save --keep` keeps it for good. The ledger's state sets that, and no `Save` does."""
     twins: tuple[int, ...] = ()
     """The earlier timelines whose permanent checkpoint of this step had the same state, and is replaced by this one."""
     stops: int = 0
@@ -98,6 +98,12 @@ class KeepEvery(_Change, frozen=True, tag="keep every"):
     steps: int
 
 
+class KeepForGood(_Change, frozen=True, tag="keep for good"):
+    """`unbroken save --keep` makes this checkpoint permanent."""
+
+    step: int
+
+
 class SpendFlags(_Change, frozen=True, tag="spend flags"):
     """A host that joined has replaced these flags, which the launch's other hosts may still have on their lines."""
 
@@ -110,7 +116,7 @@ class WithdrawKeep(_Change, frozen=True, tag="withdraw keep"):
 
 
 class Recover(_Change, frozen=True, tag="recover"):
-    """Takes in checkpoints whose entries were lost. Those may have made them permanent, so they are kept for good."""
+    """Takes in checkpoints whose entries were lost, and keeps them for good. Only earlier versions wrote this."""
 
     saves: tuple[Save, ...]
     goings_back: tuple[int, ...] = ()
@@ -168,6 +174,8 @@ class Bar(_Change, frozen=True, tag="bar"):
     scope: Scope
     step: int
     until: float
+    beside: tuple[str, ...] = ()
+    """As in the `Bar` of comm/messages.py."""
 
 
 class End(_Change, frozen=True, tag="end"):
@@ -192,6 +200,7 @@ Change = (
     | Abort
     | Keep
     | KeepEvery
+    | KeepForGood
     | SpendFlags
     | SetMetrics
     | WithdrawKeep
