@@ -69,7 +69,7 @@ class UnpinnedReads:
         self._own_connections = own_connections
         self._opened: list[str] = []
         self._asks_others = self._reads_without_opening = self._runs_programs = False
-        self._served_loads = self._loads_without_files = self._loads_beyond_their_files = 0
+        self._served_loads = self._program_loads = self._loads_without_files = self._loads_beyond_their_files = 0
 
     @contextmanager
     def loading(self) -> Iterator[None]:
@@ -80,6 +80,8 @@ class UnpinnedReads:
         opened, read, written = self._opened[files:], of_thread.read - of_process.overhead, of_thread.written
         self._reads_without_opening |= of_process.read > 0 and not opened
         self._served_loads += self._bytes_received() > received
+        self._program_loads += self._runs_programs and read > 0
+        self._runs_programs = False
         if not written:  # Otherwise it talks to a process of the job's, or fills a cache in C.
             self._loads_without_files += read > 0 and not opened
             self._loads_beyond_their_files += read > sum(map(_most_bytes_from, opened))
@@ -90,7 +92,7 @@ class UnpinnedReads:
             return
         if self._served_loads >= _SEEN_IN_LOADS:
             raise Unpinnable(job, SERVER)
-        if self._runs_programs and not (has_files_for_c or job.unpinned_files):
+        if self._program_loads >= _SEEN_IN_LOADS and not (has_files_for_c or job.unpinned_files):
             raise Unpinnable(job, "another program")
         hidden = self._loads_beyond_their_files - opens_files * self._loads_without_files
         if hidden >= _SEEN_IN_LOADS and not (has_files_for_c or job.unpinned_files or self._asks_others):
