@@ -20,7 +20,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-import declared_times
 import psutil
 import torch
 
@@ -190,6 +189,8 @@ _DELAYS = ("sleep", "hold the GIL", "compile")
 def install(steps: int) -> None:
     if "TRAPS" not in os.environ:
         return
+    import declared_times  # A neighbour of the job file. Tests that import `ACTIONS` could not find it.
+
     times = os.environ.get("DECLARED_TIMES")
     advance_clock = declared_times.declare(*json.loads(times)) if times else lambda _: None
     if Path("/proc/self/comm").read_text().strip() != "ub-worker":
