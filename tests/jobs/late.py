@@ -145,4 +145,5 @@ def job(steps: int = 600, trap: str = "", start: int = 150) -> Job:
         micro_batch=MICRO_BATCH,
         steps=steps,
         shuffle=False,
+        unchecked=["CALLS"],  # The preflight would refuse that trap, which is meant for the spot checks.
     )
