@@ -82,6 +82,15 @@ class LaidOut(_Event, frozen=True, tag="layout", omit_defaults=False):
     repaired: bool = False  # Whether the layout's first step reuses work from a step that a fault interrupted.
 
 
+class SetResult(NamedTuple):
+    """One held-out set's part of an evaluation. As in `Evaluated`, whose `count` is `items` here."""
+
+    loss: float | None
+    items: int | float
+    metrics: Metrics
+    name: str
+
+
 class Evaluated(_Event, frozen=True, tag="evaluated"):
     """The loss on the held-out set, with the weights after `step`.
 
@@ -93,10 +102,10 @@ class Evaluated(_Event, frozen=True, tag="evaluated"):
     count: int | float
     metrics: Metrics = {}
     name: str = ""  # The set's key in `eval_dataset`, if that is a dictionary.
-    sets: "tuple[Evaluated, ...]" = ()  # The figures above are then those of all the sets together.
+    sets: tuple[SetResult, ...] = ()  # The figures above are then those of all the sets together.
 
     def each_set(self) -> "list[Evaluated]":
-        return [msgspec.structs.replace(one, time=self.time) for one in self.sets] or [self]
+        return [Evaluated(self.time, self.step, *one) for one in self.sets] or [self]
 
     def __post_init__(self) -> None:
         if not self.count:  # Without items there is no loss, although stored runs of 0.3.0 have a number.

@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from unbroken.errors import JobFailed
-from unbroken.events import Evaluated, Metrics
+from unbroken.events import Evaluated, SetResult, Metrics
 from unbroken.numerics.data_order import HeldOut
 from unbroken.numerics.metrics import MetricSums, combine_metrics, mean, totals
 from unbroken.numerics.rate_hashes import RateShare, carried_hash
@@ -174,15 +174,15 @@ def evaluation_event(
 ) -> Evaluated:
     """`losses` and `metrics` are by held-out micro-batch."""
 
-    def of(numbers: Collection[int], name: str = "") -> Evaluated:
+    def of(numbers: Collection[int], name: str = "") -> SetResult:
         loss, count = evaluation_loss([{number: losses[number] for number in numbers}])
-        return Evaluated(0.0, step, loss, count, combine_metrics(metrics.get(number, {}) for number in numbers), name)
+        return SetResult(loss, count, combine_metrics(metrics.get(number, {}) for number in numbers), name)
 
     by_set: dict[str, list[int]] = {}
     if held_out and held_out.named:
         for number in sorted(losses):
             by_set.setdefault(held_out.place_of_micro_batch(number)[0], []).append(number)
-    return replace(of(losses), time=time, sets=tuple(of(numbers, name) for name, numbers in by_set.items()))
+    return Evaluated(time, step, *of(losses), sets=tuple(of(numbers, name) for name, numbers in by_set.items()))
 
 
 def _as_int(count: float) -> int | float:

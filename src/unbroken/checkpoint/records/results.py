@@ -78,7 +78,7 @@ class RecordedResults:
 def without_metrics(event: E) -> E:
     """Only `lr` stays, which is not the loss's."""
     if isinstance(event, Evaluated):
-        event = replace(event, sets=tuple(map(without_metrics, event.sets)))
+        event = replace(event, sets=tuple(one._replace(metrics={}) for one in event.sets))
     if isinstance(event, Stepped | Evaluated):
         return replace(event, metrics={name: value for name, value in event.metrics.items() if name == "lr"})
     return event
