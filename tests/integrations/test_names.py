@@ -1,6 +1,7 @@
 """A recipe for a `CausalLM` sees the names that transformers' own model has."""
 
 import json
+from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -23,7 +24,7 @@ from tests.support.harness import sets, unbroken
 from unbroken.huggingface import CausalLM
 from unbroken.numerics import reference
 from unbroken.numerics.model import empty_model
-from unbroken.preflight.checks.former_names import stale_filter
+from unbroken.preflight.checks.former_names import changed_by_names, stale_filter
 from unbroken.preflight.checks.optimizer_settings import settled_names
 
 
@@ -106,6 +107,33 @@ def test_a_filter_on_the_former_names_is_told_the_present_one() -> None:
     assert "lm_head.weight" in warning(["tokens", "logits"]) and "lm_head.weight" in warning(["logits"], "after_update")
     assert "model.layers.0." in warning([".block."]) and "model.embed_tokens.weight" in warning(["0.tokens"])
     assert not warning(["embed", "lm_head", "norm", "bias", "layers.0."])
+
+
+class Wrapper(torch.optim.Optimizer):
+    """It has no `defaults`, as many wrappers have not."""
+
+    def __init__(self, inner: torch.optim.Optimizer, names: Sequence[str] = ()) -> None:
+        self.inner, self.names, self.param_groups, self.state = inner, names, inner.param_groups, inner.state
+
+    def step(self) -> None:
+        self.inner.step()
+
+
+def test_only_an_optimizer_that_depends_on_the_names_is_said_to_change() -> None:
+    model = CausalLM(tiny_config("llama", 1))
+    specs = [spec for probe in inprocess.probe(recipe(model)) for spec in probe.parameters]
+
+    def change(**fields: Any) -> str:
+        return changed_by_names(empty_model(recipe(model, **fields)), specs)
+
+    def two_groups(named: list[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
+        return torch.optim.SGD([{"params": [p for name, p in named if ("head" in name) == flag]} for flag in (0, 1)])
+
+    assert not change(optimizer=lambda named: Wrapper(torch.optim.AdamW(named))) and not change(optimizer=two_groups)
+    assert "keeps the name" in change(optimizer=lambda named: Wrapper(torch.optim.AdamW(named), [*dict(named)]))
+    assert "lm_head.weight" in change(optimizer=lambda named: Wrapper(two_groups(named)))
+    schedules = partial(torch.optim.lr_scheduler.LambdaLR, lr_lambda=[lambda _: 1.0, lambda step: 1 / (1 + step)])
+    assert "lm_head.weight" in change(optimizer=two_groups, lr_scheduler=schedules)
 
 
 @needs_avx2

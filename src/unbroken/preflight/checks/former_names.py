@@ -55,13 +55,20 @@ def changed_by_names(model: Model, specs: Specs) -> str:
                 now = OnStandIns(model, given)
         except UnbrokenError:  # It needs the values, or it never ran with those names. The fingerprint decides.
             continue
+        is_stock = not (before.runs_job_code() or now.runs_job_code())
         for spec in given:
-            is_regrouped = before.settings[spec.name] != now.settings[spec.name]
-            if is_regrouped or before.effects(spec.name, True) != now.effects(spec.name, True):
+            if _treatment(before, spec.name, is_stock) != _treatment(now, spec.name, is_stock):
                 return f"`optimizer` gives {spec.own_name} other settings than when that weight was named {spec.name}"
-        if before.runs_job_code() and (kept := _kept_names(before)):
+        if not is_stock and (kept := _kept_names(before)):
             return f"the job's own optimizer keeps the name {min(kept)}, and now gets the model's own names"
     return ""
+
+
+def _treatment(made: OnStandIns, name: str, is_stock: bool) -> list[object]:
+    """What a parameter's updates depend on. The job's own code may also go by the number of its group."""
+    groups = () if is_stock else enumerate(made.built.groups())
+    numbers = [number for number, group in groups if any(one is made.parameters[name] for one in group["params"])]
+    return [made.settings[name], numbers, *made.effects(name, is_complete=is_stock)]
 
 
 def _kept_names(made: OnStandIns) -> set[str]:
