@@ -23,6 +23,7 @@ the saved places of a job's own optimizer, and so refuse stored runs whose group
 - `AdamW(named)` keeps `param_names` in each group, and groups are part of the state hash. So names in the groups of PyTorch's optimizers are turned back into the stored ones.
 - The fingerprint was our first guess for finding changed groups. It misses a weight that moves between two groups of one block if the first rate is 0, as in a warm-up.
   So the preflight of a run with a checkpoint makes the optimizers on stand-ins under both names, and compares each weight's settings. A run of revision 4 or earlier is refused if they differ.
+- A fork cannot give a layer another kind of optimizer. So a run whose embedding went to Muon by mistake goes on either with a filter that still sends it there, or with `--weights-only`.
 - An optimizer of the job's own that keeps the names, as the keys of its state, is refused too.
 
 ## A filter on the former names

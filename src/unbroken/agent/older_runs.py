@@ -31,7 +31,10 @@ def guarded(preflight: PreflightResult, store: Store, directory: str) -> Preflig
         return preflight
     revision = run.job.revision
     if revision <= 4 and preflight.optimizers.changed_by_names:
-        raise Refused(describe_older_run(directory, preflight.optimizers.changed_by_names))
+        raise Refused(
+            f"{describe_older_run(directory, preflight.optimizers.changed_by_names)} A fork cannot give a layer "
+            "another kind of optimizer, so first make such a filter pick the same weights as before."
+        )
     if revision == 4:  # It differs in nothing else.
         return preflight
     if (run.job.first_format or run.job.format) == 3 and began_with_inputs(store):
