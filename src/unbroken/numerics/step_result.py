@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from unbroken.errors import JobFailed
-from unbroken.events import Evaluated, SetResult, Metrics
+from unbroken.events import Evaluated, Metrics, SetResult
 from unbroken.numerics.data_order import HeldOut
 from unbroken.numerics.metrics import MetricSums, combine_metrics, mean, totals
 from unbroken.numerics.rate_hashes import RateShare, carried_hash
