@@ -33,7 +33,7 @@ def loss(logits: Tensor, target: Tensor) -> tuple[Tensor, Tensor, dict[str, tupl
 
 def job(steps: int = 80, rate: float = 0.01) -> Job:
     def optimizers(named: list[tuple[str, nn.Parameter]]) -> list[torch.optim.Optimizer]:
-        matrices = {name: p for name, p in named if ".block." in name and p.ndim == 2}
+        matrices = {name: p for name, p in named if ".layers." in name and p.ndim == 2}
         others = [p for name, p in named if name not in matrices]
         muon = torch.optim.Muon(matrices.values(), lr=rate, adjust_lr_fn="match_rms_adamw")
         return [muon, torch.optim.AdamW(others, lr=rate)]
