@@ -3,6 +3,7 @@
 The wait before a layout starts again after a pause.
 """
 
+import math
 from collections.abc import Iterable, Set
 
 from unbroken.comm.messages import HostHeartbeat, Report, host_of
@@ -58,6 +59,7 @@ class Rendezvous:
         """The silent workers that the previous coordinator went on without. Any other may just have had no watcher."""
         self._starting = self._crowd = 0
         """How many hosts are still starting, and the most that were ever starting or had arrived."""
+        self._nearly_all_at = math.inf
 
     def expect(self, workers: int) -> None:
         if workers > self._expected:
@@ -206,7 +208,12 @@ class Rendezvous:
         missing = self._starting / self._crowd + 1 - workers / max(self._expected, workers, 1)
         if not missing:
             return self._config.settle
-        return self._config.deadline * (_CROWD_PATIENCE if missing > _LAST_FEW else 1)
+        if missing > _LAST_FEW:
+            self._nearly_all_at = math.inf
+            return self._config.deadline * _CROWD_PATIENCE
+        # The last few are the slowest hosts, and trickle in for long. Together they get one deadline.
+        self._nearly_all_at = min(self._nearly_all_at, self._last_arrival)
+        return self._config.deadline - (self._last_arrival - self._nearly_all_at)
 
     def _cold_start_patience(self, workers: int) -> float:
         """More hosts start further apart. But the more workers wait, the less one further worker adds."""
