@@ -23,10 +23,12 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [prefetch.md](prefetch.md) | Token shards, mixtures, and why the process that loaded ahead was deleted. |
 | [mixtures.md](mixtures.md) | A mixture is told where it stands, and a fork goes on in each of its sources. |
 | [pinned-data.md](pinned-data.md) | Data is pinned by its contents when it is first used, so an edit cannot change the bits. |
+| [unpinned.md](unpinned.md) | Data that cannot be pinned, and a start that cannot compare, are refused unless the job declares it. |
 | [one-arithmetic.md](one-arithmetic.md) | Only the newest arithmetic is kept. An older run resumes with its bits, or goes on as a fork. |
 | [own-names.md](own-names.md) | A recipe gets the names of the uncut model, and checkpoints keep theirs. |
 | [whole-sources.md](whole-sources.md) | A pretrained model gets every tensor of its source, or is refused. |
 | [huggingface.md](huggingface.md) | Each layer of a Hugging Face decoder runs its part of the model's own `forward`. |
+| [held-out-sets.md](held-out-sets.md) | Several held-out sets are one evaluation inside, and several events outside. |
 | [recipes.md](recipes.md) | bfloat16, checkpointing and `compile` wrap a layer's call. One tracker run for one training run. |
 | [preflight.md](preflight.md) | Before step 1, the layers are compared with a plain PyTorch loop, and a job that differs is refused. |
 | [leftovers.md](leftovers.md) | A count, a generator or a flag that a pass leaves behind is refused, unless it goes only into logs. |
@@ -40,6 +42,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | entry | subject |
 |---|---|
 | [commit.md](commit.md) | A step is applied on every worker or on none. |
+| [orders.md](orders.md) | `save`, `stop` and `drain` are signed files in the store, which only the coordinator reads. |
 | [checked-sums.md](checked-sums.md) | Each addition and rounding of the integer sum has a witness, most of them in every step. |
 | [step-costs.md](step-costs.md) | Why the spot checks' budget of time was undone, and what the integer sum, the hashes and Python cost a step. |
 | [cold-code.md](cold-code.md) | An account of all that a worker spends beyond a plain loop, and the most that a leaner executor can gain. |

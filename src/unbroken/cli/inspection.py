@@ -25,7 +25,7 @@ if TYPE_CHECKING:
 
 _ACTIVITY_LABELS = {"sum": "accumulate", "exchange": "all-reduce", "save": "checkpoint"}
 _REPLAYED_JOB = "_UNBROKEN_REPLAYED_JOB"
-"""The environment variable in which `replay` hands the job file to its own second start."""
+"""The environment variable in which `replay` and `evaluate` hand the job file to their own second start."""
 
 
 def register(add_command: AddCommand) -> None:
@@ -55,6 +55,7 @@ def register(add_command: AddCommand) -> None:
     # without the patches. Turn it on if they do not change the outputs, or if you apply them again
     # (journal/bugs/fork-ignores-changed-code.md).
     parser.switch("--changed-layers", "with --huggingface: export although the job has changed the model's layers")
+    parser.switch("--accept-doubt", "export a fork although its parent's checkpoint has since been put in doubt")
     parser.option("--step N", at_least(1), "the checkpoint to export", unset="the newest")
     parser.choice("--dtype", ("same", "float32", "bfloat16", "float16"), "the type of the floating-point weights")
 
@@ -93,8 +94,8 @@ def _status_rows(report: "StatusReport") -> Iterator[tuple[str, str]]:
     yield "state", f"{report.state}. {report.detail}" if report.detail else report.state
     yield "step", f"{report.step} of {report.steps}"
     yield "loss", ("none" if report.step else "none yet") if report.loss is None else f"{report.loss:.4f}"
-    if evaluated := report.evaluated:
-        yield "eval loss", f"{format_loss(evaluated.loss)} at step {evaluated.step}"
+    for one in report.evaluated.each_set() if report.evaluated else ():
+        yield "eval loss", f"{format_loss(one.loss)} at step {one.step}{f' on {one.name}' if one.name else ''}"
     yield "checkpoint", f"step {report.saved}" if report.saved else "none yet"
     for fork in reversed(report.lineage):
         yield "fork of", fork.describe()
@@ -150,22 +151,35 @@ def _export(args: Namespace) -> int:
             step=args.step,
             dtype=dtype,
             changed_layers=args.changed_layers,
+            accept_doubt=args.accept_doubt,
         )
     else:
         from unbroken.observe.export import export
 
-        step = export(args.dir, args.out, warn=partial(print, file=sys.stderr), step=args.step, dtype=dtype)
+        step = export(
+            args.dir,
+            args.out,
+            warn=partial(print, file=sys.stderr),
+            step=args.step,
+            dtype=dtype,
+            accept_doubt=args.accept_doubt,
+        )
     print(f"exported step {step} to {args.out}")
     return 0
 
 
-def _replay(args: Namespace) -> int:
-    directory = flags.directory(args)
+def in_own_arithmetic(find_job: Callable[[], JobFile]) -> JobFile:
+    """Starts this command again, in the environment that the job's arithmetic needs. Only then does it return."""
     if not (encoded := os.environ.pop(_REPLAYED_JOB, "")):
         # Always in a new process: S3's client has started threads in this one, and they do not survive a fork.
-        found = _replayed_job(args, directory)
+        found = find_job()
         flags.execute_again(environment(found.arithmetic) | {_REPLAYED_JOB: json.dumps(msgspec.to_builtins(found))})
-    file = msgspec.convert(json.loads(encoded), JobFile)
+    return msgspec.convert(json.loads(encoded), JobFile)
+
+
+def _replay(args: Namespace) -> int:
+    directory = flags.directory(args)
+    file = in_own_arithmetic(partial(_replayed_job, args, directory))
 
     def compare() -> int:
         from unbroken.observe.replay import replay

@@ -88,6 +88,8 @@ class CommitProtocol:
     paused: events.Paused | None = None
     laid_out: events.LaidOut | None = None
     """The last such events, for hosts that connect later. A layout ends a pause."""
+    held_in_pause: int = 0
+    """The step of which the workers of a paused run hold the whole state, or 0."""
     step_started_at: float = 0.0
     """When the current attempt at a step began."""
     _last_good_step: LastGoodStep = field(default_factory=LastGoodStep)
@@ -553,6 +555,10 @@ class CommitProtocol:
         if self.paused is None or (self.paused.have, self.paused.need, self.paused.memory) != lack:
             self.paused = events.Paused(self.out.wall, *lack)
             self.out.emit(self.paused)
+        self.held_in_pause = state.step if state else 0
+        is_saving = self.checkpointing.checkpoint is not None or self.stop.is_emergency
+        if self.checkpointing.is_ordered and state and state.step > self.log.saved and not is_saving:
+            self._save_in_place(state)
 
     # Assign: lay the workers out, and load their state.
 
@@ -662,6 +668,8 @@ class CommitProtocol:
         elif repaired and self.laid_out is None and (last := self.log.recorded_step(command.step)):
             # An earlier coordinator began this step, at about the time at which it reported the one before.
             self._step_timer.begin(command.step + 1, self.membership.now - max(out.wall - last.time, 0.0))
+        if self.laid_out is None:
+            self.log.held_up = False  # This event shows the start or the failover.
         self.laid_out = events.LaidOut(out.wall, generation, self.config.process, places, layout.schedule, repaired)
         out.emit(self.laid_out)
         self.paused, self.step_started_at = None, self.membership.now
