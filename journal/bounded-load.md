@@ -44,6 +44,7 @@ No timeout changed. Runs of up to 32 hosts have one turn, and take the routes th
 ## The price
 
 If nearly all relays die at the same instant, only about a hundred hosts may dial the coordinator in each deadline. The others' workers are evicted, and return through the new relays.
+With 500 simulated hosts that made about 220 false evictions and one more election, and all were back in a layout after 13 s.
 Relays are the first hosts of a random order, so that takes the loss of most of the cluster. With half of it lost, one survivor in 512 finds none of its nine.
 
 ## Questions for real hosts
@@ -53,3 +54,35 @@ The prices above are from two to four hosts, and the simulation has no store, no
 1. Does a start have one election and no eviction, also when the coordinator is lost in it, and when all hosts restart from a checkpoint?
 2. Where do its seconds go now? A joining host still makes 85 requests to the store.
 3. What does a failover cost, and does the spare host win it?
+
+## On 497 real hosts
+
+497 one-core workers, two one-core spares, and eight cores for etcd and S3, for 18 minutes. The setting is cluster-512 with default flags. Each row is one run, and `verify` passed on all.
+All three fresh starts had the same hash at step 1, and steps 9 to 13 had the same hashes before and after the restart. We ran neither the old code nor the ideal on these hosts.
+
+| | half and 99% of the hosts have joined | first layout | first step | elections | healthy workers evicted |
+|---|---|---|---|---|---|
+| `bbf2f81a`, on other such hosts | | 118 s, or never | 145 s | 12, and 26 | 1,071, and 2,146 |
+| a start | 14.4, 23.8 s | 30.5 s, with 497 | 58.8 s | 1 | 0 |
+| another, with one deadline for the last few | 14.4, 23.4 s | 28.1 s, with 494 | 57.3 s | 1 | 0 |
+| the coordinator is killed at 14.5 s | 15.5, 26.6 s | 29.8 s, with 493 | 58.1 s | 2 | 0 |
+| a restart of all from a checkpoint | | 19.0 s, with 497 | 34.5 s | 1 | 0 |
+
+In the first start, the coordinator took 135 new workers in its busiest second, on 0.31 of its core, and no relay waited for it longer than 0.02 s meanwhile. In no run did a sample show over 55 connections.
+
+**The margin to 60 s is thin, and is no longer the control plane's.** A host's own check of the job takes 12 s in the median, and 21 to 30 s on the slowest hundredth. Step 1 is computed twice, in 28 s.
+Everything between a host's check and its worker's start takes 0.7 s in the median, so our guess that the store's 85 requests were the next limit was wrong. The first tenth wait up to 5 s for relays, which delays no layout.
+Giving the last 2% one deadline together, and not one each, gained 2 to 3 s.
+
+| fault | before | now |
+|---|---|---|
+| the coordinator crashes: the next layout | 4.0 s, on a worker's host | 2.1 s: the spare wins after 0.1 s, all 497 have reported after 1.1, and the plan is out after 1.7 |
+| its step, over the usual 11.5 s | 3.1 to 3.9 s | 1.5 s |
+| 63 hosts crash: their step, likewise | 5.0 s | 2.5 s |
+| they return: the layout that has them | 31 s | 23 s, their checks included |
+
+- **The spare lost elections** because whoever doubts a refusing coordinator first must wait for it to object, and the spare was always first. It now leaves the first doubt to the watchers.
+  We did not build a later hand-over to a spare: it would cost a failover, to relieve one worker of 500 of a tenth of its core.
+- **Three late hosts idled for over 80 s,** since a lone newcomer did not pay for a quiesce within a minute, and the failover began that minute anew. Newcomers now wait only for other newcomers.
+  Among 112 simulated hosts a lone one works after 1 to 2 steps, where it was 21. **The price** is a quiesce, 1.3 s on these hosts, that the next fault would sometimes have made anyway. This did not run on real hosts.
+- **A peer that refuses** is dialled after pauses that double up to a fifth of the deadline, where it was every 0.1 s.

@@ -67,6 +67,17 @@ def test_neither_a_host_without_workers_nor_one_among_few_waits(last_host: Host)
     assert Crowd(last_host.etcd, TOKEN, "another directory").size() == 0
 
 
+def test_the_last_few_hosts_of_a_crowd_share_one_deadline() -> None:
+    machine = CoordinatorHarness().machine
+    rendezvous, members = machine.rendezvous, {"a"}
+    for machine.membership.now, starting in ((0, 500), (10, 9), (12, 8), (14, 7)):
+        rendezvous.hosts_are_starting(starting, arrived=500 - starting)
+        rendezvous.expect(len(members := members | {str(starting)}))
+        assert rendezvous.should_wait(members, None, state_is_held=False)
+    machine.membership.now = 15.1
+    assert not rendezvous.should_wait(members, None, state_is_held=False)
+
+
 @pytest.mark.parametrize(
     ("starting", "arrived", "seconds"),
     [(100, 2, 20), (1, 100, 5), (0, 100, 0), (20, 2, 0)],

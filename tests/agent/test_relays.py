@@ -11,6 +11,7 @@ from time import time
 
 import msgspec
 import psutil
+import pytest
 import zmq
 
 from tests.support.clusters import Cluster, cluster
@@ -19,9 +20,9 @@ from tests.support.harness import Command, unbroken
 from tests.support.loopback import KEYS, network_of
 from tests.support.servers import eventually
 from unbroken.agent.relay import Relay
-from unbroken.agent.routes import RouteSelector
+from unbroken.agent.routes import RouteSelector, door
 from unbroken.comm import messages as m
-from unbroken.comm.batching import Bundler, DownstreamBatch, Envelope, Packer, UpstreamBatch
+from unbroken.comm.batching import Bundler, DownstreamBatch, Envelope, Packer, UpstreamBatch, Window
 from unbroken.comm.listener import Listener
 from unbroken.comm.sockets import Codec, Socket, drain, encode
 from unbroken.comm.system import Inbox
@@ -146,6 +147,46 @@ def test_a_host_keeps_to_a_relay_while_that_answers() -> None:
     assert selector.taken == second
     selector.answered(first, False, 1.0)
     assert selector.taken == first and not selector.stranded(2) and selector.stranded(3)
+
+
+def test_a_relay_sends_only_the_latest_reports_and_only_as_fast_as_they_are_read() -> None:
+    window, bundler, batch = Window(deadline=5), _awaiting(b"a"), UpstreamBatch((), (b"b",))
+    serials = [window.number(one, now).serial for now, one in enumerate((batch, batch, None, None, None))]
+    assert not window.is_open and window.lag(6) == 6
+    for serial in (5, 6):
+        bundler.take(b"a", report := msgspec.structs.replace(_REPORT, serial=serial), serial)
+    window.note(DownstreamBatch((), 0, 0, read=serials[0]), now=7)
+    assert window.is_open, "keepalives must not fill it"
+    assert window.number(bundler.bundle(7), 7) == UpstreamBatch(((b"a", report),), (), 7, serial=6, round_trip=7)
+
+
+@pytest.mark.parametrize("deadlines", [0, 1.5, 7, 100])
+@pytest.mark.parametrize("running", [0, 4, 32])
+def test_of_a_thousand_starting_hosts_few_go_to_the_coordinator_or_to_one_relay(running: int, deadlines: float) -> None:
+    table = m.RouteTable(1, "c:1", tuple(f"{relay}:1" for relay in range(running)), turns=32)
+    doors = Counter(door(table, host / 1000, deadlines) for host in range(1000))
+    assert doors.pop("c:1", 0) <= 32 and (doors.pop("", 0) == 0) == (running == 32)
+    assert max(doors.values(), default=0) < 90
+
+
+def test_each_starting_host_gets_a_turn_at_the_coordinator_if_no_relay_takes_its_proof() -> None:
+    table = m.RouteTable(1, "c:1", ("a:1", "b:1"), turns=4)
+    assert all("c:1" in {door(table, host / 100, waited) for waited in range(7)} for host in range(100))
+
+
+@pytest.mark.parametrize("lag", [None, 3.0], ids=["dead relays", "a slow coordinator"])
+def test_few_hosts_of_a_thousand_dial_the_coordinator_and_none_past_a_live_relay(lag: float | None) -> None:
+    table, dialling = m.RouteTable(1, "c:1", tuple(f"{relay}:1" for relay in range(32)), turns=32), Counter[int]()
+    for host in range(1000):
+        selector = RouteSelector(str(host), host / 1000, 5)
+        selector.choose(table, alone=False)
+        selector.answered(m.Route(selector.relays[0], 7), direct=False, silence=0)
+        for now in range(3, 58, 5):
+            for relay in selector.to_ask(now, silence=now) if lag else ():
+                selector.hear_relay(relay, m.RelayState(7, lag), now)
+            dialling[now] += selector.review(now, silence=now)
+            assert selector.to_try(now, silence=now) == [selector.address]
+    assert max(dialling.values()) < 100 and dialling.total() == (0 if lag else 1000)
 
 
 def _await_routes(coordinator: Socket, count: int, closed: bool) -> None:

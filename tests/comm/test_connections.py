@@ -4,7 +4,7 @@ import socket
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from tempfile import TemporaryDirectory
 
 import psutil
@@ -15,6 +15,7 @@ import zmq
 from tests.support.loopback import KEYS, RawPeer, network_of
 from tests.support.servers import eventually
 from unbroken.comm import frames
+from unbroken.comm.connections import PeerConnections
 from unbroken.comm.encryption import GREETING_BYTES
 from unbroken.comm.links import Record
 from unbroken.comm.messages import Ping
@@ -87,6 +88,20 @@ def test_a_peer_that_has_a_dead_ones_port_gets_a_connection_of_its_own(network: 
         sender.send(heir.address, b"message", name=peer)
     eventually(lambda: len(heir.received) == 2, "the messages")
     assert len(heir.connections._incoming) == 2
+
+
+def test_a_peer_that_refuses_is_dialled_ever_less_often(network: Network) -> None:
+    with socket.socket() as closed_port, closing(PeerConnections(network, "me", deadline=4)) as connections:
+        closed_port.bind(("127.0.0.1", 0))
+        connections.dial("dead", f"127.0.0.1:{closed_port.getsockname()[1]}")
+        connections.send("dead", Record(b"", b""))
+
+        def pause() -> float:
+            connections.do_chores()
+            connections.tend()
+            return connections._peers["dead"].pause
+
+        eventually(lambda: pause() == 0.8, "a fifth of the deadline between two dials")
 
 
 def test_a_peer_can_be_dialled_again_at_once(network: Network) -> None:

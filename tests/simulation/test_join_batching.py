@@ -1,4 +1,4 @@
-"""Hosts that arrive one by one join a large run in batches, and a small run at once."""
+"""Hosts that arrive one by one join a large run in batches, and a lone one joins at once."""
 
 import random
 from dataclasses import replace
@@ -52,3 +52,8 @@ def test_a_trickle_of_hosts_joins_a_large_run_in_few_layouts(monkeypatch: pytest
 def test_a_lone_host_joins_a_small_dp_group_at_once(monkeypatch: pytest.MonkeyPatch) -> None:
     ((seconds, _),) = joins(calm(12, 3), [0], monkeypatch)
     assert seconds < 2 * 3
+
+
+def test_a_lone_host_works_in_a_large_run_within_three_steps(monkeypatch: pytest.MonkeyPatch) -> None:
+    ((seconds, _),) = joins(replace(calm(112, 3), shortest_sleep=1), [0], monkeypatch)
+    assert seconds < 3 * 3

@@ -1,7 +1,7 @@
 """When and how newcomers join a run that is training.
 
 Joining needs a quiesce, which stops every worker, and in a large run one more worker adds very little. So newcomers
-catch up in the background as learners where they can, and join in batches.
+catch up in the background as learners where they can, and those that come together join together.
 """
 
 from collections.abc import Set
@@ -17,7 +17,7 @@ from unbroken.plan.layout import Layout
 from unbroken.preflight.profile import JobProfile
 
 _PAYBACK_SECONDS = 60.0
-"""Newcomers must pay for their quiesce within this time. No newcomer waits longer, whether it pays or not."""
+"""Newcomers that pay for their quiesce within this time are hurried. No newcomer waits longer for others."""
 _URGENT_SHARE = 1 / 16
 """Newcomers that add this share to the run wait for others only until the end of the step after their arrival."""
 _SNAPSHOT_WAIT = 0.08
@@ -123,7 +123,7 @@ class Admission:
         waits = [now + self._balancer.step_seconds - self._ready_since[w] for w in ready]  # By the next step's end.
         overdue = max(waits) >= _PAYBACK_SECONDS or sum(waits) / (members + len(ready)) >= quiesce_seconds(members)
         overdue |= len(ready) >= _URGENT_SHARE * members and not ready.isdisjoint(self._passed_over)
-        return overdue or (not coming and not trickling and _pays_back(len(ready), members))
+        return overdue or not (coming or trickling)
 
     def _add_learners(self, newcomers: Set[str], future: Layout, step: int, generation: int) -> None:
         live, layout = self._membership.live, self._balancer.layout

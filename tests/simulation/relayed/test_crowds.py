@@ -53,6 +53,14 @@ def test_the_coordinator_may_be_lost_while_the_crowd_arrives() -> None:
     assert len(crowd.run.leaders) == 2 and crowd.connections < _MOST_CONNECTIONS and not crowd.evicted()
 
 
+def test_a_host_without_workers_succeeds_a_coordinator_that_crashes() -> None:
+    (crowd := Crowd(_HOSTS + 10, fan_in=_FAN_IN)).arrive(_HOSTS + 10, seconds=1)
+    crowd.until_all_train(within=3 * DEADLINE)
+    crowd.lose([crowd.leader.home], quietly=False)
+    crowd.until(lambda: len(crowd.run.leaders) == 2, within=0.1 * DEADLINE)
+    assert not crowd.leader.home.size
+
+
 def test_hosts_that_return_from_a_long_cut_go_back_to_their_relays() -> None:
     crowd = _training()
     away = [host.name for host in crowd.run.hosts if not host.connections.is_direct][::3]
