@@ -1,12 +1,16 @@
 """A starting host compares every learning rate with the run's. tests/data has its comparison of the data."""
 
+import json
 import random
+import re
+import tempfile
 import time
 from collections.abc import Iterable
 from dataclasses import replace
 from functools import partial
 from itertools import chain
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -16,11 +20,15 @@ from torch.optim.lr_scheduler import LambdaLR
 from tests.support import inprocess
 from tests.support.unseen import UnseenList
 from unbroken import events
+from unbroken.agent.fork_client import DataCheckRole
 from unbroken.agent.preflight_runner import runner
+from unbroken.agent.preflight_runner.data_check import check_inputs
+from unbroken.agent.preflight_runner.loaded_job import LoadedJob
 from unbroken.agent.preflight_runner.recorded_inputs import InputCheck
 from unbroken.checkpoint.records import logs
 from unbroken.checkpoint.records.run import agree_on_rates
 from unbroken.checkpoint.store import Store, open_store
+from unbroken.data.unpinned import connections
 from unbroken.errors import Refused
 from unbroken.job import Job
 from unbroken.numerics.accumulator import Bucket
@@ -30,6 +38,8 @@ from unbroken.numerics.rate_hashes import WIDTH, RateHashes, RateShare, carried_
 from unbroken.numerics.step import Step
 from unbroken.numerics.step_result import combine_step_stats
 from unbroken.preflight.checks import all_rates
+from unbroken.preflight.checks.dataset import first_batch_hashes
+from unbroken.preflight.fingerprint import Samples
 from unbroken.preflight.profiling.probe import probe_layer
 
 X = torch.randn(2000, 2, generator=torch.Generator().manual_seed(0))
@@ -105,6 +115,22 @@ def test_later_rates_may_change_only_while_no_other_host_trains(store: Store) ->
 def test_rates_that_an_older_version_did_not_record_cannot_be_compared(store: Store) -> None:
     record(store, stepped(1000))
     assert InputCheck(store, 1000, pytest.fail).check_rates(rates_of(decays(5, False))) == 1000
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_a_start_that_cannot_compare_the_rates_needs_a_declaration(
+    store: Store, tmp_path: Path, is_declared: bool
+) -> None:
+    record(store, stepped(1000))
+    job = replace(decays(5, False), unpinned=["past steps"] * is_declared)
+    settings = SimpleNamespace(directory=str(tmp_path), deadline=60, from_save=1000)
+    role = DataCheckRole(settings, rates_of(job), Samples({}, first_batch_hashes(empty_model(job)), frozenset()))
+    with tempfile.TemporaryFile() as answer:
+        check_inputs(role, 240, answer.fileno(), LoadedJob(job, (), connections()))
+        answer.seek(0)
+        last = json.loads(answer.readlines()[-1])
+    assert last["kind"] == ("passed" if is_declared else "refused")
+    assert is_declared or re.search(r'its learning rates up to step 1000.*`unpinned=\["past steps"\]`', last["text"])
 
 
 def test_results_stay_binding_however_many_logs_follow_and_whichever_is_damaged(store: Store) -> None:

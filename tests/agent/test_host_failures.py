@@ -166,11 +166,8 @@ def test_a_coordinator_that_wakes_to_a_silent_etcd_still_evicts_in_time(tmp_path
 _ASKS_BY_NAME = """
 import socket
 from pathlib import Path
-from tests.support.waiting import let_run
 from unbroken.agent.etcd_server import EtcdServer
-from tests.support.waiting import let_run
 from unbroken.agent.host import retry_until_available
-from tests.support.waiting import let_run
 from unbroken.comm.etcd import Etcd, EtcdAway
 
 etcd = Etcd(EtcdServer().endpoint.replace("127.0.0.1", "etcd.test"))
@@ -208,7 +205,6 @@ def test_running_out_of_threads_does_not_end_the_search_for_a_coordinator(endpoi
 
 _FAILS_IN_A_THREAD = """
 import sys, threading
-from tests.support.waiting import let_run
 from unbroken.errors import vital
 
 def fail():

@@ -218,7 +218,6 @@ ODD_JOB = """
 import os, signal
 from pathlib import Path
 import torch
-from tests.support.waiting import wait_until
 from unbroken import Job
 
 class Data:
