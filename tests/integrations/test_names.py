@@ -20,7 +20,7 @@ from tests.golden.test_golden import extracted
 from tests.integrations.named_recipe import ROWS, adamw, recipe
 from tests.integrations.tiny_models import save_model, tiny_config
 from tests.support import inprocess
-from tests.support.harness import sets, unbroken
+from tests.support.harness import ROOT, sets, unbroken
 from unbroken.huggingface import CausalLM
 from unbroken.numerics import reference
 from unbroken.numerics.model import empty_model
@@ -107,6 +107,12 @@ def test_a_filter_on_the_former_names_is_told_the_present_one() -> None:
     assert "lm_head.weight" in warning(["tokens", "logits"]) and "lm_head.weight" in warning(["logits"], "after_update")
     assert "model.layers.0." in warning([".block."]) and "model.embed_tokens.weight" in warning(["0.tokens"])
     assert not warning(["embed", "lm_head", "norm", "bias", "layers.0."])
+
+
+def test_so_it_is_if_it_leaves_an_optimizer_without_parameters(tmp_path: Path) -> None:
+    (tmp_path / "job.py").write_text((ROOT / "examples/spike.py").read_text().replace('".layers."', '".block."'))
+    refused = unbroken("reference", tmp_path / "job.py", "--dir", tmp_path / "run", status=2)
+    assert "'.block.'" in refused.errors and "model.layers.0." in refused.errors
 
 
 class Wrapper(torch.optim.Optimizer):

@@ -16,7 +16,7 @@ from unbroken.agent.preflight_runner.passed_checks import CheckedLayers
 from unbroken.agent.preflight_runner.plain_loop_check import PlainLoopCheck
 from unbroken.agent.preflight_runner.side_by_side import Piece, SideBySide
 from unbroken.agent.preflight_runner.subprocesses import CallLog, Limits, NoAnswer, Subprocess, in_child
-from unbroken.errors import JobFailed
+from unbroken.errors import JobFailed, Refused
 from unbroken.job import Job
 from unbroken.numerics.batches import held_out
 from unbroken.numerics.data_order import HeldOut
@@ -25,7 +25,7 @@ from unbroken.numerics.optimizer_plan import OptimizerPlan
 from unbroken.numerics.planned_optimizer import plan_of, with_plan
 from unbroken.preflight.checks.all_rates import steps_in
 from unbroken.preflight.checks.comparison import allowed_uses, compare_with_probes, compare_with_surveys, layer_groups
-from unbroken.preflight.checks.former_names import changed_by_names
+from unbroken.preflight.checks.former_names import changed_by_names, stale_filter
 from unbroken.preflight.checks.held_out import check_held_out
 from unbroken.preflight.checks.layers import check_no_modes
 from unbroken.preflight.checks.optimizer_settings import settled_names
@@ -120,7 +120,10 @@ def _plan_optimizers(job: Job, probes: list[LayerProbe], saved_step: int, limits
     specs = list({spec.name: spec for spec in specs}.values())
 
     def find() -> Iterator[OptimizerPlan]:
-        plan = plan_optimizers(model, specs, any(probe.runs_job_code for probe in probes))
+        try:
+            plan = plan_optimizers(model, specs, any(probe.runs_job_code for probe in probes))
+        except Refused as refusal:  # A filter that picks nothing leaves an optimizer without parameters.
+            raise Refused(f"{refusal}\n{stale_filter(job, specs)}".rstrip()) from None
         changed = changed_by_names(model, specs) if saved_step else ""
         yield msgspec.structs.replace(plan, own_names=plan_of(job).own_names, changed_by_names=changed)
 
