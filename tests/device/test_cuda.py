@@ -91,6 +91,13 @@ def test_the_only_worker_is_started_again_after_its_kernel_has_hung(tmp_path: Pa
     assert "a kernel on its GPU" in run.all("evicted")[0]["reason"] and run.all("finished")
 
 
+def test_a_spot_check_finds_a_worker_that_miscalculates(tmp_path: Path) -> None:
+    (tmp_path / "wrong").touch()
+    flags, variables = ("--workers=1", "--dir", tmp_path / "run"), gpu.environment() | {"TRAPS": str(tmp_path)}
+    run = unbroken("run", JOBS / "gpu_faults.py", *CUDA, *flags, status=1, env=variables)
+    assert "the loss in layer 2 (Trapped)" in run.all("failed")[0]["message"] and not run.all("finished")
+
+
 def test_a_compiled_job_in_bfloat16_has_the_reference_s_bits_through_a_stop(tmp_path: Path) -> None:
     job, variables = (JOBS / "recipe.py", *sets(compile=True, steps=12), *CUDA), gpu.environment()
     command = "run", *job, "--dir", tmp_path / "run"

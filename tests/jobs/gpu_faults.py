@@ -1,6 +1,7 @@
 """forkable.py, whose worker has a fault of its GPU at each step for which the folder in TRAPS has a file.
 
-The file `4 hang` makes one worker's kernel hang in step 4. Each process also leaves a file that names its GPU.
+The file `4 hang` makes one worker's kernel hang in step 4. With a file `wrong`, all workers miscalculate.
+Each worker also leaves a file that names its GPU.
 """
 
 import os
@@ -42,6 +43,8 @@ class Trapped(nn.Linear):
                 with suppress(FileNotFoundError):
                     os.rename(f"{traps}/{current_step()} {name}", f"{traps}/fired {name} {os.getpid()}")
                     fault(x)
+            if os.path.exists(f"{traps}/wrong"):
+                x = x * 1.001
         return super().forward(x)
 
 

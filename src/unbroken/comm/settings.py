@@ -99,7 +99,7 @@ class Settings(msgspec.Struct, frozen=True):
     gpus: int = 0
     """How many this host's processes take turns on."""
     host_memory: int = 0
-    """With GPUs, the bytes of the host's memory that each worker may use beside its `memory`."""
+    """With GPUs, the bytes of the host's memory that each worker may use. To the worker, those that are spare."""
     machine: str = ""
     """Empty if the host name is the machine's name."""
     rack: str = ""

@@ -236,7 +236,8 @@ class Trainer:
         held = self.replica.state_hashes
         states = {name: self.replica.model.layer_states[name].state() for name in writers}
         saved = m.StateHashes(held.step, {name: held.digests[name] for name in writers})
-        room = self.settings.host_memory // 2 or room  # A GPU's spare memory is of no use to shards.
+        if self.settings.gpus:  # Shards take the host's memory, of which the earlier state may need the other half.
+            room = self.settings.host_memory // 2
         self.writer.save(task.seq, saved, groups_of(states, writers, self.transport.me), room, task.copy_first)
 
     def _load(self, command: m.Assign) -> None:
