@@ -15,7 +15,8 @@ from tests.support.harness import JOBS, ROOT, Command, sets, unbroken
 from unbroken.device.arithmetic import Arithmetic, environment
 
 CUDA = ("--device", "cuda", "--json")
-SKIPPED = "Spot checks are being skipped"
+SKIPPED = " skipped, "
+"""As in the warnings about spot checks, and about those before step 1."""
 FORKABLE = JOBS / "forkable.py"
 
 
@@ -80,7 +81,7 @@ def test_a_fault_of_a_gpu_costs_only_its_worker(tmp_path: Path, fault: str) -> N
     pids = {worker["id"]: worker["pid"] for layout in run.all("layout") for worker in layout["workers"]}
     assert [pids[event["worker"]] for event in run.all("evicted")] in ([int(fired.name.split()[-1])], []), run.story()
     assert int(fired.name.split()[-1]) not in [worker["pid"] for worker in run.all("layout")[-1]["workers"]]
-    assert [event["step"] for event in run.all("restored")] in ([], [0]) and SKIPPED not in run.output
+    assert [event["step"] for event in run.all("restored")] in ([], [0]) and SKIPPED not in run.output + run.errors
     assert {"spoil": "The GPU has failed", "memory": "out of memory"}.get(fault, "") in run.errors
 
 
@@ -114,7 +115,7 @@ def test_a_compiled_job_in_bfloat16_has_the_reference_s_bits_through_a_stop(tmp_
         return {event["step"]: (event["loss"], event["metrics"]) for one in commands for event in one.all("evaluated")}
 
     assert evaluations(first, second) == evaluations(reference) != {}
-    assert SKIPPED not in first.output + second.output
+    assert SKIPPED not in first.output + first.errors + second.output
 
 
 def test_forks_go_both_ways_and_a_host_without_a_gpu_reads_their_checkpoints(tmp_path: Path) -> None:
@@ -142,3 +143,9 @@ def test_a_job_that_uses_the_gpu_while_it_loads_is_refused(tmp_path: Path) -> No
     job = JOBS / "gpu_faults.py", *sets(uses_gpu_on="cuda" if gpu.IS_REAL else "standin")
     refused = unbroken("reference", *job, *CUDA, "--dir", tmp_path / "run", status=2, env=gpu.environment())
     assert "uses the GPU while it is loaded" in refused.errors and "Traceback" not in refused.errors
+
+
+def test_a_check_that_fails_on_the_gpu_is_not_skipped_in_silence(tmp_path: Path) -> None:
+    job = JOBS / "gpu_faults.py", *sets(steps=1, fails_in_a_check=True)
+    run = unbroken("reference", *job, *CUDA, "--dir", tmp_path, env=gpu.environment())
+    assert "the comparison with a plain loop is skipped" in run.errors and "The GPU has failed" in run.errors

@@ -7,6 +7,7 @@ Each worker also leaves a file that names its GPU.
 import os
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import forkable
@@ -48,8 +49,18 @@ class Trapped(nn.Linear):
         return super().forward(x)
 
 
-def job(steps: int = 12, uses_gpu_on: str = "") -> Job:
+class FailsInOneGraph(nn.Linear):
+    """Spoils the context only in a plain loop, where its input is no copy of a leaf."""
+
+    def forward(self, x: Tensor) -> Tensor:
+        if x.grad_fn and [type(node).__name__ for node, _ in x.grad_fn.next_functions] != ["AccumulateGrad"]:
+            _spoil(x)
+        return super().forward(x)
+
+
+def job(steps: int = 12, uses_gpu_on: str = "", fails_in_a_check: bool = False) -> Job:
     if uses_gpu_on:
         torch.ones(1, device=uses_gpu_on)
     usual = forkable.job(steps)
-    return replace(usual, layers=[*usual.layers[:2], lambda: Trapped(4, 4)], global_batch=8)
+    last = partial(FailsInOneGraph if fails_in_a_check else Trapped, 4, 4)
+    return replace(usual, layers=[*usual.layers[:2], last], global_batch=8)

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing, suppress
+from contextlib import closing
 from dataclasses import replace
 from functools import partial
 from typing import Any, cast
@@ -15,7 +15,7 @@ from unbroken.agent.preflight_runner.layer_probes import LayerProbes, Probed
 from unbroken.agent.preflight_runner.passed_checks import CheckedLayers
 from unbroken.agent.preflight_runner.plain_loop_check import PlainLoopCheck
 from unbroken.agent.preflight_runner.side_by_side import Piece, SideBySide
-from unbroken.agent.preflight_runner.subprocesses import CallLog, Limits, NoAnswer, Subprocess, in_child
+from unbroken.agent.preflight_runner.subprocesses import CallLog, Limits, NoAnswer, Subprocess, in_child, report_skipped
 from unbroken.errors import JobFailed
 from unbroken.job import Job
 from unbroken.numerics.batches import held_out
@@ -137,5 +137,8 @@ def _try_held_out(job: Job, held: HeldOut, layers: set[int], limits: Limits) -> 
         check_held_out(empty_model(job, log.announce), held, layers)
         yield None
 
-    with closing(CallLog()) as log, suppress(JobFailed):
-        list(replace(limits, log=log).subprocess(lambda _: "an evaluation", check, Any).items())
+    try:
+        with closing(CallLog()) as log:
+            list(replace(limits, log=log).subprocess(lambda _: "an evaluation", check, Any).items())
+    except JobFailed as error:
+        report_skipped("the check of the evaluation", error)

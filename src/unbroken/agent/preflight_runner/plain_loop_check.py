@@ -7,7 +7,7 @@ from typing import TypeVar
 
 import msgspec
 
-from unbroken.agent.preflight_runner.subprocesses import Limits, NoAnswer
+from unbroken.agent.preflight_runner.subprocesses import Limits, NoAnswer, report_skipped
 from unbroken.comm import frames
 from unbroken.errors import JobFailed
 from unbroken.numerics.model import Model
@@ -39,8 +39,9 @@ class PlainLoopCheck:
                 return list(self._compare(windows, variant))
             except NoAnswer:
                 raise
-            except JobFailed:
-                continue
+            except JobFailed as error:
+                if variant.copy_inputs:
+                    report_skipped("the comparison with a plain loop", error)
         return []
 
     def _compare(self, windows: Sequence[LayerGroup], variant: Variant) -> Iterator[GroupResult]:
