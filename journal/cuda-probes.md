@@ -3,7 +3,7 @@
 **Problem.** Nothing of ours had run on a GPU, so every design for CUDA rested on guesses.
 
 **Result.** A throwaway port of 11de66a, of about 400 lines, trained with the reference's bits through kills, repairs and restores. Exact sums and determinism together cost a bare loop 5% at best, at 4,096 tokens a micro-batch.
-The port's own overheads cost far more. `--device cuda` is not built, and neither the port nor the probes are in this repository.
+The port's own overheads cost far more. Neither the port nor the probes are in this repository. [cuda.md](cuda.md) has what was built from them.
 
 All numbers are from one H200 with PyTorch 2.11 and Triton 3.6, and each probe ran once. The large model is a Llama with 1.04e9 parameters, and a step has 65,536 tokens.
 

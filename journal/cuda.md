@@ -49,7 +49,17 @@ It cannot show speeds, races between streams, or whether CUDA's and the compiler
 
 With Triton installed, PyTorch's compiler imports it in every process, which took a fork server from 319 to 378 MiB. A run on CPUs now keeps it out.
 
+The CPU's step did not change beyond the noise. For a tiny GPT on two stages, where the work between passes weighs most, three alternating runs took 131, 129 and 133 ms before, and 134, 136 and 132 ms after, with the same bits.
+
+## Other trials without a GPU
+
+- With PyTorch 2.11's build for CUDA and a stub of the driver, only forks of the preflight, workers and checkers asked for the driver. The tests in one process, the Llama's chaos and the compiled job passed on the stand-in with that build.
+- The kernels also compile, and pass in the interpreter, with Triton 3.7.1 and 3.9.0.
+- Of 55 jobs of the fuzzer, 41 ended on the stand-in as on the CPU. Eight make tensors on the CPU in a pass, and six need what the stand-in lacks: sparse tensors and fused GRU cells.
+  So sparse gradients, and transformers' mixtures of experts, are untested on any accelerator.
+
 ## What is left
 
 In order of the time that they cost: loans of tensors within a host, for spot checks, the all-reduce and activations; spot checks that go out during the step;
-pinning a checkpoint's memory ahead of the first; the wait in transformers' masks; split backward passes.
+the first checkpoint's pinning; the wait in transformers' masks; split backward passes.
+Pinning in the background was not built, since it may hold a lock of the driver for which another thread waits with the GIL. That needs a measurement.
