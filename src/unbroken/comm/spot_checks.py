@@ -25,6 +25,8 @@ class SpotCheck(msgspec.Struct, frozen=True, tag=True):
     """For a check on another host, the worker there that has passed it on."""
     is_awaited: bool = False
     """Whether the step waits for the answer, as with `--checks all`."""
+    seal_at: int = 0
+    """For an early sample, where in the file its seal will be. See sample_files.py."""
 
     @property
     def due(self) -> int:

@@ -159,7 +159,10 @@ class Trainer:
             stage.set_quotas(task.quotas)
             self.transport.watch(task.seq.generation, stage.peers())
         step = train_step(task, stage, replica, self.data, self.spot_checks, self.writer, self.trace)
-        vote = next(step)  # Runs all the passes and all-reduces.
+        try:
+            vote = next(step)  # Runs all the passes and all-reduces.
+        finally:
+            self.spot_checks.withdraw_early_samples()
         self._prepared = step
         return vote
 

@@ -1,7 +1,7 @@
 """Passes the workers' spot-check samples to the host's checker processes, and passes the answers back.
 
-A checker runs only on idle cores, such as in a pipeline's bubbles, until a worker reports that the checks are too far
-behind. Checkers are replaced regularly, so that their process state never has the same history as the workers'.
+A checker runs only on idle cores, such as in a pipeline's bubbles, unless it gets none while a worker waits for it.
+Checkers are replaced regularly, so that their process state never has the same history as the workers'.
 
 The agent reads every answer itself, because the worker that asked may be dead by then.
 """
@@ -11,13 +11,16 @@ import os
 import time
 from collections import Counter
 from collections.abc import Callable, Container, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 import msgspec
+import psutil
 import zmq
 
 from unbroken.agent.fork_client import Child
 from unbroken.comm.messages import Finding, HostChecks, most_serious
+from unbroken.comm.sample_files import is_sealed
 from unbroken.comm.settings import CHECK_SECONDS, Settings
 from unbroken.comm.sockets import encode
 from unbroken.comm.spot_checks import (
@@ -34,8 +37,10 @@ from unbroken.errors import UnbrokenError
 _LIFETIME_STEPS = 64
 _FREE_SETUP_SECONDS, _SETUP_SHARE = 0.5, 0.002
 """A checker that takes longer to set up lives longer, so that set-up costs about this fraction of one core."""
-_PRIORITY_STEPS = 256  # Checkers keep the workers' priority for this many steps after a worker asks for it.
-_GROWTH_SECONDS = 2.0  # If workers still ask for priority after this long, the host starts another checker.
+_PATIENCE_SECONDS, _STARVED = 0.25, 0.5
+"""Checkers get the workers' priority if, while workers waited for so long, they had less than this part of one core."""
+_PRIORITY_STEPS = 256  # They keep it until no worker has waited for this many steps.
+_GROWTH_SECONDS = 2.0  # If workers still have to wait after this long, the host starts another checker.
 _HURRY_SECONDS = 0.5  # An exiting host first lets its idle cores do, since a new priority may take a new checker.
 _RESTART_SECONDS = 30.0  # The wait for the next checker, after several in a row ended without an answer.
 _HUNG_DEADLINES = 60  # A checker that is silent for this long is killed. It may have had to compile a layer.
@@ -55,6 +60,13 @@ class _Request:
     checked: bool = True  # By every answer so far. A trace of side effects gives a second one.
     arrived: float = field(default_factory=time.monotonic)  # Unlike the agent's clock, this runs during a freeze.
 
+    def counts(self) -> bool:
+        """An early sample's step is not voted on before the sample is sealed. So it has only arrived from then on."""
+        if self.message.seal_at and not is_sealed(self.file, self.message.seal_at):
+            self.arrived = time.monotonic()
+            return False
+        return True
+
 
 @dataclass
 class _Checker:
@@ -69,6 +81,14 @@ class _Checker:
     setup_seconds: float = 0.0
     awaits_data_since: float = math.inf
     pending: list[_Request] = field(default_factory=list)  # In the order in which it will answer.
+    cpu_seconds: float = 0.0
+
+    def cpu_seconds_since_last_asked(self) -> float:
+        before = self.cpu_seconds
+        with suppress(psutil.Error):
+            times = psutil.Process(self.child.pid).cpu_times()
+            self.cpu_seconds = times.user + times.system
+        return self.cpu_seconds - before
 
 
 class CheckDispatcher:
@@ -89,7 +109,9 @@ class CheckDispatcher:
         self._wanted = 1
         self._polled: set[int] = set()
         self._now, self._step = 0.0, 0
-        self._priority_until, self._prioritized_at, self._start_at = 0, 0.0, 0.0
+        self._priority_until, self._growing_until, self._grown_at, self._start_at = 0, 0, 0.0, 0.0
+        self._awaited_up_to, self._waited_seconds = -math.inf, 0.0
+        """Workers wait for the requests that arrived by then. The seconds add up over steps."""
         self._failures = 0
         self._may_idle = True  # False once raising a priority has failed. Each further attempt would stall training.
         self._side_effects: set[int] = set()
@@ -97,11 +119,14 @@ class CheckDispatcher:
 
     @property
     def state(self) -> HostChecks:
-        requests = [request for checker in self._checkers for request in checker.pending]
+        requests = self._open_requests()
         dues = [request.message.due for request in requests] + [finding.due for _, finding in self._disputes]
         long_ago = time.monotonic() - _LATE_SECONDS
         late = any(request.worker.status is not None or request.arrived < long_ago for request in requests)
         return HostChecks(min(dues, default=0), late or bool(self._disputes), self.finding)
+
+    def _open_requests(self) -> list[_Request]:
+        return [request for checker in self._checkers for request in checker.pending if request.counts()]
 
     def take_samples(self, workers: Sequence[Child], ready: Container[object]) -> None:
         """Call before the agent reaps its workers, which closes their sockets."""
@@ -111,8 +136,9 @@ class CheckDispatcher:
     def hurry(self) -> bool:
         """The host is about to exit. Returns whether every check has ended."""
         self.decide_disputes(math.inf)
-        arrivals = [request.arrived for checker in self._checkers for request in checker.pending]
+        arrivals = [request.arrived for request in self._open_requests()]
         if min(arrivals, default=math.inf) < time.monotonic() - _HURRY_SECONDS:
+            self._note_wait()
             self._prioritize()
         return not arrivals
 
@@ -122,10 +148,13 @@ class CheckDispatcher:
 
     def tend(self, now: float, workers: Sequence[Child], ready: Container[object]) -> None:
         """Call after each poll, once the agent has started and reaped its workers."""
+        self._waited_seconds += (now - self._now) * self._is_awaited()
         self._now = now
         self.take_samples(workers, ready)
         for checker in list(self._checkers):
             self._read_checker(checker)
+        if self._is_starved():
+            self._prioritize()
         self.decide_disputes(now)
         # A closed link is always readable. Polling it would take the core that its idle-priority process needs to exit.
         children = (*workers, *(checker.child for checker in self._checkers))
@@ -140,7 +169,7 @@ class CheckDispatcher:
             message, file = _FROM_WORKER.decode(received[0]), received[1]
             match message:
                 case PrioritizeChecks():
-                    self._prioritize()
+                    self._note_wait()
                 case Unchecked():
                     self._warn_skipped(message.reason)
                 case Finding():
@@ -150,6 +179,8 @@ class CheckDispatcher:
                     worker.tell(encode(SpotCheckResult(message.id, checked=False)))
                 case SpotCheck() if file is not None:
                     self._step = message.step
+                    if message.seal_at:  # Idle time comes on several cores at once, and each takes a checker.
+                        self._wanted = max(self._wanted, (self._max_checkers + 1) // 2)
                     self._dispatch(_Request(worker, message, file))
 
     def _dispatch(self, request: _Request) -> None:
@@ -191,12 +222,33 @@ class CheckDispatcher:
             self._warn_skipped("the process that runs them cannot be started", str(error))
             return None
 
+    def _note_wait(self) -> None:
+        """Training is about to wait for the checks. If it keeps having to, one more checker is allowed."""
+        if self._step >= self._growing_until:
+            self._grown_at = self._now
+        elif self._now - self._grown_at > _GROWTH_SECONDS and all(c.setup_seconds for c in self._checkers):
+            self._grown_at, self._wanted = self._now, min(self._wanted + 1, self._max_checkers)
+        self._growing_until = self._step + _PRIORITY_STEPS
+        if self._step < self._priority_until:
+            self._priority_until = self._growing_until
+        self._awaited_up_to = time.monotonic()
+
+    def _is_awaited(self) -> bool:
+        idle = (request for checker in self._checkers if checker.idle for request in checker.pending)
+        return any(request.arrived <= self._awaited_up_to and request.counts() for request in idle)
+
+    def _is_starved(self) -> bool:
+        """A waiting worker leaves its core to the checkers, unless something else on the host takes it."""
+        if self._waited_seconds < _PATIENCE_SECONDS:
+            return False
+        waited, self._waited_seconds = self._waited_seconds, 0.0
+        used = sum(checker.cpu_seconds_since_last_asked() for checker in self._checkers)
+        # Only a checker with priority is ever taken for hung.
+        is_silent = any(checker.pending and self._now - checker.heard > CHECK_SECONDS for checker in self._checkers)
+        return used < _STARVED * waited or is_silent
+
     def _prioritize(self) -> None:
-        """Training is about to wait for the checks, so raises the checkers' priority, or allows one more checker."""
-        if self._step >= self._priority_until:
-            self._prioritized_at = self._now
-        elif self._now - self._prioritized_at > _GROWTH_SECONDS and all(c.setup_seconds for c in self._checkers):
-            self._prioritized_at, self._wanted = self._now, min(self._wanted + 1, self._max_checkers)
+        """Gives the checkers the workers' priority."""
         self._priority_until = self._step + _PRIORITY_STEPS
         for checker in [checker for checker in self._checkers if checker.idle]:
             checker.idle = False
