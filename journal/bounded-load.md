@@ -39,6 +39,9 @@ No timeout changed. Runs of up to 32 hosts have one turn, and take the routes th
 ## What the first version got wrong
 
 - Flow control hides the backlog. The coordinator saw few waiting messages, thought itself prompt, and blamed the workers. So the relays now say how long they wait.
+- A simulated loss of an eighth of 1,000 hosts, with the coordinator, still overran the successor. The watchers evicted a few workers in each tick, and each time called the roll with all evictions so far.
+  Every answer repeated them, every host sent a heartbeat at once, and each of those got the whole table. Evictions are now announced in bulk, are not repeated, and hurry only their own host's heartbeat.
+  With 64 of 512 workers lost, the successor's host carried 20 MB in the next two seconds before, and 3 MB after.
 - Relays' own hosts stayed behind other relays, since a host no longer left a route that answered.
 
 ## The price

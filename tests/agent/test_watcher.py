@@ -37,3 +37,19 @@ def test_a_worker_s_return_that_only_a_roll_call_shows_is_dated_by_its_last_sigh
     watcher.answer(m.RollCall("b:1", table.copy(0.5), 0))
     assert watcher.table.present == {"back-0-0": m.Sighting(1, False, 0.0)}
     assert watcher.notice(has_relays=False).silences == {"back-0-0": 0.5}
+
+
+def test_a_hundred_evictions_take_few_roll_calls_and_no_answer_repeats_them() -> None:
+    caller, other, calls = Watcher("a", 5), Watcher("b", 5), list[m.RollCall]()
+    workers = [f"host{number}-0-0" for number in range(100)]
+    for watcher in (caller, other):
+        watcher.watchers = {"a": "a:1"}
+        for worker in workers:
+            watcher.table.admit(worker, 0)
+    for number, worker in enumerate(workers):
+        caller.now = other.now = 4.5 + number / 200
+        caller._evict(worker, "silent")
+        calls += filter(None, [caller.roll_call()])
+    assert len(calls) <= 10
+    assert not any(other.answer(call).sightings.unwritten for call in calls)
+    assert other.table.gone.keys() == {event.worker for event in calls[-1].missing.unwritten}

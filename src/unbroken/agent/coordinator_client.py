@@ -174,8 +174,10 @@ class CoordinatorClient:
         connections.tend_roll_calls(now, self.is_lost)
         if notice := self._watcher.notice(has_relays=bool(connections.relays)):
             self._notices.put(notice)
-        if evictions := self._watcher.take_evictions():
-            connections.heartbeat_due = True
+        evictions = self._watcher.take_evictions()
+        # In a large run, a hundred evictions must not each bring the coordinator a heartbeat from every host.
+        is_small, own = connections.table.turns == 1, self._watcher.pulse.silences
+        connections.heartbeat_due |= any(is_small or event.worker in own for event in evictions)
         return [*events, *evictions]
 
     def try_first(self, routes: m.RouteTable, door: str) -> None:

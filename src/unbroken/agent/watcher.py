@@ -28,6 +28,8 @@ _FOLLOWING = 0.2
 _UNCONFIRMED = 0.05
 """The coordinator's sightings count up to so long after the last heartbeat that it has answered."""
 _CALL_INTERVAL = 0.1
+_MANY_EVICTIONS, _BULK_INTERVAL = 8, 0.04
+"""Each call repeats all unwritten evictions to all hosts. With more than these, a new one waits so long for others."""
 _OVERDUE = UNSEEN - 0.02
 """A healthy coordinator has usually evicted a worker by then, so that no roll is called for it."""
 _NEAR = _OVERDUE - _CALL_INTERVAL
@@ -237,8 +239,10 @@ class Watcher:
 
     def roll_call(self) -> m.RollCall | None:
         """The call to send to all hosts now, if one is due."""
-        is_due = self._unannounced or self.now - self._called_at >= _CALL_INTERVAL * self._deadline
-        if not (is_due and self.is_calling):
+        interval = _CALL_INTERVAL
+        if self._unannounced:
+            interval = _BULK_INTERVAL if len(self.table.unwritten) > _MANY_EVICTIONS else 0.0
+        if not (self.now - self._called_at >= interval * self._deadline and self.is_calling):
             return None
         self._called_at, self._unannounced = self.now, []
         asked = [*self._unseen_for(_MISSING), *(event.worker for event in self.table.unwritten)]
@@ -267,10 +271,14 @@ class Watcher:
 
     def _excerpt_for(self, call: m.RollCall) -> m.Sightings:
         """Only another watcher can have later sightings, but any host may know of an eviction."""
-        asked = call.missing.workers
-        if self.is_appointed:
-            return self.table.excerpt(self.now, asked)
-        return self.table.excerpt(self.now, sorted(asked.keys() & self.table.gone.keys()))
+        known = {event.worker for event in call.missing.unwritten if self._has_ended_with(event)}
+        asked = call.missing.workers.keys() - known
+        return self.table.excerpt(self.now, sorted(asked if self.is_appointed else asked & self.table.gone.keys()))
+
+    def _has_ended_with(self, eviction: Evicted) -> bool:
+        """Whether that eviction is the last that this host knows of its worker."""
+        entry = self.table.gone.get(eviction.worker)
+        return entry is not None and entry.incarnation == int(eviction.key)
 
     def _merge(self, copy: m.Sightings, made_at: float | None) -> None:
         known = {worker for worker in copy.workers if worker in self.table.present}
