@@ -31,6 +31,8 @@ An unknown source is refused if an earlier one is left over that it could be. A 
 
 A source that has grown keeps its epoch. The rest of that epoch is the earlier order's unused examples and the new ones, under one more permutation, so an index still takes constant time and no list is stored.
 After the first epoch, the new examples come first, since only they have never been used. New shards may sort anywhere, as `10.bin` does.
+The first version found them only by name or at one end. An independent test showed that a `ConcatDataset` with new parts at both ends then passed for new data, and that a parent of bbf2f81a, which has no names, had no way on.
+So the fork also searches for the whole parts whose removal gives back all samples, and takes the answer if there is just one. `--sources same` is refused where the samples disprove it.
 
 | not built | why |
 |---|---|
@@ -38,4 +40,4 @@ After the first epoch, the new examples come first, since only they have never b
 | Going on in a source that has lost examples | The rest of its epoch would have holes at random places, which needs a stored list. Such a source can only be marked as new. |
 | Names for sources in the job | A parent that is already stored has none, and a flag serves that too. |
 
-**What remains.** Two sources of one length that agree in all four samples pass for one. A lone data set without shards that has grown at both ends passes for a new one.
+**What remains.** Two sources of one length that agree in all four samples pass for one. A lone data set without shards or parts that has grown at both ends passes for a new one.

@@ -9,6 +9,7 @@ import msgspec
 import numpy
 import pytest
 from safetensors.torch import load_file
+from torch.utils.data import ConcatDataset
 
 from tests.data.test_mixture_counts import assert_whole_epochs, forked, trained_on
 from tests.forks.forking import contents
@@ -110,10 +111,33 @@ def test_any_other_data_set_may_grow_at_either_end(place: int, mixed: bool) -> N
 
     parent, grown = job(list(range(48)), 2), job([*range(place), *range(48, 80), *range(place, 48)], 5)
     if place == 20:
-        with pytest.raises(Refused, match="--sources new"):
-            forked(parent, grown, 2)
+        for flag, message in (("", "--sources new"), ("same", "not all at its end")):
+            with pytest.raises(Refused, match=message):
+                forked(parent, grown, 2, flag)
     else:
         assert sorted(trained_on(parent) + trained_on(forked(parent, grown, 2), 2)) == list(range(80))
+
+
+@pytest.mark.parametrize("has_names", [False, True])
+@pytest.mark.parametrize("seed", range(12))
+def test_new_parts_are_found_without_a_record_of_names(seed: int, has_names: bool, tmp_path: Path) -> None:
+    """In a `ConcatDataset`, or among the shards of a run of an earlier version."""
+    rng, parts = random.Random(seed), [range(start, start + 16) for start in range(0, 112, 16)]
+
+    def job(numbers: list[int], steps: int) -> Job:
+        if not has_names:
+            return counting(ConcatDataset([Numbers(parts[number]) for number in numbers]), steps=steps)
+        for number in numbers:
+            write_shard(tmp_path, number, parts[number])
+        return on_shards(tmp_path, steps)
+
+    parent = job(sorted(rng.sample(range(7), 4)), 2)
+    model, used = empty_model(parent), trained_on(parent)
+    examples = {index: example_digest(parent.dataset[index])[:8] for index in range(64)}
+    record = MixtureRecord.of_one_data_set(model.order, examples) if has_names else record_of(model)
+    grown = job(list(range(7)), 7)
+    sources, _ = inherit(empty_model(grown), record, (), 2 * BATCH)
+    assert sorted(used + trained_on(with_fork_start(grown, ForkStart(sources=sources)), 2)) == list(range(112))
 
 
 class Picture:

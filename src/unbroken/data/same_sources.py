@@ -5,6 +5,7 @@ Any other source is new, unless it could be an earlier one that is left over. Th
 """
 
 import os
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
@@ -17,6 +18,8 @@ Added = tuple[tuple[int, int], ...]
 """As in `CarriedEpoch`."""
 Choices = Sequence[tuple[str, str]]
 """`InitFrom.sources`."""
+MOST_PARTS = 512
+"""A source of more parts is known only by the names of its files, or if it has grown at one end."""
 _MOST_LISTED = 4
 
 
@@ -36,6 +39,8 @@ class Match(NamedTuple):
 class Matcher:
     own: Sequence[Source]
     """The fork's, without samples."""
+    parts: Sequence[Sequence[int]]
+    """For each of those, the lengths of the shards or data sets that it is put together from."""
     earlier: Sequence[Source]
     """The parent's, and then those that ancestors have dropped, latest first. Each `offset` is the source's place."""
     of_parent: int
@@ -54,7 +59,8 @@ class Matcher:
                 self._obey(int(key), choice)
         not_named = self._open()
         self._take_one_to_one(self._unchanged())
-        self._take_one_to_one(self._grown())
+        self._take_one_to_one(self._grown(keeps_its_number=True))
+        self._take_one_to_one(self._grown(keeps_its_number=False))
         left_over = self.left_over()
         unclear = dict[int, int]()
         for number in not_named:
@@ -86,9 +92,16 @@ class Matcher:
                 f"--sources: source {number} has {size} examples and had {earlier_size}, so nothing tells which of "
                 f"them were used. Put the others back, or read it as new data with `--sources {number}=new`."
             )
-        ways = self._ways_to_grow(number, other)
-        proven = (added for added in ways if self._has_all_samples(number, other, added))
-        self.matches[number] = Match(other, next(proven, ways[0] if ways else _at(earlier_size, size - earlier_size)))
+        added = self._growth(number, other)
+        if added is None:
+            added = _at(earlier_size, size - earlier_size)
+            has_some = self._has_any_sample(number, other) or self._alignments(number, other)
+            if added and has_some and not self._has_samples(number, self.earlier[other].known_examples, added):
+                raise Refused(
+                    f"--sources: source {number} has examples of the earlier source {other}, but the new ones are not "
+                    f"all at its end. Put them there, or read it as new data with `--sources {number}=new`."
+                )
+        self.matches[number] = Match(other, added)
 
     # What the examples prove.
 
@@ -104,19 +117,18 @@ class Matcher:
             size = self.own[number].order.size
             for index in indices[size]:
                 for other in by_sample[size, index].get(self.hashes(number, index, index).whole[:8], ()):
-                    if self._ways_to_grow(number, other) and self._has_all_samples(number, other, ()):
+                    if self._growth(number, other) is not None:
                         yield number, Match(other)
 
-    def _grown(self) -> Iterable[tuple[int, Match]]:
-        # Without a sample near its end, new examples in the middle of a source would pass for ones that follow it.
-        candidates = [other for other in self.left_over() if _is_sampled_to_its_end(self.earlier[other])]
+    def _grown(self, keeps_its_number: bool) -> Iterable[tuple[int, Match]]:
+        """Most keep their numbers, which spares comparing each with each."""
+        left_over = set(self.left_over())
         for number in self._open():
-            for other in candidates:
+            for other in left_over & {number} if keeps_its_number else left_over:
                 if self.own[number].order.size > self.earlier[other].order.size:
-                    for added in self._ways_to_grow(number, other):
-                        if self._has_all_samples(number, other, added):
-                            yield number, Match(other, added)
-                            break
+                    added = self._growth(number, other)
+                    if added is not None:
+                        yield number, Match(other, added)
 
     def _take_one_to_one(self, found: Iterable[tuple[int, Match]]) -> None:
         """Sources that have several samples in common are told apart only by keeping their numbers."""
@@ -129,22 +141,44 @@ class Matcher:
         of_own, of_earlier = Counter(number for number, _ in pairs), Counter(match.earlier for _, match in pairs)
         self.matches |= {number: match for number, match in pairs if of_own[number] == of_earlier[match.earlier] == 1}
 
-    def _ways_to_grow(self, number: int, other: int) -> list[Added]:
-        """Where the new examples may be. If the two have names of files in common, those alone decide."""
+    def _growth(self, number: int, other: int) -> Added | None:
+        """Where the new examples are. None unless the samples show that the rest are the earlier source's."""
         own, earlier = self.own[number], self.earlier[other]
-        for name_of in (str, os.path.basename):
-            sizes = {name_of(path): size for path, size in earlier.files}
-            if len(sizes) == len(earlier.files) and any(name_of(path) in sizes for path, _ in own.files):
-                added = _added_among(sizes, [(name_of(path), size) for path, size in own.files])
-                return [] if added is None else [added]
-        count = own.order.size - earlier.order.size
-        return [_at(earlier.order.size, count), *([_at(0, count)] if number == other else [])]
+        count, ways = own.order.size - earlier.order.size, _ways_by_name(earlier, own)
+        if ways is None and not count:
+            ways = [()]
+        elif ways is None:
+            # Without a sample near its end, new examples in the middle would pass for ones that follow it.
+            ways = [_at(earlier.order.size, count), _at(0, count)] if _is_sampled_to_its_end(earlier) else []
+            alignments = self._alignments(number, other)
+            ways += alignments if len(alignments) == 1 else []
+        samples = earlier.known_examples
+        return next((added for added in ways if samples and self._has_samples(number, samples, added)), None)
 
-    def _has_all_samples(self, number: int, other: int, added: Added) -> bool:
-        source = self.earlier[other]
-        moved = CarriedEpoch(source.order, 0, 0, added).moved
-        samples = source.known_examples
-        return bool(samples) and all(self.hashes(number, moved(at), at).whole.startswith(one) for at, one in samples)
+    def _alignments(self, number: int, other: int) -> list[Added]:
+        """Up to two ways to leave out whole parts of the fork's source, so that the rest has the earlier's samples."""
+        size, samples = self.earlier[other].order.size, self.earlier[other].known_examples
+        count = self.own[number].order.size - size
+        if not samples or not 1 < len(self.parts[number]) <= MOST_PARTS:
+            return []
+        start, ways = 0, dict[int, list[Added]]({0: [()]})  # By how many examples the parts so far have added.
+        for length in self.parts[number]:
+            further = defaultdict[int, list[Added]](list)
+            for total, found in ways.items():
+                index = start - total
+                within = samples[bisect_left(samples, (index,)) : bisect_left(samples, (index + length,))]
+                if index + length <= size and self._has_samples(number, within, _at(0, total)):
+                    further[total] += found
+                if total + length <= count:
+                    further[total + length] += [(*added, (index, total + length)) for added in found]
+            if len(further) > MOST_PARTS:  # The samples are too few to tell.
+                return []
+            start, ways = start + length, {total: found[:2] for total, found in further.items()}
+        return ways.get(count, [])
+
+    def _has_samples(self, number: int, samples: Iterable[tuple[int, str]], added: Added) -> bool:
+        moved = CarriedEpoch(self.own[number].order, 0, 0, added).moved
+        return all(self.hashes(number, moved(index), index).whole.startswith(hashed) for index, hashed in samples)
 
     # What they leave open.
 
@@ -162,6 +196,11 @@ class Matcher:
         if has_its_length:
             as_if_new = self.lone_place, own.order.seed, None
             return (earlier.order.offset, earlier.order.seed, earlier.order.carried) != as_if_new
+        return self._has_any_sample(number, other) or bool(self._alignments(number, other))
+
+    def _has_any_sample(self, number: int, other: int) -> bool:
+        """As far from the start as it was, or from the end."""
+        own, earlier = self.own[number], self.earlier[other]
         shifts = 0, own.order.size - earlier.order.size
         places = ((at + shift, at, one) for at, one in earlier.known_examples for shift in shifts)
         return any(
@@ -209,6 +248,16 @@ def _is_sampled_to_its_end(source: Source) -> bool:
     """An earlier version took up to 512 random samples of a data set that is no mixture."""
     last = source.order.size - 1
     return any(index >= last - last // 256 for index, _ in source.known_examples)
+
+
+def _ways_by_name(earlier: Source, own: Source) -> list[Added] | None:
+    """If the two have names of files in common, those alone decide where the new examples may be. Otherwise None."""
+    for name_of in (str, os.path.basename):
+        sizes = {name_of(path): size for path, size in earlier.files}
+        if len(sizes) == len(earlier.files) and any(name_of(path) in sizes for path, _ in own.files):
+            added = _added_among(sizes, [(name_of(path), size) for path, size in own.files])
+            return [] if added is None else [added]
+    return None
 
 
 def _added_among(earlier: dict[str, int], files: Sequence[tuple[str, int]]) -> Added | None:

@@ -6,13 +6,15 @@ A fork does not have its parent's job. So a run records its sources, and a fork 
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import cache
+from itertools import accumulate, chain
 from typing import Any, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
+from torch.utils.data import ConcatDataset
 
 from unbroken.data.mixture import Mixture
-from unbroken.data.same_sources import Added, Choices, Hashes, Matcher
+from unbroken.data.same_sources import MOST_PARTS, Added, Choices, Hashes, Matcher
 from unbroken.data.token_shards import TokenShards
 from unbroken.data.turns import Turns, TurnTable
 from unbroken.errors import JobFailed
@@ -56,8 +58,7 @@ class MixtureRecord(msgspec.Struct, frozen=True):
     @classmethod
     def of_one_data_set(cls, order: DataOrder, examples: Mapping[int, str]) -> "MixtureRecord":
         """For a run of an earlier version, which has no record. `examples` is `BitsIdentity.examples`."""
-        indices = sorted(index for index in examples if index >= 0)
-        samples = tuple((indices[place], examples[indices[place]]) for place in _spread(len(indices), _SAMPLES))
+        samples = tuple(sorted(sample for sample in examples.items() if sample[0] >= 0))
         return cls(Schedule(), (Source(_as_a_source(order), samples),))
 
     def sources_at(self, position: int) -> list[Source]:
@@ -98,8 +99,11 @@ def record_of(model: Model, loads: bool = True) -> MixtureRecord:
     count = 0 if not loads else _SAMPLES if len(datasets) <= _MANY_SOURCES else 2
     sources = []
     for dataset, order in zip(datasets, model.order.sources or orders, strict=True):
-        samples = ((index, _hashes_of(model, dataset, index, index).whole) for index in _spread(order.size, count))
-        sources.append(Source(order, tuple(sample for sample in samples if sample[1]), _files_of(dataset)))
+        indices, files, parts = set(_spread(order.size, count)), _files_of(dataset), _parts_of(dataset)
+        if loads and not files and len(parts) * len(datasets) <= MOST_PARTS:  # Its parts have no names.
+            indices.update(accumulate(parts[:-1]))
+        samples = ((index, _hashes_of(model, dataset, index, index).whole) for index in sorted(indices))
+        sources.append(Source(order, tuple(sample for sample in samples if sample[1]), files))
     return MixtureRecord(_schedule_of(model.job.dataset), tuple(sources))
 
 
@@ -118,6 +122,7 @@ def inherit(
     datasets, own = zip(*_data_sets_of(model), strict=True)
     matcher = Matcher(
         own=[Source(order, files=_files_of(dataset)) for dataset, order in zip(datasets, own, strict=True)],
+        parts=list(map(_parts_of, datasets)),
         earlier=[*left, *dropped],
         of_parent=len(left),
         hashes=cache(lambda number, index, earlier: _hashes_of(model, datasets[number], index, earlier)),
@@ -175,9 +180,19 @@ def _as_a_source(order: DataOrder) -> DataOrder:
 
 
 def _files_of(dataset: Any) -> tuple[tuple[str, int], ...]:
-    """A subclass may have other examples than its files' windows."""
+    """Empty unless all its examples are windows of `TokenShards`."""
     files = dataset.windows_by_file() if isinstance(dataset, TokenShards) else ()
+    if isinstance(dataset, ConcatDataset):
+        files = tuple(chain.from_iterable(map(_files_of, dataset.datasets)))
     return files if files and sum(count for _, count in files) == len(dataset) else ()
+
+
+def _parts_of(dataset: Any) -> list[int]:
+    """For `Matcher.parts`."""
+    parts = [count for _, count in _files_of(dataset)]
+    if isinstance(dataset, ConcatDataset):
+        parts = [count for inner in dataset.datasets for count in _parts_of(inner) or [len(inner)] if count]
+    return parts if parts and sum(parts) == len(dataset) else []
 
 
 def _spread(size: int, count: int) -> list[int]:
