@@ -191,7 +191,8 @@ def _parts_of(dataset: Any) -> list[int]:
     """For `Matcher.parts`."""
     parts = [count for _, count in _files_of(dataset)]
     if isinstance(dataset, ConcatDataset):
-        parts = [count for inner in dataset.datasets for count in _parts_of(inner) or [len(inner)] if count]
+        inner: list[Any] = dataset.datasets
+        parts = [count for one in inner for count in _parts_of(one) or [len(one)] if count]
     return parts if parts and sum(parts) == len(dataset) else []
 
 
