@@ -64,11 +64,12 @@ class Prints(Base):
     def forward(self, x: Tensor) -> Tensor:
         self.calls += 1
         y = super().forward(x)
-        if self.calls % 100 == 0:
-            message = f"call {self.calls}: {y.norm().item()}"
-            self.logger.info(message)
-            self.file.write(json.dumps({"calls": self.calls}))
-            torch.save(y, os.devnull)
+        if self.calls % 100:
+            return y
+        message = f"call {self.calls}: {y.norm().item()}"
+        self.logger.info(message)
+        self.file.write(json.dumps({"calls": self.calls}))
+        torch.save(y, os.devnull)
         return y
 
 
@@ -175,6 +176,16 @@ class DrawsForItsLog(Base):
         return self.dropout(super().forward(x))
 
 
+class ReturnsEarly(Base):
+    def forward(self, x: Tensor) -> Tensor:
+        self.calls += 1
+        y = super().forward(x)
+        if self.calls % 500:
+            return y
+        y = y * 2
+        return y
+
+
 class DrawsItsOwn(Base):
     def forward(self, x: Tensor) -> Tensor:
         return super().forward(-x if self.generator.random() < 0.003 else x)
@@ -213,6 +224,7 @@ UNSOUND = {
     ActsInAHelper: "count",
     EndsItsDropout: "history",
     DrawsForItsLog: "calls",
+    ReturnsEarly: "calls",
     DrawsItsOwn: "generator",
     TakesTurns: "turns",
     KeepsAnEnum: "phase",

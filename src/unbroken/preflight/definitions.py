@@ -53,7 +53,7 @@ _NOT_IN_A_PASS = {f"__{name}__" for name in ("init", "post_init", "repr", "eq", 
 _NOT_IN_A_PASS |= {"extra_repr", "reset_parameters"}
 _MOST_OBJECTS, _DEEPEST, _FEW_NUMBERS = 5000, 20, 16
 _DAY, _DECIMAL = 86_400, re.compile(r"-?\d{0,3}\.\d+")
-_BEFORE_THE_JOB = time.monotonic()
+BEFORE_THE_JOB = time.monotonic()
 _PLACE = re.compile(r"\[\d[^\]]*\]")
 """A position or a parameter's name within a label of `Reach`."""
 
@@ -272,7 +272,7 @@ class Holdings(_IndirectText):
         """Tensors and NumPy's arrays, by `id`."""
         self.words: set[str] = set()
         self.reads_variables, self._given = False, values_of_variables() if is_deeper else ()
-        self._began = _BEFORE_THE_JOB if is_deeper else max(time.monotonic() - _DAY, 1)
+        self._began = BEFORE_THE_JOB if is_deeper else max(time.monotonic() - _DAY, 1)
         self.settings = self.hash()
         """Without what seems to name this host or this start."""
 

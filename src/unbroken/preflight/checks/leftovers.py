@@ -36,7 +36,7 @@ from unbroken.preflight.checks.evaluation import evaluation_digest, rebuild
 from unbroken.preflight.checks.single_graph import backward_in_graph, copies, fake_update
 from unbroken.preflight.checks.sketches import outputs_digest
 from unbroken.preflight.checks.value_flow import Flow, Key, PassCode, eagerly
-from unbroken.preflight.definitions import is_the_job_s
+from unbroken.preflight.definitions import BEFORE_THE_JOB, is_the_job_s
 from unbroken.preflight.spot_checks.side_effects import is_library, items_of
 from unbroken.step_number import current_step, later_steps
 from unbroken.torch_private import backward_hooks
@@ -246,9 +246,9 @@ def _moves_unseen(value: object) -> bool:
     """Whether it is an iterator, which hides its place, or a reading of a clock, which grows older by itself."""
     if type(value) is not float:
         return isinstance(value, GeneratorType) or type(value).__module__ == "itertools"
-    # Soon after a boot, the monotonic clock is near many a constant. Those are round, or have more digits.
-    in_nanoseconds = round(value, 6) != value == round(value, 9)
-    return any(0 <= now - value < _RECENT_SECONDS for now in (time.time(), *[time.monotonic()] * in_nanoseconds))
+    # Soon after a boot, the monotonic clock is near many a constant. Those are round.
+    is_an_uptime = BEFORE_THE_JOB < value <= time.monotonic() and round(value, 6) != value
+    return is_an_uptime or 0 <= time.time() - value < _RECENT_SECONDS
 
 
 def _name_of(key: Key) -> str:

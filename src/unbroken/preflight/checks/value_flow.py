@@ -141,8 +141,9 @@ class Flow:
                 self._store(target, is_steered or self._is_marked(value))
             if isinstance(node, ast.Call):
                 self._follow_call(node, is_steered or has_condition, node in discarded)
-        if isinstance(statement, ast.Return) and statement.value and (is_steered or is_marked):
-            self._return_from(function, statement.value)
+            result = node.value if isinstance(node, ast.Return | ast.Yield | ast.YieldFrom) else None
+            if result and (is_marked or (is_steered and not _has_one_result(function))):
+                self._return_from(function, result)
         steers_inner = is_steered or (is_marked and not isinstance(statement, ast.With))
         may_leave = self._follow_block(inner, function, steers_inner)
         return may_leave or (is_steered and isinstance(statement, ast.Return | ast.Break | ast.Continue))
@@ -263,12 +264,23 @@ def _assignments(node: ast.AST) -> Iterator[tuple[ast.AST, ast.AST]]:
             yield from zip(targets, values, strict=True)
         case ast.Assign(targets, value):
             yield from ((target, value) for target in targets)
+        case ast.Delete(targets):
+            yield from ((target, target) for target in targets)
         case ast.AugAssign(target=target, value=value):
             yield ast.Subscript(target, value), value  # It changes a tensor or a list in place.
         case ast.AnnAssign(target=target, value=ast.expr() as value) | ast.NamedExpr(target, value):
             yield target, value
         case ast.For(target, value) | ast.comprehension(target, value) | ast.withitem(value, ast.expr() as target):
             yield target, value
+
+
+def _has_one_result(function: Function) -> bool:
+    """Whether it ends by returning a variable, and returns only that one. An early return may then just skip a log."""
+    match function:
+        case ast.FunctionDef(body=[*_, ast.Return(ast.Name(name))]):
+            results = (node.value for node in ast.walk(function) if isinstance(node, ast.Return))
+            return all(getattr(result, "id", "") == name for result in results)
+    return False
 
 
 def _attribute_by_text(node: ast.AST) -> str:
