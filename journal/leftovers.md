@@ -14,6 +14,8 @@ They missed a hash of a count, a generator that changes few batches, an enum, a 
 `preflight/checks/leftovers.py` finds what a repeated pass changes. A cache does not change then, so it needs no exemption. `value_flow.py` follows those values by name, which errs towards refusing:
 a list whose last item the same pass reads back is refused, and the trials accepted it. `Job.unchecked` is the way on, and is no part of the pinned code, so a resume takes it.
 We guessed that attribute names would rarely collide. The first meter that we tried had a `sum` and a `mean`, as tensors have, so calls of a tensor's methods are told apart.
+An independent tester then found five counts that the trials had refused and the first reading missed: in a namespace, a thread's locals or a scheduler, and steering a change of a view or `inplace=True`.
+It also found four refusals of mere logging. So the reading follows views, tells classes apart, and counts a library's object as changed with its attributes.
 
 ## Values that are set from the step
 
@@ -33,4 +35,4 @@ So an evaluation begins with the declared attributes as they were built, as a ne
 
 ## What remains
 
-A count that only a library keeps, and a value that changes only for an input which the preflight does not meet. The spot checks may find those.
+A count that only a C library keeps, and a value that changes only for an input which the preflight does not meet. The spot checks may find those.

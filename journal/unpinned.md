@@ -11,7 +11,7 @@ A deeper hash mends only the first. And five warnings said that a start had gone
 
 | the loads read from | how it shows | when |
 |---|---|---|
-| a server | Python's audit event for a connection, also in a forked pool; or bytes that a standing TCP connection receives | in every step; at a host's start |
+| a server | Python's audit event for a connection, also in a forked pool; or a TCP connection that is new or receives bytes, for which a thread looks, since a client in C may close it at once | in every step; at a host's start |
 | another program | the audit event, unless the files that it reads have been found or named | at a host's start |
 | a file that C opens by a hidden path | the loading thread has read more bytes than its files explain, in two loads | at a host's start |
 

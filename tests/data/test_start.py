@@ -7,6 +7,7 @@ import os
 import shutil
 import socket
 import sqlite3
+import struct
 import subprocess
 import sys
 import time
@@ -306,6 +307,19 @@ def test_reads_that_python_does_not_report_are_refused(store: Store, tmp_path: P
                     InputCheck(store, 0, pytest.fail), LoadedJob(one, (), before), Samples(), 240, False, ""
                 ).run()
         theirs.close()
+
+
+def test_a_client_in_c_that_closes_each_connection_is_refused(store: Store) -> None:
+    def ask(_: int, x: Tensor) -> Tensor:
+        with socket.socket() as client:  # Python reports only its own `connect`.
+            address = struct.pack("=H", socket.AF_INET) + struct.pack("!H4B8x", server.getsockname()[1], 127, 0, 0, 1)
+            assert ctypes.CDLL(None).connect(client.fileno(), address, len(address)) == 0
+            server.accept()[0].close()
+            time.sleep(0.01)  # As for the answer.
+        return x
+
+    with socket.create_server(("127.0.0.1", 0)) as server, pytest.raises(Refused, match="reads from a server"):
+        start(store, replace(JOB, dataset=Hooked(ask), steps=2))
 
 
 @pytest.mark.usefixtures("too_slow")

@@ -3,6 +3,7 @@
 The judge is a plain loop: a job must be refused just if a layer that has had earlier calls differs from a new one.
 """
 
+import argparse
 import enum
 import hashlib
 import itertools
@@ -51,6 +52,7 @@ class Base(nn.Linear):
     def __init__(self) -> None:
         super().__init__(6, 6)
         self.calls, self.seconds, self.phase, self.switch_at = 0, 0.0, Phase.SOFT, 333
+        self.arguments = argparse.Namespace(passes=0)
         self.history: list[float] = []
         self.totals: dict[str, float] = defaultdict(float)
         self.cache: dict[int, Tensor] = {}
@@ -104,6 +106,18 @@ class LogsGradients(Base):
         if (y := super().forward(x)).requires_grad:
             y.register_hook(lambda gradient: self.history.append(gradient.norm().item()))
         return y
+
+
+class LooksNowAndThen(Base):
+    def forward(self, x: Tensor) -> Tensor:
+        self.calls += 1
+        y = super().forward(x)
+        if self.calls % 10 == 0 and y.requires_grad:
+            scale = y.abs().max().item()
+            y.register_hook(lambda gradient: print(gradient.norm(), file=self.file))
+            print(scale, file=self.file)
+        scale = 0.5
+        return y * scale
 
 
 class SamplesItsLog(Base):
@@ -182,8 +196,46 @@ class ReturnsEarly(Base):
         y = super().forward(x)
         if self.calls % 500:
             return y
-        y = y * 2
+        y *= 2
         return y
+
+
+class HalvesAView(Base):
+    def forward(self, x: Tensor) -> Tensor:
+        self.calls += 1
+        y = super().forward(x)
+        head = y[:, :3]
+        if self.calls > 500:
+            head *= 0.5
+        return y
+
+
+class CountsInItsArguments(Base):
+    def forward(self, x: Tensor) -> Tensor:
+        self.arguments.passes += 1
+        y = super().forward(x)
+        if self.arguments.passes > 500:
+            nn.functional.dropout(y, inplace=True)
+        return y
+
+
+class StepsAScheduler(Base):
+    def __init__(self) -> None:
+        super().__init__()
+        (optimizer := torch.optim.SGD([torch.zeros(1)], lr=1.0)).step()
+        self.schedule = torch.optim.lr_scheduler.StepLR(optimizer, 500)
+
+    def forward(self, x: Tensor) -> Tensor:
+        self.schedule.step()
+        return super().forward(x) * self.schedule.get_last_lr()[0]
+
+
+class CountsItsSteps(Base):
+    def forward(self, x: Tensor) -> Tensor:
+        if current_step() != self.switch_at:
+            self.switch_at = current_step()
+            self.calls += 1
+        return super().forward(x) * (2 if self.calls > 500 else 1)
 
 
 class DrawsItsOwn(Base):
@@ -217,7 +269,7 @@ class SwitchesAMode(Base):
         return self.dropout(super().forward(x))
 
 
-SOUND = [Prints, Times, Meters, LogsGradients, SamplesItsLog, Caches, AssignsInEveryStep, CachesByStep]
+SOUND = [Prints, Times, Meters, LogsGradients, LooksNowAndThen, SamplesItsLog, Caches, AssignsInEveryStep, CachesByStep]
 UNSOUND = {
     HashesItsCount: "calls",
     CountsInATable: "seen",
@@ -225,6 +277,10 @@ UNSOUND = {
     EndsItsDropout: "history",
     DrawsForItsLog: "calls",
     ReturnsEarly: "calls",
+    HalvesAView: "calls",
+    CountsInItsArguments: "passes",
+    StepsAScheduler: "schedule",
+    CountsItsSteps: "calls",
     DrawsItsOwn: "generator",
     TakesTurns: "turns",
     KeepsAnEnum: "phase",

@@ -12,6 +12,7 @@ import os
 import re
 import socket
 import sys
+import threading
 import traceback
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
@@ -34,6 +35,8 @@ _SEEN_IN_LOADS = 2
 _REREADS, _BUFFER_BYTES = 4, 32 << 10
 """A reader that seeks may read this many times its file's size, and this much more."""
 _TCP_INFO_BYTES, _BYTES_RECEIVED = 136, slice(128, 136)
+_LOOK_SECONDS = 0.0002
+_LIBC = ctypes.CDLL(None)
 SERVER = "a server"
 
 
@@ -74,12 +77,16 @@ class UnpinnedReads:
     @contextmanager
     def loading(self) -> Iterator[None]:
         """Goes around the calls of the data set and of `collate`."""
-        files, received = len(self._opened), self._bytes_received()
-        with _counting("thread-self") as of_thread, _counting("self") as of_process, listening(self._on_audit_event):
+        files = len(self._opened)
+        with (
+            self._watching_connections(),
+            _counting("thread-self") as of_thread,
+            _counting("self") as of_process,
+            listening(self._on_audit_event),
+        ):
             yield
         opened, read, written = self._opened[files:], of_thread.read - of_process.overhead, of_thread.written
         self._reads_without_opening |= of_process.read > 0 and not opened
-        self._served_loads += self._bytes_received() > received
         self._program_loads += self._runs_programs and read > 0
         self._runs_programs = False
         if not written:  # Otherwise it talks to a process of the job's, or fills a cache in C.
@@ -113,14 +120,33 @@ class UnpinnedReads:
         elif (found := path_in(event, arguments)) and not found[1]:
             self._opened.append(found[0])
 
-    def _bytes_received(self) -> int:
-        """Over the job's TCP connections. A library in C may have made those, and kept them open."""
-        total = 0
-        for descriptor in (number for link, number in _sockets().items() if link not in self._own_connections):
+    @contextmanager
+    def _watching_connections(self) -> Iterator[None]:
+        """A client in C tells Python nothing, and may close each connection at once. So a thread looks meanwhile."""
+        before, has_ended, is_served = self._bytes_received(), threading.Event(), threading.Event()
+
+        def look() -> None:
+            while not (is_served.is_set() or has_ended.wait(_LOOK_SECONDS)):
+                if self._bytes_received().keys() - before.keys():
+                    is_served.set()
+
+        (thread := threading.Thread(target=look, daemon=True)).start()
+        try:
+            yield
+        finally:
+            has_ended.set()
+            thread.join()
+        self._served_loads += is_served.is_set() or not self._bytes_received().items() <= before.items()
+
+    def _bytes_received(self) -> dict[str, int]:
+        """For each of the job's TCP connections."""
+        received = {}
+        for link, descriptor in _sockets().items():
             info, size = ctypes.create_string_buffer(_TCP_INFO_BYTES), ctypes.c_int(_TCP_INFO_BYTES)
-            ctypes.CDLL(None).getsockopt(descriptor, socket.IPPROTO_TCP, socket.TCP_INFO, info, ctypes.byref(size))
-            total += int.from_bytes(info.raw[_BYTES_RECEIVED], sys.byteorder)
-        return total
+            is_tcp = not _LIBC.getsockopt(descriptor, socket.IPPROTO_TCP, socket.TCP_INFO, info, ctypes.byref(size))
+            if is_tcp and link not in self._own_connections:
+                received[link] = int.from_bytes(info.raw[_BYTES_RECEIVED], sys.byteorder)
+        return received
 
 
 def connections() -> set[str]:

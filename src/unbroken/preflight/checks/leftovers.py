@@ -11,6 +11,7 @@ A cache is neither, since repeating a pass leaves it as it is. `Job.unchecked` n
 import ast
 import inspect
 import random
+import sys
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -18,7 +19,8 @@ from contextlib import suppress
 from enum import Enum
 from functools import partial
 from itertools import islice
-from types import FunctionType, GeneratorType, MethodType, ModuleType, SimpleNamespace
+from multiprocessing.sharedctypes import Synchronized
+from types import FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
 import numpy
@@ -26,16 +28,18 @@ import torch
 from torch import Tensor, nn
 from torch.utils.data import Dataset
 
+from unbroken.data.memory import CLIENTS
 from unbroken.errors import JobFailed, Refused
 from unbroken.job import way_on
 from unbroken.numerics.model import Model
 from unbroken.numerics.tensors import Tensors
 from unbroken.numerics.update.code_names import names_in
+from unbroken.numerics.update.contents import attributes_of
 from unbroken.preflight.checks.backward import trial_forward
 from unbroken.preflight.checks.evaluation import evaluation_digest, rebuild
 from unbroken.preflight.checks.single_graph import backward_in_graph, copies, fake_update
 from unbroken.preflight.checks.sketches import outputs_digest
-from unbroken.preflight.checks.value_flow import Flow, Key, PassCode, eagerly
+from unbroken.preflight.checks.value_flow import Flow, Key, PassCode, attribute_key, eagerly
 from unbroken.preflight.definitions import BEFORE_THE_JOB, is_the_job_s
 from unbroken.preflight.spot_checks.side_effects import is_library, items_of
 from unbroken.step_number import current_step, later_steps
@@ -45,6 +49,7 @@ _MOST_HOLDERS, _DEEPEST, _MOST_ELEMENTS = 1000, 7, 1024
 """Bounds on the search through all that a pass can reach."""
 _MOST_NAMED_STEPS = 16
 _RECENT_SECONDS = 3600
+_KEEP_NO_STATE = {*sys.stdlib_module_names, *CLIENTS, "unbroken"}
 _CONTAINERS: Any = dict | list | tuple | set | deque
 _PLAIN = int | float | str | bytes | Enum | numpy.generic | None
 _GENERATORS = torch.Generator | random.Random | numpy.random.Generator | numpy.random.RandomState
@@ -57,7 +62,7 @@ class _Place(NamedTuple):
     """The layer, the loss or the data set through which it is reached, for a message."""
     holder: object
     key: str
-    """How code names it, as a `Key`. Empty for an item of a container, and for what a library's object holds."""
+    """How code names it, as a `Key`. Empty for an item of a container."""
     value: object
     state: object
     """Equal as long as the value itself has not changed."""
@@ -86,7 +91,8 @@ class Leftovers:
             code = PassCode(self._run)
             self._check_logs_only(code, suspects)
             if reads_step and (names := self._set_from_the_step(code)):
-                self._check_any_order(inputs, self._steps_to_try(code), names)
+                self._check_any_order(inputs, steps := self._steps_to_try(code), names)
+                self._check_logs_only(code, self._counts_of_steps(inputs, steps))
                 return True
         return False
 
@@ -106,13 +112,14 @@ class Leftovers:
             )
 
     def _keys_of(self, place: _Place, code: PassCode) -> Iterator[Key]:
-        """A container changes with its items. So does a library's object with its generator, but not with a count."""
+        """A container changes with its items, and so does a library's object with its attributes."""
         due, seen = [place], set[int]()
         while due:
-            if (one := due.pop()).key:
+            one = due.pop()
+            if one.key and (_is_read(one.holder) or _name_of(one.key) in code.assigned):
                 yield one.key
             changed = [] if isinstance(one.value, _PLAIN) else [one.value]
-            if not one.key and (isinstance(one.holder, _CONTAINERS) or isinstance(place.value, _GENERATORS)):
+            if _changes_with(one.holder, place.value):
                 changed.append(one.holder)
             for value in (value for value in changed if id(value) not in seen):
                 seen.add(id(value))
@@ -147,25 +154,35 @@ class Leftovers:
                 + self._way_on(names)
             )
 
+    def _counts_of_steps(self, inputs: Tensors, steps: list[int]) -> list[_Place]:
+        """What one more step changes, beyond the `steps` that have run. A dictionary may be a cache by the step."""
+        other = next((step for step in range(1, steps[-1]) if step not in steps), steps[-1])
+        self._changed_paths()
+        for step in (other, 1):
+            self._result(inputs, step)
+        changed = self._changed_paths()
+        return [self._places[path] for path in changed if not isinstance(self._places[path].value, dict)]
+
     def _results(self, inputs: Tensors, steps: list[int]) -> dict[int, list[str]]:
-        """A new build's hashes for each step. A later step need not suit the inputs of the first, and may raise."""
-        model, index, results = self._model, self._index, {step: list[str]() for step in steps}
-        rebuild(model, index)
-        weights = dict(model.layers[index].named_parameters())
-        for name, weight in weights.items():
+        """Of a new build."""
+        rebuild(self._model, self._index)
+        for name, weight in self._model.layers[self._index].named_parameters():
             fake_update(name, weight)  # A gate that starts at zero could hide the effect.
-        for step in steps:
-            leaves = copies(inputs)
-            with suppress(JobFailed, Refused):
-                outputs = trial_forward(model, index, leaves, step, (1 if index else step, 0))()
-                backward_in_graph(model, outputs, is_loss=False, scale=1.0, step=step, micro_batch=0)
-                gradients = [t.grad for t in (*leaves, *weights.values()) if t is not None]
-                dense = [gradient.to_dense() for gradient in gradients if gradient is not None]
-                results[step].append(outputs_digest((*outputs, *dense), {}))
-                if model.job.eval_dataset is not None:
-                    results[step].append(evaluation_digest(model, index, inputs, step=step, with_loss=True))
-            model.layers[index].zero_grad()
-        return results
+        return {step: self._result(inputs, step) for step in steps}
+
+    def _result(self, inputs: Tensors, step: int) -> list[str]:
+        """The hashes of a pass and of an evaluation. A later step may raise on the inputs of the first."""
+        model, index, leaves, hashes = self._model, self._index, copies(inputs), []
+        with suppress(JobFailed, Refused):
+            outputs = trial_forward(model, index, leaves, step, (1 if index else step, 0))()
+            backward_in_graph(model, outputs, is_loss=False, scale=1.0, step=step, micro_batch=0)
+            gradients = [t.grad for t in (*leaves, *model.layers[index].parameters()) if t is not None]
+            dense = [gradient.to_dense() for gradient in gradients if gradient is not None]
+            hashes.append(outputs_digest((*outputs, *dense), {}))
+            if model.job.eval_dataset is not None:
+                hashes.append(evaluation_digest(model, index, inputs, step=step, with_loss=True))
+        model.layers[index].zero_grad()
+        return hashes
 
     def _way_on(self, names: list[str]) -> str:
         return f"If it changes no result that you rely on, {way_on('unchecked', [*self._model.job.unchecked, *names])}."
@@ -211,13 +228,27 @@ def _parts(holder: Any) -> Iterator[tuple[object, str, object]]:
         yield from _unnamed((holder.func, *holder.args, *holder.keywords.values()))
     if isinstance(holder, _CONTAINERS):
         yield from ((place, "", item) for place, item in items_of(holder))
-    attributes = dict(islice(getattr(holder, "__dict__", {}).items(), _MOST_ELEMENTS))
+    attributes = dict(islice(attributes_of(holder).items(), _MOST_ELEMENTS))
+    if isinstance(holder, Synchronized):
+        attributes["value"] = holder.get_obj().value
     if isinstance(holder, nn.Module):
         attributes = {**dict(holder.named_buffers(recurse=False)), **attributes}
-    is_plain = isinstance(holder, nn.Module | Dataset | SimpleNamespace | ModuleType | FunctionType | type)
-    is_named = is_plain or is_the_job_s(type(holder))
-    yield from ((f".{name}", f".{name}" * is_named, value) for name, value in attributes.items())
+    kind = holder if inspect.isclass(holder) else type(holder)
+    yield from ((f".{name}", attribute_key(kind, name), value) for name, value in attributes.items())
     yield from _unnamed(holder.__bases__ if inspect.isclass(holder) else [type(holder)], first=-100)
+
+
+def _is_read(holder: object) -> bool:
+    """Whether `PassCode` has the code that uses its attributes."""
+    return isinstance(holder, nn.Module | Dataset | ModuleType | FunctionType | type) or is_the_job_s(type(holder))
+
+
+def _changes_with(holder: object, cause: object) -> bool:
+    """Whether all of `holder` changes with the `cause` within it. Pools and clients count for themselves."""
+    if isinstance(holder, _CONTAINERS) or _is_read(holder):
+        return isinstance(holder, _CONTAINERS)
+    keeps_state = type(holder).__module__.partition(".")[0] not in _KEEP_NO_STATE and not _moves_unseen(cause)
+    return keeps_state or isinstance(cause, _GENERATORS)
 
 
 def _unnamed(parts: Any, first: int = 0) -> Iterator[tuple[object, str, object]]:
@@ -245,11 +276,11 @@ def _state_of(value: Any) -> object:
 def _moves_unseen(value: object) -> bool:
     """Whether it is an iterator, which hides its place, or a reading of a clock, which grows older by itself."""
     if type(value) is not float:
-        return isinstance(value, GeneratorType) or type(value).__module__ == "itertools"
+        return issubclass(type(value), Iterator) and type(value).__module__ in ("builtins", "itertools")
     # Soon after a boot, the monotonic clock is near many a constant. Those are round.
     is_an_uptime = BEFORE_THE_JOB < value <= time.monotonic() and round(value, 6) != value
     return is_an_uptime or 0 <= time.time() - value < _RECENT_SECONDS
 
 
 def _name_of(key: Key) -> str:
-    return key.lstrip(".") if isinstance(key, str) else key[1]
+    return key.rpartition(".")[2] if isinstance(key, str) else key[1]

@@ -4,7 +4,7 @@ The value is *marked*, and so is all that is computed from it or assigned under 
 function returns it to PyTorch or to Unbroken, or if it steers a random draw or a change in place. The code is read, and
 never run with made-up values, so a branch that is taken once in a million calls counts like any other.
 
-Attributes are matched by their names alone, and statements in any order. That can only mark too much.
+Objects are told apart only by their classes, and only as `self`. Statements in loops and branches count in any order.
 """
 
 import ast
@@ -14,7 +14,7 @@ import sys
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager, nullcontext
 from functools import cache
-from types import CodeType, FrameType, ModuleType
+from types import CodeType, FrameType, ModuleType, NoneType
 from typing import Any
 
 import torch
@@ -28,12 +28,19 @@ from unbroken.torch_private import has_compiled, is_in_a_backward_pass
 
 Function = ast.FunctionDef | ast.Lambda
 Key = str | tuple[Function, str]
-"""`name` for a global or a closure's variable, `.name` for an attribute, `$NAME` for a text, or a local variable."""
+"""A local variable, or a text: `name` for a global or a closure's variable, `.name` for an attribute of any object,
+`attribute_key` for one of a class's objects, and `$NAME` for that text in the code.
+"""
 
 _DRAWS = re.compile(r".*(rand|seed|shuffle|dropout).*|set_grad_enabled|autocast|save_for_backward")
 _CHANGES_IN_PLACE = re.compile(r".*[^_]_|eval|train|register_.*hook")
 RETURN_NOTHING = {"print", "append", "appendleft", "extend", "debug", "info", "warning", "sleep"}
+_VIEWS = re.compile(r"(view|reshape|expand)(_as)?|(un)?(flatten|squeeze|bind)|t|transpose|permute|chunk|split|detach")
 _ONLY_SHOW = {"__repr__", "__str__", "__format__", "extra_repr"}
+
+
+def attribute_key(kind: type, name: str) -> str:
+    return f"{id(kind)}.{name}"
 
 
 def eagerly() -> AbstractContextManager[object]:
@@ -52,7 +59,9 @@ class PassCode:
         """Those that have run only in a backward pass."""
         self.arguments: dict[Key, int] = {}
         """The `id` of what each argument held."""
-        self._seen: set[CodeType] = set()
+        self.classes: dict[Function, type] = {}
+        """That of each function's `self`. NoneType if it has had none, or several."""
+        self._seen: set[tuple[CodeType, type]] = set()
         earlier = sys.getprofile()
         sys.setprofile(self._note_call)
         try:
@@ -62,18 +71,22 @@ class PassCode:
             sys.setprofile(earlier)
         self.mentions: set[str] = set()
         self._add_functions_of_other_branches()
+        nodes = (node for function in self.globals for node in ast.walk(function) if isinstance(node, ast.Attribute))
+        self.assigned = {node.attr for node in nodes if isinstance(node.ctx, ast.Store)}
         self.locals = {function: _local_names(function) for function in self.globals}
 
     def _note_call(self, frame: FrameType, event: str, _: object) -> None:
-        if event != "call" or frame.f_code in self._seen:
+        if event != "call" or not _is_read(frame):
             return
-        self._seen.add(code := frame.f_code)
-        if not _is_read(frame):
+        if (code := frame.f_code, kind := type(frame.f_locals.get("self"))) in self._seen:
             return
+        self._seen.add((code, kind))
         for function in _functions_in(code.co_filename):
             first_line = min(node.lineno for node in (function, *getattr(function, "decorator_list", ())))
             if first_line == code.co_firstlineno and getattr(function, "name", "<lambda>") == code.co_name:
                 self.globals[function] = frame.f_globals
+                if self.classes.setdefault(function, kind) is not kind:
+                    self.classes[function] = NoneType
                 self.arguments |= {(function, name): id(value) for name, value in frame.f_locals.items()}
                 self.of_backward.update([function] if is_in_a_backward_pass() else [])
                 if not (frame.f_back and _is_read(frame.f_back)):
@@ -111,6 +124,8 @@ class Flow:
         while size != (size := len(self._marked) + len(self._mutated) + len(self._steered)):
             self.acts_at, self.changes = "", set()
             for self._function in code.globals:
+                self._versions: dict[str, str] = {}
+                """A local variable that is assigned anew, outside any loop or branch, gets a new name."""
                 self._follow_function(self._function, is_steered=False)
 
     def _follow_function(self, function: Function, is_steered: bool) -> None:
@@ -136,9 +151,9 @@ class Flow:
         discarded = [node.body for node in nodes if isinstance(node, ast.Lambda)]
         discarded += [statement.value] if isinstance(statement, ast.Expr) else []
         has_condition = any(isinstance(node, ast.IfExp | ast.BoolOp) and self._is_marked(node) for node in nodes)
-        for node in (statement, *nodes):
+        for node in (*nodes, statement):
             for target, value in _assignments(node):
-                self._store(target, is_steered or self._is_marked(value))
+                self._assign(target, value, is_steered, _replaces(node, target, self._function))
             if isinstance(node, ast.Call):
                 self._follow_call(node, is_steered or has_condition, node in discarded)
             result = node.value if isinstance(node, ast.Return | ast.Yield | ast.YieldFrom) else None
@@ -147,6 +162,16 @@ class Flow:
         steers_inner = is_steered or (is_marked and not isinstance(statement, ast.With))
         may_leave = self._follow_block(inner, function, steers_inner)
         return may_leave or (is_steered and isinstance(statement, ast.Return | ast.Break | ast.Continue))
+
+    def _assign(self, target: ast.AST, value: ast.AST, is_steered: bool, is_anew: bool) -> None:
+        is_marked, base = is_steered or self._is_marked(value), _base_of_view(value)
+        base_key = self._key_of_name(base.id) if isinstance(base, ast.Name) else None
+        if is_anew and isinstance(target, ast.Name):
+            self._versions[target.id] = self._versions.get(target.id, target.id) + "'"
+        self._store(target, is_marked)
+        if base_key and isinstance(target, ast.Name) and self._key_of_name(target.id) in self._mutated:
+            self._marked.add(base_key)  # A change of a view changes its base.
+            self._mutated.add(base_key)
 
     def _return_from(self, function: Function, value: ast.expr) -> None:
         name = getattr(function, "name", "<lambda>")
@@ -172,11 +197,20 @@ class Flow:
                 self._store(receiver, True, is_mutation=True)
         elif _DRAWS.fullmatch(name):
             self._act(call)
-        elif _CHANGES_IN_PLACE.fullmatch(name):
+        elif name.endswith("hook") and call.args and (hooks := self._hooks_that_only_look(call.args[0])):
+            self._steered.update(hooks)
+        elif _CHANGES_IN_PLACE.fullmatch(name) or any(one.arg in ("inplace", "out") for one in call.keywords):
             self.changes.add(name)
             self._act(call)
         elif receiver and is_discarded and not self._library_of(receiver):
             self._store(receiver, True, is_mutation=True)  # As in `history.append(value)`.
+
+    def _hooks_that_only_look(self, hook: ast.expr) -> list[Function]:
+        """Empty if the hook may return a gradient."""
+        hooks: list[Function] = [hook] if isinstance(hook, ast.Lambda) else [*self._callees(ast.Call(hook, [], []))]
+        results = [node.value for one in hooks for node in ast.walk(one) if isinstance(node, ast.Return) and node.value]
+        results += [one.body for one in hooks if isinstance(one, ast.Lambda)]
+        return hooks if all(isinstance(one, ast.Call) and called_name(one) in RETURN_NOTHING for one in results) else []
 
     def _pass_arguments(self, call: ast.Call, function: ast.FunctionDef) -> None:
         positional = [one.arg for one in (*function.args.posonlyargs, *function.args.args)]
@@ -200,6 +234,8 @@ class Flow:
                     self._store(item, is_marked)
             case ast.Subscript(whole) | ast.Starred(whole) | ast.NamedExpr(whole):
                 self._store(whole, is_marked, is_mutation=True)
+            case ast.Attribute(owner, name) if outlives and (kind := self._class_of(owner)):
+                self._keep([attribute_key(kind, name)])
             case ast.Attribute(attr="data" | "grad" | "requires_grad" as name) if outlives:
                 self.changes.add(name)
                 self._act(target)
@@ -223,8 +259,8 @@ class Flow:
             case ast.Constant(str(text)):
                 return f"${text}" in self._marked
             case ast.Attribute(owner, name):
-                return f".{name}" in self._marked or self._is_marked(owner)
-            case ast.Call() | ast.Subscript() if _attribute_by_text(node) in self._marked:
+                return self._is_attribute_marked(owner, name) or self._is_marked(owner)
+            case ast.Call() | ast.Subscript() if self._is_attribute_marked(None, _attribute_by_text(node)):
                 return True
             case ast.Call() if called_name(node) in RETURN_NOTHING:
                 return False
@@ -234,8 +270,21 @@ class Flow:
                 return any(map(self._is_marked, (owner, *node.args, *node.keywords)))
         return any(map(self._is_marked, ast.iter_child_nodes(node)))
 
+    def _is_attribute_marked(self, owner: ast.AST | None, name: str) -> bool:
+        if not name or f".{name}" in self._marked:
+            return bool(name)
+        if kind := self._class_of(owner):
+            return any(attribute_key(base, name) in self._marked for base in kind.__mro__)
+        is_a_tensor_s = isinstance(owner, ast.Call) and hasattr(Tensor, name)  # As in `y.max(-1).values`.
+        return not is_a_tensor_s and any(isinstance(key, str) and key.endswith(f".{name}") for key in self._marked)
+
+    def _class_of(self, node: ast.AST | None) -> type | None:
+        kind = self._code.classes.get(self._function, NoneType)
+        return kind if isinstance(node, ast.Name) and node.id == "self" and kind is not NoneType else None
+
     def _key_of_name(self, name: str) -> Key:
-        return (self._function, name) if name in self._code.locals[self._function] else name
+        is_local = name in self._code.locals[self._function]
+        return (self._function, self._versions.get(name, name)) if is_local else name
 
     def _callees(self, call: ast.Call) -> list[ast.FunctionDef]:
         """The functions that it may call, as far as they are read."""
@@ -274,6 +323,25 @@ def _assignments(node: ast.AST) -> Iterator[tuple[ast.AST, ast.AST]]:
             yield target, value
 
 
+def _replaces(statement: ast.AST, target: ast.AST, function: Function) -> bool:
+    """Whether no code can read the variable's earlier value after this assignment, nor the new value before it."""
+    if not (isinstance(statement, ast.Assign) and isinstance(function, ast.FunctionDef) and statement in function.body):
+        return False
+    inner = [node for node in ast.walk(function) if isinstance(node, Function) and node is not function]
+    captured = {node.id for one in inner for node in ast.walk(one) if isinstance(node, ast.Name)}
+    return statement.targets == [target] and isinstance(target, ast.Name) and target.id not in captured
+
+
+def _base_of_view(node: ast.AST) -> ast.AST:
+    """`y` for `y[:, :4].view(-1)`."""
+    match node:
+        case ast.Subscript(inner) | ast.Attribute(inner, "T" | "mT" | "data"):
+            return _base_of_view(inner)
+        case ast.Call(ast.Attribute(inner, name)) if _VIEWS.fullmatch(name):
+            return _base_of_view(inner)
+    return node
+
+
 def _has_one_result(function: Function) -> bool:
     """Whether it ends by returning a variable, and returns only that one. An early return may then just skip a log."""
     match function:
@@ -284,12 +352,12 @@ def _has_one_result(function: Function) -> bool:
 
 
 def _attribute_by_text(node: ast.AST) -> str:
-    """The key in `getattr(x, "name")`, `vars(x)["name"]` or `x.__dict__.get("name")`. Otherwise ""."""
+    """The name in `getattr(x, "name")`, `vars(x)["name"]` or `x.__dict__.get("name")`. Otherwise ""."""
     match node:
         case ast.Call(ast.Name("getattr"), [_, ast.Constant(name), *_]):
-            return f".{name!s}"
+            return str(name)
         case ast.Subscript(table, ast.Constant(name)) | ast.Call(ast.Attribute(table), [ast.Constant(name), *_]):
-            return f".{name!s}" if re.fullmatch(r"vars\(.*|.*\.__dict__", ast.unparse(table)) else ""
+            return str(name) if re.fullmatch(r"vars\(.*|.*\.__dict__", ast.unparse(table)) else ""
     return ""
 
 
