@@ -4,8 +4,8 @@ READY := .venv/.ready
 PEERS := build/peers/.ready
 BENCH ?= local-12 --title local-12-own
 SEEDS ?= 1
-# For every eight cores, five tests that depend on the wall clock run at once. Each starts up to a dozen processes, but
-# mostly waits, and must pass on two cores. Three other tests use the time that is left: see tests/support/suite/.
+# For every eight cores, five tests run at once. Each starts up to a dozen processes, but mostly waits, and must pass on
+# two cores. Three of the simulation's tests use the cores that would be idle: see tests/support/suite/priority.py.
 JOBS ?= $(shell echo $$(( ($$(nproc) * 5 + 3) / 8 )))
 BACKGROUND ?= $(shell echo $$(( $$(nproc) * 3 / 8 )))
 SUITE := $(BIN)/pytest -n $$(( $(JOBS) + $(BACKGROUND) )) --background $(BACKGROUND)

@@ -72,9 +72,9 @@ def test_the_quick_run_leaves_out_what_is_not_quick_and_fails_what_has_ceased_to
 def test_every_test_is_in_one_batch_and_the_longest_comes_first(tmp_path: Path) -> None:
     record = Record(tmp_path / "absent")
     record.entries = {"a::short": Entry(Need.CORE, 15, 15), "a::long": Entry(Need.CLOCK, 90, 90)}
-    tests = ["a::short[0]", "a::long", "a::short[1]", "a::short[2]", "b::new"]
-    found = [(batch.tests, batch.needs_the_clock) for batch in batches(tests, record)]
-    assert found == [([1], True), ([4], True), ([0, 2], False), ([3], False)]
+    tests = ["a::short[0]", "a::short[1]", "a::short[2]", "a::long", "tests/simulation/b::new"]
+    found = [(batch.tests, batch.is_simulated) for batch in batches(tests, record)]
+    assert found == [([3], False), ([4], True), ([0, 1], False), ([2], False)]
 
 
 def test_a_gate_admits_only_those_that_came_before_a_look_that_failed(tmp_path: Path) -> None:

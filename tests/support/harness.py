@@ -15,7 +15,6 @@ from typing import Any, Self
 
 import psutil
 
-from tests.support.sessions import own_session_nice, set_session_nice
 from tests.support.waiting import wait_until
 
 Event = dict[str, Any]
@@ -52,8 +51,6 @@ class Command:
             env={**os.environ, "UNBROKEN_TEST_MARK": self._mark, **(env or {})},
             start_new_session=True,
         )
-        if nice := own_session_nice():  # See suite/priority.py.
-            set_session_nice(self.process.pid, nice)
         self._reader = threading.Thread(target=self._read, daemon=True)
         self._reader.start()
 

@@ -9,7 +9,7 @@
 import pytest
 from xdist.remote import Producer
 
-from tests.support.suite.priority import Priority
+from tests.support.suite.priority import Yielding, is_background
 from tests.support.suite.quick import QuickRun
 from tests.support.suite.record import Record, Recorder
 from tests.support.suite.scheduler import LongestFirst
@@ -19,7 +19,7 @@ from tests.support.suite.watch import Watch
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--quick", action="store_true", help="run only short tests without a process, socket or sleep")
     parser.addoption("--record", action="store_true", help="write what the tests need and take to tests/record.tsv")
-    about = "this many of the -n workers run only tests that do not depend on the wall clock"
+    about = "this many of the -n workers run only the simulation, on cores that would be idle"
     parser.addoption("--background", type=int, default=0, metavar="N", help=about)
 
 
@@ -32,8 +32,8 @@ def pytest_configure(config: pytest.Config) -> None:
         config.pluginmanager.register(QuickRun(record, watch, lenient=records))
     if records and not is_worker:
         config.pluginmanager.register(Recorder(record, is_quick))
-    if is_worker and config.getoption("background"):
-        config.pluginmanager.register(Priority(record))
+    if is_worker and is_background(config.workerinput["workerid"], config.getoption("background")):
+        config.pluginmanager.register(Yielding())
 
 
 def pytest_xdist_make_scheduler(config: pytest.Config, log: Producer) -> LongestFirst | None:

@@ -1,31 +1,46 @@
-"""Lets the tests that depend on the wall clock have a core whenever they want one. The others use what is left.
+"""Keeps the background workers out of the way, so that a test of the wall clock finds a free core whenever it wakes.
 
-Linux shares the cores among sessions first. Without this, all of xdist's workers and their servers would be one
-session, with as much right to the processor as any one host that a test has started.
+Linux treats a core that runs only SCHED_IDLE work as free. But it shares a core among sessions before it looks at
+their threads, so a background worker also needs a session of its own with the least weight.
 """
 
 import os
+import threading
+from collections.abc import Generator
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
-from tests.support.sessions import set_session_nice
-from tests.support.suite.record import Need, Record
-
-_YIELDING = 10
-"""The nice value that gives a session a tenth of the usual weight."""
-_LONGEST_YIELDING_SECONDS = 40.0
-"""A longer test keeps the usual weight, or a busy machine could make it time out."""
+_LEAST, _USUAL = 19, 0
+_YIELDING_SECONDS = 150.0
+"""A test that has taken this long gets the usual weight, or a machine with no free core would make it time out."""
 
 
-class Priority:
-    """For a worker of xdist. A `Command` gets the priority of the worker that starts it."""
+def is_background(worker_id: str, background: int) -> bool:
+    """xdist names its workers gw0, gw1 and so on."""
+    return int(worker_id.removeprefix("gw")) < background
 
-    def __init__(self, record: Record) -> None:
-        self._record = record
+
+class Yielding:
+    """For a background worker."""
+
+    def __init__(self) -> None:
         os.setsid()
+        with suppress(OSError):  # A sandbox may refuse it.
+            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
 
-    @pytest.hookimpl(tryfirst=True)
-    def pytest_runtest_setup(self, item: pytest.Item) -> None:
-        entry = self._record.get(item.nodeid)
-        yields = entry and entry.need < Need.CLOCK and entry.longest_seconds <= _LONGEST_YIELDING_SECONDS
-        set_session_nice(os.getpid(), _YIELDING if yields else 0)
+    @pytest.hookimpl(wrapper=True)
+    def pytest_runtest_call(self) -> Generator[None]:
+        _set_session_nice(_LEAST)
+        timer = threading.Timer(_YIELDING_SECONDS, _set_session_nice, [_USUAL])
+        timer.start()
+        try:
+            return (yield)
+        finally:
+            timer.cancel()
+
+
+def _set_session_nice(nice: int) -> None:
+    with suppress(OSError):  # The kernel may not group processes by session.
+        Path("/proc/self/autogroup").write_text(str(nice))

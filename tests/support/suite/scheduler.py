@@ -9,11 +9,14 @@ from xdist.remote import Producer
 from xdist.scheduler import LoadScheduling
 from xdist.workermanage import WorkerController
 
+from tests.support.suite.priority import is_background
 from tests.support.suite.record import Entry, Need, Record
 
 _BATCH_SECONDS = 40.0
 """A file's short tests stay together up to this time, so that few workers have to set up its fixtures."""
 _SHORTEST = 0.05
+_SIMULATION = "tests/simulation/"
+"""These tests have a clock of their own, so no wait for a core can change their results."""
 _UNRECORDED = Entry(Need.CLOCK, 10.0, 60.0)
 """A new test may need anything. It starts early, in case it is long."""
 
@@ -22,7 +25,7 @@ _UNRECORDED = Entry(Need.CLOCK, 10.0, 60.0)
 class Batch:
     """Tests of one file, by their places in the collection."""
 
-    needs_the_clock: bool
+    is_simulated: bool
     tests: list[int] = field(default_factory=list)
     seconds: float = 0.0
     longest_seconds: float = 0.0
@@ -30,13 +33,13 @@ class Batch:
 
 def batches(node_ids: Sequence[str], record: Record) -> list[Batch]:
     """The longest comes first."""
-    of_file: dict[tuple[str, bool], list[Batch]] = defaultdict(list)
+    of_file: dict[str, list[Batch]] = defaultdict(list)
     for index, node_id in enumerate(node_ids):
         entry = record.get(node_id) or _UNRECORDED
-        needs_the_clock, seconds = entry.need == Need.CLOCK, max(entry.mean_seconds, _SHORTEST)
-        own = of_file[node_id.partition("::")[0], needs_the_clock]
+        seconds = max(entry.mean_seconds, _SHORTEST)
+        own = of_file[node_id.partition("::")[0]]
         if not own or own[-1].seconds + seconds > _BATCH_SECONDS:
-            own.append(Batch(needs_the_clock))
+            own.append(Batch(is_simulated=node_id.startswith(_SIMULATION)))
         batch = own[-1]
         batch.tests.append(index)
         batch.seconds += seconds
@@ -46,11 +49,13 @@ def batches(node_ids: Sequence[str], record: Record) -> list[Batch]:
 
 
 class LongestFirst(LoadScheduling):
-    """The last `background` workers take no test that needs the clock. The others take those before any other."""
+    """The `background` workers take only the simulation's tests. The others take those last."""
 
     def __init__(self, config: pytest.Config, log: Producer, record: Record, background: int) -> None:
         super().__init__(config, log)
-        self._record, self._foreground = record, max(self.numnodes - background, 1)
+        self._record, self._background = record, background
+        if background >= self.numnodes:
+            raise pytest.UsageError("--background must be less than -n.")
         self._batches: list[Batch] = []
 
     def schedule(self) -> None:
@@ -72,15 +77,15 @@ class LongestFirst(LoadScheduling):
                 node.shutdown()
 
     def remove_node(self, node: WorkerController) -> str | None:
-        """If it has crashed, its other tests go to whoever is free next."""
+        """If it has crashed, its other tests go to the next worker that is free, such as its successor."""
         if unfinished := self.node2pending[node][1:]:
-            self._batches.insert(0, Batch(needs_the_clock=False, tests=unfinished))
+            self._batches.insert(0, Batch(is_simulated=False, tests=unfinished))
         return super().remove_node(node)
 
     def _send_a_batch(self, node: WorkerController) -> bool:
-        batch = next((batch for batch in self._batches if not batch.needs_the_clock), None)
-        if self.nodes.index(node) < self._foreground:
-            batch = next((batch for batch in self._batches if batch.needs_the_clock), batch)
+        batch = next((batch for batch in self._batches if batch.is_simulated), None)
+        if not is_background(node.gateway.id, self._background):
+            batch = next((batch for batch in self._batches if not batch.is_simulated), batch)
         if batch is None:
             return False
         self._batches.remove(batch)
