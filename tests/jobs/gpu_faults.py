@@ -1,11 +1,13 @@
 """forkable.py, whose worker has a fault of its GPU at each step for which the folder in TRAPS has a file.
 
-The file `4 hang` makes one worker's kernel hang in step 4. Each process also leaves a file that names its GPU.
+The file `4 hang` makes one worker's kernel hang in step 4. With a file `wrong`, all workers miscalculate.
+Each worker also leaves a file that names its GPU.
 """
 
 import os
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import forkable
@@ -42,11 +44,23 @@ class Trapped(nn.Linear):
                 with suppress(FileNotFoundError):
                     os.rename(f"{traps}/{current_step()} {name}", f"{traps}/fired {name} {os.getpid()}")
                     fault(x)
+            if os.path.exists(f"{traps}/wrong"):
+                x = x * 1.001
         return super().forward(x)
 
 
-def job(steps: int = 12, uses_gpu_on: str = "") -> Job:
+class FailsInOneGraph(nn.Linear):
+    """Spoils the context only in a plain loop, where its input is no copy of a leaf."""
+
+    def forward(self, x: Tensor) -> Tensor:
+        if x.grad_fn and [type(node).__name__ for node, _ in x.grad_fn.next_functions] != ["AccumulateGrad"]:
+            _spoil(x)
+        return super().forward(x)
+
+
+def job(steps: int = 12, uses_gpu_on: str = "", fails_in_a_check: bool = False) -> Job:
     if uses_gpu_on:
         torch.ones(1, device=uses_gpu_on)
     usual = forkable.job(steps)
-    return replace(usual, layers=[*usual.layers[:2], lambda: Trapped(4, 4)], global_batch=8)
+    last = partial(FailsInOneGraph if fails_in_a_check else Trapped, 4, 4)
+    return replace(usual, layers=[*usual.layers[:2], last], global_batch=8)
