@@ -82,13 +82,30 @@ class LaidOut(_Event, frozen=True, tag="layout", omit_defaults=False):
     repaired: bool = False  # Whether the layout's first step reuses work from a step that a fault interrupted.
 
 
+class SetResult(NamedTuple):
+    """One held-out set's part of an evaluation. As in `Evaluated`, whose `count` is `items` here."""
+
+    loss: float | None
+    items: int | float
+    metrics: Metrics
+    name: str
+
+
 class Evaluated(_Event, frozen=True, tag="evaluated"):
-    """The loss on the held-out set, with the weights after `step`."""
+    """The loss on the held-out set, with the weights after `step`.
+
+    Several sets share one event, so that it is recorded whole or not at all. Users get one for each: see `each_set`.
+    """
 
     step: int
     loss: float | None  # None if it is not finite, which JSON cannot represent, or if it cannot be exact.
     count: int | float
     metrics: Metrics = {}
+    name: str = ""  # The set's key in `eval_dataset`, if that is a dictionary.
+    sets: tuple[SetResult, ...] = ()  # The figures above are then those of all the sets together.
+
+    def each_set(self) -> "list[Evaluated]":
+        return [Evaluated(self.time, self.step, *one) for one in self.sets] or [self]
 
     def __post_init__(self) -> None:
         if not self.count:  # Without items there is no loss, although stored runs of 0.3.0 have a number.
