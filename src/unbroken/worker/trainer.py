@@ -62,7 +62,7 @@ class Trainer:
 
     def __post_init__(self) -> None:
         self.trace = Trace()
-        self.earlier_state = EarlierState(self.settings.deadline, self.settings.host_memory // 2, self.settings.workers)
+        self.earlier_state = EarlierState(self.settings.deadline, self.settings.host_memory // 2)
         self.data = DataWatch()
         """A real worker replaces it with one that has begun."""
         self.stage: StageRuntime | None = None
@@ -158,7 +158,6 @@ class Trainer:
         if task.quotas:
             stage.set_quotas(task.quotas)
             self.transport.watch(task.seq.generation, stage.peers())
-        self.earlier_state.begin(replica)
         step = train_step(task, stage, replica, self.data, self.spot_checks, self.writer, self.trace)
         try:
             vote = next(step)  # Runs all the passes and all-reduces.
