@@ -45,6 +45,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [orders.md](orders.md) | `save`, `stop` and `drain` are signed files in the store, which only the coordinator reads. |
 | [checked-sums.md](checked-sums.md) | Each addition and rounding of the integer sum has a witness, most of them in every step. |
 | [step-costs.md](step-costs.md) | Why the spot checks' budget of time was undone, and what the integer sum, the hashes and Python cost a step. |
+| [guards-off-the-critical-path.md](guards-off-the-critical-path.md) | Spot checks leave during the step and run on idle cores. Copying the state in the background gained nothing. |
 | [cold-code.md](cold-code.md) | An account of all that a worker spends beyond a plain loop, and the most that a leaner executor can gain. |
 | [checks-all.md](checks-all.md) | With `--checks all`, another machine repeats every pass before the vote. |
 | [cuda.md](cuda.md) | Training on GPUs, built and tested without one. |

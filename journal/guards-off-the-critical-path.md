@@ -1,0 +1,62 @@
+# Taking the guards off a step's critical path
+
+**Problem.** Two bug fixes had put slow work between a step's last pass and its update, while most cores were idle. The vote
+waits for the step's spot checks, whose samples left only after the all-reduce. And each worker writes its state to a file
+before each update. By the traces, the two took 1,020 ms of llama-12's 5,288 at bbf2f81a.
+
+## What each change gained
+
+Tokens a second from `benchmarks/local.py once`, on 12 cores of an otherwise idle virtual machine with 32. Runs of equal length had the same hash.
+
+| change | method | before | after | ratio |
+|---|---|---|---|---|
+| early samples and idle checkers, on llama-12 | in turn with bbf2f81a, 6 timed steps | 1,051, 1,092, 1,026 | 1,134, 1,065, 1,204 | 1.08, 0.98, 1.17 |
+| the same, on local-12 | the same, 20 timed steps | 17,003, 17,703, 17,048 | 17,752, 16,365, 17,325 | 1.04, 0.92, 1.02 |
+| the state's copy in the background, on llama-12 | side by side, 5 timed steps | 975, 1,017, 958 | 975, 972, 979 | 1.00, 0.96, 1.02: **not kept** |
+| a cheaper checker on top of that, on llama-12 | side by side, 5 timed steps | 980, 971, 1,030 | 982, 1,026, 1,048 | 1.00, 1.06, 1.02 |
+
+The first two rows include other work since bbf2f81a, none of it meant to change the step. Runs in turn drift too much to show 5%.
+
+## Early samples
+
+A sample of 256 KiB or more leaves after the pass that makes it whole. Smaller ones still share one message before the vote. So do all
+on a GPU, where reading a recording would drain the queue, and those of a layer that is due on another host.
+
+An early sample can show that the worker was right. It cannot yet show that it was wrong, since the worker has neither verified its state nor pinned the step's data.
+
+| option | verdict |
+|---|---|
+| The worker and the agent hold a finding until a message says that the state is verified. | A throwaway version did this. It needs the same logic twice, and the sample had the last step's pins. |
+| Ignore an early difference, and send the sample again in the usual way. | The second computation may agree, as for a cache that only a process's first call fills. That checks less. |
+| Pin the data in the middle of the step. | It changes the window in which an edit of a file is noticed. |
+| **The worker locks the file, and later appends a seal with the pins. A checker with a difference waits for the lock.** | Chosen. A corrupt state, an interrupted step and a dead worker all release the lock without a seal, so they need no code of their own. |
+
+The worker keeps each recording until the seal, so a repair sends it again, and so does a worker whose early sample came back unchecked.
+The agent counts a request as open only once it is sealed. The price is that a checker with a difference answers nobody until that worker's passes end.
+
+## Idle checkers
+
+Every wait of a worker used to raise the checkers' priority, so they always had it. But a waiting worker's core is idle anyway. The throwaway version asked
+for priority after 1 s of waiting. That lets a loaded host lose up to 1 s in every step, and a user who may not raise a priority loses the idle checker for good
+to one slow start. So the agent measures: checkers get priority if they had less than half a core while workers waited for 0.25 s in all.
+
+## A cheaper checker
+
+It reuses freed pages, loads weights straight from the sample's file, and skips rows of zeros when it checks a rounding. Reusing the samples' files is not built.
+
+## The copy before each update stays where it was
+
+**In the background (62d8c2e4).** A thread copied the state during the passes into two files that took turns. It passed the tests of stops, and gained nothing. It differs
+from a throwaway version that gained 1.05 on six workers, for these reasons:
+
+- A layer may change a weight for the length of a pass, so the copy must be read back and hashed.
+- The thread had normal priority, since one of idle priority that holds the GIL stalls its worker. So it probably took as much from the passes as it saved. We did not profile it.
+- A file was reused for 20 s at most, since Linux writes an older one to the disk.
+
+It also needs twice the temporary space, and does nothing for a GPU or for a host with one core.
+
+**No copy unless an update could outlast a stop** was not built. An earlier ablation bounds its gain at about 5% on a Llama. A stop during a first hang in a stock optimizer, or just after a tie, would
+fall back on the last checkpoint. And a machine that is to repeat a lost replica's update needs the earlier state too.
+
+**Next to try.** Overwrite one file in place just before the update, in the same sweep as the hash that precedes it. At that point the replicas have agreed, so one file is enough,
+and no pass can disturb it. On a GPU, make the clone on a second stream during the passes.
