@@ -154,6 +154,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [simulating-the-real-worker.md](simulating-the-real-worker.md) | The real trainer, all-reduce and checkpoint writer in the simulation, on greenlets. |
 | [chaos.md](chaos.md) | A thousand faults against real processes. |
 | [job-fuzzer.md](job-fuzzer.md) | Generated jobs, compared across layouts, across a resume and with a plain loop. |
+| [steady-tests.md](steady-tests.md) | A gate, declared times and free cores, so that tests of real processes do not race. |
 | [planted-bugs.md](planted-bugs.md) | The bugs that we plant to show that each check can fail. |
 | [audit-after-the-fixes.md](audit-after-the-fixes.md) | The promises, checked before and after the fixes for lost work and wrong answers. |
 | [audit-after-the-redesign.md](audit-after-the-redesign.md) | What independent testers found in the new mechanisms, the recorded audit, and why the source grew. |

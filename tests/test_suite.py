@@ -9,7 +9,7 @@ from pathlib import Path
 
 from tests.support.fault_trial import JOB, PassTimes, Trial, settled
 from tests.support.harness import PATIENCE, ROOT, unbroken
-from tests.support.suite.record import Entry, Need, Record
+from tests.support.suite.record import Entry, Record
 from tests.support.suite.scheduler import batches
 from tests.support.waiting import gate_in, wait_until
 
@@ -58,11 +58,11 @@ def test_the_quick_run_leaves_out_what_is_not_quick_and_fails_what_has_ceased_to
 
     assert "6 passed" in pytest_in(tmp_path, "--record", "-n", "2", "--background", "1")
     record = Record(tmp_path / "tests" / "record.tsv")
-    slow = [name for name, entry in record.entries.items() if entry.need == Need.CLOCK]
+    slow = [name for name, entry in record.entries.items() if not entry.only_computes]
     assert slow == [f"test_cases.py::test_{name}" for name in SLOW]
 
-    record.entries = dict.fromkeys(record.entries, Entry(Need.CORE, 0, 0))
-    record.entries["test_cases.py::test_sleeps"] = Entry(Need.CLOCK, 0, 0)
+    record.entries = dict.fromkeys(record.entries, Entry(True, 0, 0))
+    record.entries["test_cases.py::test_sleeps"] = Entry(False, 0, 0)
     record.write()
     output = pytest_in(tmp_path, "--quick")
     assert "2 failed, 1 passed, 1 deselected, 2 errors" in output
@@ -71,7 +71,7 @@ def test_the_quick_run_leaves_out_what_is_not_quick_and_fails_what_has_ceased_to
 
 def test_every_test_is_in_one_batch_and_the_longest_comes_first(tmp_path: Path) -> None:
     record = Record(tmp_path / "absent")
-    record.entries = {"a::short": Entry(Need.CORE, 15, 15), "a::long": Entry(Need.CLOCK, 90, 90)}
+    record.entries = {"a::short": Entry(True, 15, 15), "a::long": Entry(False, 90, 90)}
     tests = ["a::short[0]", "a::short[1]", "a::short[2]", "a::long", "tests/simulation/b::new"]
     found = [(batch.tests, batch.is_simulated) for batch in batches(tests, record)]
     assert found == [([3], False), ([4], True), ([0, 1], False), ([2], False)]

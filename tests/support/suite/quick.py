@@ -8,15 +8,15 @@ from collections.abc import Generator
 
 import pytest
 
-from tests.support.suite.record import Entry, Need, Record
+from tests.support.suite.record import Entry, Record
 from tests.support.suite.watch import Watch
 
-_MEAN_SECONDS, _LONGEST_SECONDS = 2.0, 10.0
+_MEAN_SECONDS, _LONGEST_SECONDS = 1.5, 10.0
 
 
 def is_quick(entry: Entry) -> bool:
     is_short = entry.mean_seconds <= _MEAN_SECONDS and entry.longest_seconds <= _LONGEST_SECONDS
-    return entry.need == Need.CORE and is_short
+    return entry.only_computes and is_short
 
 
 class QuickRun:
@@ -33,7 +33,7 @@ class QuickRun:
     def pytest_runtest_makereport(self, item: pytest.Item) -> Generator[None, pytest.TestReport, pytest.TestReport]:
         report = yield
         has_ended = report.when == "call" or (report.when == "setup" and not report.passed)
-        if self._watch.need == Need.CORE or not has_ended:
+        if not (self._watch.deed and has_ended):
             return report
         vars(report).pop("wasxfail", None)
         if self._record.get(item.nodeid) and not self._lenient:

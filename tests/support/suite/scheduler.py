@@ -1,4 +1,4 @@
-"""Hands the tests to xdist's workers: the longest first, and only so many at once that depend on the wall clock."""
+"""Hands the tests to xdist's workers: the longest first, and the simulation's to the background."""
 
 from collections import defaultdict
 from collections.abc import Sequence
@@ -10,15 +10,15 @@ from xdist.scheduler import LoadScheduling
 from xdist.workermanage import WorkerController
 
 from tests.support.suite.priority import is_background
-from tests.support.suite.record import Entry, Need, Record
+from tests.support.suite.record import Entry, Record
 
 _BATCH_SECONDS = 40.0
 """A file's short tests stay together up to this time, so that few workers have to set up its fixtures."""
 _SHORTEST = 0.05
 _SIMULATION = "tests/simulation/"
 """These tests have a clock of their own, so no wait for a core can change their results."""
-_UNRECORDED = Entry(Need.CLOCK, 10.0, 60.0)
-"""A new test may need anything. It starts early, in case it is long."""
+_UNRECORDED = Entry(only_computes=False, mean_seconds=10.0, longest_seconds=60.0)
+"""A new test starts early, in case it is long."""
 
 
 @dataclass

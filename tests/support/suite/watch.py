@@ -6,18 +6,15 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Generator
-from itertools import pairwise
 from typing import Any
 
 import pytest
 import zmq
 
-from tests.support.suite.record import Need
-
-_HOSTS = ("run", "join", "chaos")
+_PROCESS, _SOCKET = "starts a process", "opens a socket"
 _AUDITED = {
-    "socket.__new__": "opens a socket",
-    **dict.fromkeys(("os.fork", "os.forkpty", "os.posix_spawn", "os.system"), "starts a process"),
+    "socket.__new__": _SOCKET,
+    **dict.fromkeys(("subprocess.Popen", "os.fork", "os.forkpty", "os.posix_spawn", "os.system"), _PROCESS),
 }
 
 
@@ -26,25 +23,24 @@ class Forbidden(pytest.fail.Exception):
 
 
 class Watch:
-    """Gives each report the test's `need` so far."""
+    """Gives each report the test's `deed` so far."""
 
     def __init__(self, forbids: bool) -> None:
-        self.need, self.deed = Need.CORE, ""
-        """What the current test needs, and the deed that showed it."""
+        self.deed = ""
+        """The first of the three that the current test has done, in words."""
         self._forbids, self._is_testing = forbids, False
-        self._of_fixtures: dict[str, tuple[Need, str]] = {}
-        """A shared fixture is set up for one test only, but all its tests need what it needs."""
+        self._of_fixtures: dict[str, str] = {}
+        """A shared fixture is set up for one test only, but its deed counts for all its tests."""
         sys.addaudithook(self._audit)
         # These three raise no audit event.
-        self._before(multiprocessing.process.BaseProcess, "start", self._on_helper_process)
-        self._before(zmq.Context, "socket", lambda *_: self._note(Need.CLOCK, "opens a socket"))
+        self._before(multiprocessing.process.BaseProcess, "start", lambda *_: self._note(_PROCESS))
+        self._before(zmq.Context, "socket", lambda *_: self._note(_SOCKET))
         self._before(time, "sleep", self._on_sleep)
 
     @pytest.hookimpl(wrapper=True)
     def pytest_runtest_setup(self, item: pytest.Item) -> Generator[None]:
-        self.need, self.deed = Need.CORE, ""
-        for name in self._of_fixtures.keys() & getattr(item, "fixturenames", ()):
-            self.need, self.deed = max((self.need, self.deed), self._of_fixtures[name])
+        names = getattr(item, "fixturenames", ())
+        self.deed = next((self._of_fixtures[name] for name in names if name in self._of_fixtures), "")
         return (yield from self._testing())
 
     @pytest.hookimpl(wrapper=True)
@@ -53,17 +49,17 @@ class Watch:
 
     @pytest.hookimpl(wrapper=True)
     def pytest_fixture_setup(self, fixturedef: pytest.FixtureDef[object]) -> Generator[None, object, object]:
-        before = self.need
+        before = self.deed
         try:
             return (yield)
         finally:
-            if fixturedef.scope != "function" and self.need > before:
-                self._of_fixtures[fixturedef.argname] = self.need, self.deed
+            if fixturedef.scope != "function" and self.deed and not before:
+                self._of_fixtures[fixturedef.argname] = self.deed
 
     @pytest.hookimpl(wrapper=True)
     def pytest_runtest_makereport(self) -> Generator[None, pytest.TestReport, pytest.TestReport]:
         report = yield
-        report.need = int(self.need)
+        report.deed = self.deed
         return report
 
     def _testing(self) -> Generator[None]:
@@ -73,28 +69,21 @@ class Watch:
         finally:
             self._is_testing = False
 
-    def _note(self, need: Need, deed: str) -> None:
+    def _note(self, deed: str) -> None:
         if not self._is_testing:
             return
-        if need > self.need:
-            self.need, self.deed = need, deed
+        self.deed = self.deed or deed
         # Another thread goes on, since the test might wait for it for ever.
         if self._forbids and threading.current_thread() is threading.main_thread():
             raise Forbidden(deed)
 
-    def _audit(self, event: str, arguments: tuple[Any, ...]) -> None:
+    def _audit(self, event: str, _: object) -> None:
         if event in _AUDITED:
-            self._note(Need.CLOCK, _AUDITED[event])
-        elif event == "subprocess.Popen":
-            self._note(_need_of_command([str(word) for word in arguments[1]]), "starts a process")
-
-    def _on_helper_process(self, *_: object) -> None:
-        self._note(Need.PROCESS, "starts a process")
+            self._note(_AUDITED[event])
 
     def _on_sleep(self, seconds: float) -> None:
-        polls_for_an_exit = sys._getframe(2).f_globals.get("__name__") == "subprocess"
-        if seconds and not polls_for_an_exit:
-            self._note(Need.CLOCK, "sleeps")
+        if seconds:
+            self._note("sleeps")
 
     @staticmethod
     def _before(owner: object, name: str, act: Callable[..., None]) -> None:
@@ -106,10 +95,3 @@ class Watch:
             return original(*arguments, **named)
 
         setattr(owner, name, wrapper)
-
-
-def _need_of_command(words: list[str]) -> Need:
-    """Any program but `unbroken` might have a deadline."""
-    commands = [after for word, after in pairwise(words) if word == "unbroken"]
-    has_no_deadline = "tests.support.warm" in words or (commands and commands[0] not in _HOSTS)
-    return Need.PROCESS if has_no_deadline else Need.CLOCK
