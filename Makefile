@@ -58,6 +58,7 @@ storm-scale: $(READY)
 simulate: $(READY)
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 100000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 6000000000
+	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 500 --first 6500000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 8000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 10000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 1000 --first 20000000000

@@ -50,6 +50,9 @@ If nearly all relays die at the same instant, only about a hundred hosts may dia
 With 500 simulated hosts that made about 220 false evictions and one more election, and all were back in a layout after 13 s.
 Relays are the first hosts of a random order, so that takes the loss of most of the cluster. With half of it lost, one survivor in 512 finds none of its nine.
 
+At 1,000 simulated hosts a start takes 102 connections and one election. A successor's core is full for about three seconds after the loss of an eighth.
+In one of two such runs it was replaced once more, with no false eviction. We did not find out why. Every relay's host still sends it a whole table, which is what we would remove next.
+
 ## Questions for real hosts
 
 The prices above are from two to four hosts, and the simulation has no store, no etcd load and no slow first packets. Only about 500 hosts can show:

@@ -100,6 +100,8 @@ TARGETED = {
 """Fixed mixes of faults for cases that random mixes seldom reach, by the first seed of their range."""
 RELAYED = range(6 * 10**9, 7 * 10**9)
 """Runs with relays, in which the agents' connections and event batches are simulated too: see relayed/."""
+TAKING_TURNS = RELAYED[5 * 10**8 :]
+"""Of those, runs with so many hosts that they may dial the coordinator only in turns: see agent/routes.py."""
 ON_RELAYS = (
     *("kill_relay", "unplug_relay", "freeze_relay", "hiccup_relay", "starve_relay", "relay_leaves", "elect_relay"),
     *("cut_relay", "cut_trunk", "cut_relay_from_some", "reset_trunk", "lose_both_relays", "stall_behind_relay"),
@@ -185,6 +187,8 @@ class Scenario:
 
 def workers_for(seed: int) -> int:
     draw = random.Random(-seed)
+    if seed in TAKING_TURNS:
+        return draw.randint(36, 44)
     if seed in RELAYED:
         return 1000 if seed % 1000 >= 998 else draw.randint(130, 400) if seed % 100 >= 98 else draw.randint(7, 16)
     if seed in FINDINGS:
@@ -229,6 +233,9 @@ def scenario_for(seed: int, draw: random.Random) -> Scenario:
         )
     if seed in DEEP_TWO_WAY:
         return _deep_two_way(_deep_stages(seed), scenario, draw)
+    if seed in TAKING_TURNS:
+        hosts = (1,) * sum(scenario.hosts) + (0,) * draw.choice((0, 0, 2))
+        return replace(_relayed(seed, scenario, draw), hosts=hosts, fan_in=draw.choice((10, 16, 24)))
     if seed in RELAYED:
         return _relayed(seed, scenario, draw)
     return _with_varying_speeds(scenario, draw) if seed in VARYING_SPEEDS and sum(scenario.hosts) < 100 else scenario

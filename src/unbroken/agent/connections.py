@@ -110,6 +110,12 @@ class AgentConnections:
             self.heartbeat_due = True
             self._update_sockets()
 
+    def note_own_coordinator(self, address: str) -> None:
+        """etcd may have shown its table a moment earlier, when this host still took it for another's."""
+        self.own_coordinator = address
+        if self.table.coordinator == address:
+            self._selector.choose(self.table, alone=True)
+
     def connect(self, coordinator: str) -> None:
         self.coordinator, self.heartbeat_due = coordinator, True
         self._update_sockets()
@@ -125,7 +131,7 @@ class AgentConnections:
         message = self._shorten(heartbeat, addresses, now)
         for address in addresses:
             self._lines[address].send(message)
-        for address in selector.to_ask(now, now - self._answered):
+        for address in sorted(self._lines.keys() & selector.to_ask(now, now - self._answered)):
             self._lines[address].send(m.Inquiry(heartbeat.pulse))
 
     def _without_repeated_sightings(self, heartbeat: m.HostHeartbeat, now: float) -> m.HostHeartbeat:

@@ -265,7 +265,8 @@ class CoordinatorClient:
         if route is not None and route.generation > elected.generation and not self._lost.is_set():
             candidate.kill()  # If this host switched to the older one, only etcd could lead it back.
         else:
-            self.connections.own_coordinator, self._winner = elected.address, candidate
+            self._winner = candidate
+            self.connections.note_own_coordinator(elected.address)
             self._connect(elected.address)
 
     def _take_resignation(self, resigned: Resigned) -> None:

@@ -92,9 +92,8 @@ def relay_for_others(settings: Settings, credentials: Credentials, host: socket.
     """The relay process's main function. The agent sends each new `Route` on `host`, and closes that to end it."""
     network = Network(Keys(credentials.token, credentials.run, credentials.launch), settings)
     relay, inbox = Relay(*open_listener(network), network, settings.deadline), Inbox()
-    relay.take_proof_request = ProofReader(
-        open_registered(settings.directory, credentials.run), inbox.post
-    ).take_request
+    store = open_registered(settings.directory, credentials.run)
+    relay.take_proof_request = ProofReader(store, inbox.post).take_request
     with suppress(ConnectionError):  # The agent has died.
         relay.serve(host, inbox)
 
@@ -186,9 +185,8 @@ class Relay:
         for client, data in self._listener.receive(_BATCH):
             message = self._codec.decode(data)
             if isinstance(message, m.Inquiry):
-                self._reply(
-                    client, m.RelayState(self._generation, self._window.lag(now) if self._upstream else math.inf)
-                )
+                lag = self._window.lag(now) if self._upstream else math.inf
+                self._reply(client, m.RelayState(self._generation, lag))
             elif isinstance(message, m.ProofRequest):
                 self.take_proof_request(message, partial(self._reply, client))
             elif message:

@@ -61,6 +61,19 @@ def test_a_host_without_workers_succeeds_a_coordinator_that_crashes() -> None:
     assert not crowd.leader.home.size
 
 
+def test_a_host_that_reads_its_own_claim_before_it_hears_of_its_win_stays_with_its_coordinator() -> None:
+    (crowd := _arriving()).until_all_train(within=3 * DEADLINE)
+    crowd.wait(1)
+    winner = next(host for host in crowd.run.hosts if not host.connections.is_direct)
+    crowd.declare("rival")
+    winner._coordinator_client._lost_at = -DEADLINE
+    winner.stand(crowd.run.etcd.leadership.revision)
+    crowd.until(lambda: len(crowd.run.leaders) == 2)
+    winner.connections.learn(crowd.run.etcd.leadership.claim.routes)
+    crowd.wait(0.4 * DEADLINE)
+    assert crowd.leader.home is winner and winner.connections.coordinating and winner.connections.is_direct
+
+
 def test_hosts_that_return_from_a_long_cut_go_back_to_their_relays() -> None:
     crowd = _training()
     away = [host.name for host in crowd.run.hosts if not host.connections.is_direct][::3]
