@@ -20,7 +20,6 @@ import zmq
 
 from unbroken.agent.fork_client import Child
 from unbroken.comm.messages import Finding, HostChecks, most_serious
-from unbroken.comm.sample_files import is_sealed
 from unbroken.comm.settings import CHECK_SECONDS, Settings
 from unbroken.comm.sockets import encode
 from unbroken.comm.spot_checks import (
@@ -344,3 +343,8 @@ def _set_policy(child: Child, policy: int) -> bool:
 def _answer(request: _Request, data: bytes) -> None:
     request.worker.tell(data)
     os.close(request.file)
+
+
+def is_sealed(file: int, seal_at: int) -> bool:
+    """See comm/sample_files.py. That module imports PyTorch, which the agent does without."""
+    return os.fstat(file).st_size > seal_at
