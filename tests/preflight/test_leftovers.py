@@ -238,6 +238,30 @@ class CountsItsSteps(Base):
         return super().forward(x) * (2 if self.calls > 500 else 1)
 
 
+def damp(values: Tensor) -> None:
+    values[:, :3] = 0
+
+
+class CallsAHelperLater(Base):
+    def forward(self, x: Tensor) -> Tensor:
+        self.calls += 1
+        y = super().forward(x)
+        if self.calls > 500:
+            damp(y)
+        return y
+
+
+class RunsOutOfATable(Base):
+    def forward(self, x: Tensor) -> Tensor:
+        self.calls += 1
+        scale = 1
+        try:
+            range(500)[self.calls]
+        except IndexError:
+            scale = 2
+        return super().forward(x) * scale
+
+
 class DrawsItsOwn(Base):
     def forward(self, x: Tensor) -> Tensor:
         return super().forward(-x if self.generator.random() < 0.003 else x)
@@ -281,6 +305,8 @@ UNSOUND = {
     CountsInItsArguments: "passes",
     StepsAScheduler: "schedule",
     CountsItsSteps: "calls",
+    CallsAHelperLater: "calls",
+    RunsOutOfATable: "calls",
     DrawsItsOwn: "generator",
     TakesTurns: "turns",
     KeepsAnEnum: "phase",

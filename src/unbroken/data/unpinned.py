@@ -17,7 +17,6 @@ import traceback
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
 
 from unbroken.data import helper_process
@@ -77,16 +76,11 @@ class UnpinnedReads:
     @contextmanager
     def loading(self) -> Iterator[None]:
         """Goes around the calls of the data set and of `collate`."""
-        files = len(self._opened)
-        with (
-            self._watching_connections(),
-            _counting("thread-self") as of_thread,
-            _counting("self") as of_process,
-            listening(self._on_audit_event),
-        ):
+        with self._watching_connections(), listening(self._on_audit_event), _counting() as counts:
+            files = len(self._opened)  # The counting has opened its own.
             yield
-        opened, read, written = self._opened[files:], of_thread.read - of_process.overhead, of_thread.written
-        self._reads_without_opening |= of_process.read > 0 and not opened
+        opened, read, written = self._opened[files:], counts.read, counts.written
+        self._reads_without_opening |= counts.read_by_any_thread > 0 and not opened
         self._program_loads += self._runs_programs and read > 0
         self._runs_programs = False
         if not written:  # Otherwise it talks to a process of the job's, or fills a cache in C.
@@ -170,22 +164,28 @@ def _most_bytes_from(path: str) -> float:
 
 @dataclass
 class _Counts:
-    """Bytes from and to files and pipes."""
+    """Bytes from and to files and pipes. The first two are this thread's."""
 
     read: int = 0
     written: int = 0
-    overhead: int = 0
-    """What the counting itself has read."""
+    read_by_any_thread: int = 0
 
 
 @contextmanager
-def _counting(whose: str) -> Iterator[_Counts]:
-    """The result is whole on exit. A kernel may be built without these counts, which then stay 0."""
-    counts, path = _Counts(), Path(f"/proc/{whose}/io")
-    before = path.read_bytes() if path.exists() else b""
-    yield counts
-    if before:
-        after = path.read_bytes()
-        counts.read = int(after.split()[1]) - int(before.split()[1]) - len(before)
-        counts.written = int(after.split()[3]) - int(before.split()[3])
-        counts.overhead = len(before) + len(after)
+def _counting() -> Iterator[_Counts]:
+    """The result is whole on exit. A kernel may be built without these counts, which then stay 0.
+
+    It opens no file meanwhile, since a preloaded library may read something of its own at each `open`.
+    """
+    counts = _Counts()
+    if not os.path.exists("/proc/self/io"):
+        yield counts
+        return
+    with open("/proc/self/io", "rb", 0) as process, open("/proc/thread-self/io", "rb", 0) as thread:
+        before = [os.pread(file.fileno(), 4096, 0) for file in (process, thread)]
+        yield counts
+        after = [os.pread(file.fileno(), 4096, 0) for file in (thread, process)]
+    counts.read = int(after[0].split()[1]) - int(before[1].split()[1]) - len(before[1])
+    counts.written = int(after[0].split()[3]) - int(before[1].split()[3])
+    own = sum(map(len, (*before, after[0])))
+    counts.read_by_any_thread = int(after[1].split()[1]) - int(before[0].split()[1]) - own

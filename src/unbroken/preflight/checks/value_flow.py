@@ -33,9 +33,9 @@ Key = str | tuple[Function, str]
 """
 
 _DRAWS = re.compile(r".*(rand|seed|shuffle|dropout).*|set_grad_enabled|autocast|save_for_backward")
-_CHANGES_IN_PLACE = re.compile(r".*[^_]_|eval|train|register_.*hook")
+_CHANGES_IN_PLACE = re.compile(r".*[^_]_|eval|train|setattr|register_.*hook")
 RETURN_NOTHING = {"print", "append", "appendleft", "extend", "debug", "info", "warning", "sleep"}
-_VIEWS = re.compile(r"(view|reshape|expand)(_as)?|(un)?(flatten|squeeze|bind)|t|transpose|permute|chunk|split|detach")
+_VIEWS = re.compile(r"(view|reshape|expand)(_as)?|(un)?(flatten|squeeze|bind)|t|transpose|permute|chunk|detach|numpy")
 _ONLY_SHOW = {"__repr__", "__str__", "__format__", "extra_repr"}
 
 
@@ -61,6 +61,8 @@ class PassCode:
         """The `id` of what each argument held."""
         self.classes: dict[Function, type] = {}
         """That of each function's `self`. NoneType if it has had none, or several."""
+        self.modules_in_place: set[str] = set()
+        """The names of the submodules that overwrite their input."""
         self._seen: set[tuple[CodeType, type]] = set()
         earlier = sys.getprofile()
         sys.setprofile(self._note_call)
@@ -81,6 +83,9 @@ class PassCode:
         if (code := frame.f_code, kind := type(frame.f_locals.get("self"))) in self._seen:
             return
         self._seen.add((code, kind))
+        if issubclass(kind, nn.Module) and code.co_name == "forward":
+            children = frame.f_locals["self"].named_children()
+            self.modules_in_place.update(name for name, child in children if getattr(child, "inplace", False))
         for function in _functions_in(code.co_filename):
             first_line = min(node.lineno for node in (function, *getattr(function, "decorator_list", ())))
             if first_line == code.co_firstlineno and getattr(function, "name", "<lambda>") == code.co_name:
@@ -161,6 +166,8 @@ class Flow:
                 self._return_from(function, result)
         steers_inner = is_steered or (is_marked and not isinstance(statement, ast.With))
         may_leave = self._follow_block(inner, function, steers_inner)
+        if isinstance(statement, ast.Try) and any(map(self._is_marked, statement.body)):  # It may decide what raises.
+            may_leave |= self._follow_block(statement.handlers, function, True)
         return may_leave or (is_steered and isinstance(statement, ast.Return | ast.Break | ast.Continue))
 
     def _assign(self, target: ast.AST, value: ast.AST, is_steered: bool, is_anew: bool) -> None:
@@ -190,7 +197,7 @@ class Flow:
                 self._pass_arguments(call, function)
         elif not (is_steered or any(map(self._is_marked, (*call.args, *call.keywords)))):
             return
-        elif name in ("setattr", "register_buffer"):
+        elif name in ("setattr", "register_buffer") and any(isinstance(one, ast.Constant) for one in call.args[:2]):
             self._keep(f".{one.value!s}" for one in call.args if isinstance(one, ast.Constant))
         elif receiver and self._is_marked(receiver):
             if is_discarded:
@@ -199,11 +206,18 @@ class Flow:
             self._act(call)
         elif name.endswith("hook") and call.args and (hooks := self._hooks_that_only_look(call.args[0])):
             self._steered.update(hooks)
-        elif _CHANGES_IN_PLACE.fullmatch(name) or any(one.arg in ("inplace", "out") for one in call.keywords):
+        elif _CHANGES_IN_PLACE.fullmatch(name) or self._works_in_place(call):
             self.changes.add(name)
             self._act(call)
         elif receiver and is_discarded and not self._library_of(receiver):
             self._store(receiver, True, is_mutation=True)  # As in `history.append(value)`.
+
+    def _works_in_place(self, call: ast.Call) -> bool:
+        """By a keyword, or as `self.act(y)` does if that is a `ReLU(inplace=True)`."""
+        is_self_s = self._class_of(getattr(call.func, "value", None)) is not None
+        if is_self_s and called_name(call) in self._code.modules_in_place:
+            return True
+        return any(keyword.arg in ("inplace", "out") for keyword in call.keywords)
 
     def _hooks_that_only_look(self, hook: ast.expr) -> list[Function]:
         """Empty if the hook may return a gradient."""
@@ -233,7 +247,7 @@ class Flow:
                 for item in items:
                     self._store(item, is_marked)
             case ast.Subscript(whole) | ast.Starred(whole) | ast.NamedExpr(whole):
-                self._store(whole, is_marked, is_mutation=True)
+                self._store(_base_of_view(whole), is_marked, is_mutation=True)
             case ast.Attribute(owner, name) if outlives and (kind := self._class_of(owner)):
                 self._keep([attribute_key(kind, name)])
             case ast.Attribute(attr="data" | "grad" | "requires_grad" as name) if outlives:
@@ -246,7 +260,8 @@ class Flow:
                     self._keep([key] if outlives else [])
                 elif is_marked:
                     self._marked.add(key)
-                    self._mutated.update([key] if is_mutation else [])
+                if outlives and is_mutation and not isinstance(key, str):
+                    self._mutated.add(key)
 
     def _keep(self, keys: Iterable[str]) -> None:
         self.kept.update(keys)
