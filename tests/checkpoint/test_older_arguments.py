@@ -37,7 +37,7 @@ def job(steps=6, cap=30.0, dropout=False, decay_at=99):
 def test_arguments_count_by_their_meaning(tmp_path: Path, first: str, now: str, steps: int, is_accepted: bool) -> None:
     (path := tmp_path / "job.py").write_text(JOB)
     recorded, file = (JobFile(str(path), tuple(line.split()), Arithmetic()) for line in (first, now))
-    texts = collect(SimpleNamespace(unpinned_files=(), data_files=()), file, (), ()).texts
+    texts = collect(SimpleNamespace(unpinned_files=(), data_files=(), unpinned=()), file, (), ()).texts
     here = SimpleNamespace(file=file, texts=JobTexts(texts, steps))
     assert (not TextPin(opened("2-finished", tmp_path)).compare(here, recorded, 6).refused) == is_accepted
 

@@ -15,6 +15,7 @@ import sys
 import threading
 import traceback
 from collections.abc import Collection, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any
@@ -117,20 +118,21 @@ class UnpinnedReads:
     @contextmanager
     def _watching_connections(self) -> Iterator[None]:
         """A client in C tells Python nothing, and may close each connection at once. So a thread looks meanwhile."""
-        before, has_ended, is_served = self._bytes_received(), threading.Event(), threading.Event()
+        before, has_ended = self._bytes_received(), threading.Event()
 
-        def look() -> None:
-            while not (is_served.is_set() or has_ended.wait(_LOOK_SECONDS)):
+        def sees_a_new_one() -> bool:
+            while not has_ended.wait(_LOOK_SECONDS):
                 if self._bytes_received().keys() - before.keys():
-                    is_served.set()
+                    return True
+            return False
 
-        (thread := threading.Thread(target=look, daemon=True)).start()
-        try:
-            yield
-        finally:
-            has_ended.set()
-            thread.join()
-        self._served_loads += is_served.is_set() or not self._bytes_received().items() <= before.items()
+        with ThreadPoolExecutor(1) as thread:
+            has_seen = thread.submit(sees_a_new_one)
+            try:
+                yield
+            finally:
+                has_ended.set()
+        self._served_loads += has_seen.result() or not self._bytes_received().items() <= before.items()
 
     def _bytes_received(self) -> dict[str, int]:
         """For each of the job's TCP connections."""
