@@ -44,6 +44,9 @@ No timeout changed. Runs of up to 32 hosts have one turn, and take the routes th
   With 64 of 512 workers lost, the successor's host carried 20 MB in the next two seconds before, and 3 MB after.
 - Relays' own hosts stayed behind other relays, since a host no longer left a route that answered.
 
+The new timings also exposed two older ways for an eviction to come late after a failover. A successor that learned the layout before any table forgot since when a worker had been missing.
+And it took a frozen worker's first report for fresh, although a cut had held that up for seconds (seed 6000000834). It now asks for such a report again.
+
 ## The price
 
 If nearly all relays die at the same instant, only about a hundred hosts may dial the coordinator in each deadline. The others' workers are evicted, and return through the new relays.

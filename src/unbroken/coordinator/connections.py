@@ -29,6 +29,8 @@ _AWAITED = m.Quiesce, m.Assign, m.Work
 _BATCHED_PER_MESSAGE = 8
 _DELAYED = 0.1
 """A multiple of --deadline. A relay's batch that is this old was held up by a network fault."""
+_FIRST_BATCHES = 0.2
+"""A multiple of --deadline. A batch that comes so soon after the election cannot be old enough to matter."""
 
 
 class Connections:
@@ -48,6 +50,7 @@ class Connections:
         self._packed: dict[type, tuple[msgspec.Struct, bytes, m.SequenceNumber | None]] = {}
         """The last message of each type, its encoding, and its `Envelope.seq`."""
         self._deadline, self._newest = deadline, -math.inf
+        self._began = math.inf
 
     def receive(self, most: int) -> Iterator[tuple[RoutingId, Incoming]]:
         """Stops after `most` messages. A relay's batch counts as several."""
@@ -86,6 +89,7 @@ class Connections:
         self._packers[relay].add_for_all(heartbeats.senders, encode(ping))
 
     def flush(self, hold: float, now: float) -> None:
+        self._began = min(self._began, now)
         while self._packers:
             relay, packer = self._packers.popitem()
             for batch in packer.parcels(hold, now):
@@ -106,8 +110,13 @@ class Connections:
         age, self._packers[relay].read = self._age(batch), batch.serial
         self._round_trips[relay] = batch.round_trip
         self._latest_round_trip = max(self._latest_round_trip, batch.round_trip)
+        # A relay's first batches have no time, and a worker's first report counts as fresh whatever its age.
+        may_be_old = age > 0 or (batch.sent is None and self._newest - self._began > _FIRST_BATCHES * self._deadline)
         for last_hop, message in batch.whole_messages():
             self._relayed[route := relay + last_hop] = relay, last_hop
+            if may_be_old and isinstance(message, m.Report) and route not in self._reports:
+                self.send(route, m.Resend())  # A worker that has stalled since will not answer.
+                continue
             incoming = self._expand(route, message)
             if age and isinstance(incoming, m.Report):  # Its worker may have stalled since.
                 incoming = replace(incoming, coordinator_silence=incoming.coordinator_silence + age)

@@ -193,3 +193,20 @@ def test_a_relay_s_host_can_be_elected(seed: int) -> None:
     script.elect(relay)
     assert script.world.paths["a relay was elected"]
     script.finish()
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_a_frozen_worker_s_first_report_to_a_successor_lies_behind_a_cut(seed: int) -> None:
+    """Seed 6000000834. The relay has yet to learn that coordinator's clock, so nothing shows the report's age."""
+    script = with_relays(seed, steps=400)
+    script.declare("kill_coordinator", "cut_trunk", "freeze_worker")
+    relay, leaf = relay_and_leaf(script)
+    (worker,), heal = leaf.workers, script.cut([relay.thread.name], ["c1"])
+    script.leader.kill()
+    script.elect(script.run.hosts[0])
+    script.until(lambda: relay.thread.relay._upstream.address == "c1")
+    script.wait(0.02 * DEADLINE)
+    worker.freeze()
+    script.wait(0.6 * DEADLINE)
+    heal()
+    script.until(lambda: worker.name in script.evicted(), within=0.4 * DEADLINE)
