@@ -154,6 +154,8 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 
 | bug | status |
 |---|---|
+| [A count can act in a way that the reading of the code misses](count-acts-unseen-by-the-reading.md) | **open** |
+| [`evaluate` takes an older checkpoint if the ledger has lost its end](evaluate-ignores-a-lost-ledger-entry.md) | **open** |
 | [A source repeats examples if one fork transforms it and the next does not](removed-transform-repeats-examples.md) | fixed |
 | [An edited metric could take a term out of the loss](metric-changes-the-terms.md) | fixed |
 | [A contrastive or random mean beside a count was accepted](mean-of-unsteady-terms-is-accepted.md) | fixed |
@@ -412,6 +414,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 
 | bug | status |
 |---|---|
+| [A stop beside a frozen host is not recorded as a stop](stop-beside-a-frozen-host-looks-dead.md) | **open** |
 | [A job whose `optimizer` led to `sys.modules` never started](optimizer-that-uses-sys-hangs-the-start.md) | fixed |
 | [Two hosts with wrong results can end a sound job](two-wrong-hosts-end-a-sound-job.md) | **open** |
 | [A host aborted after its run had finished](host-aborts-as-it-exits.md) | fixed |
@@ -530,6 +533,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 
 | bug | status |
 |---|---|
+| [A count for a log is refused if it shares a dictionary with a setting](count-among-settings-is-refused.md) | **open** |
 | [A `collate` with its own generator was refused with a false cause](own-generator-in-collate-blames-a-layer.md) | fixed |
 | [A copy in spare memory took a worker past `--memory` at a hand-over](copy-in-memory-exceeds-the-limit.md) | fixed |
 | [`---` at the top of a YAML file refused a resume](yaml-marker-refuses-a-resume.md) | fixed |

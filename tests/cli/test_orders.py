@@ -16,6 +16,7 @@ from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger import changes as c
 from unbroken.checkpoint.ledger.state import Forbidden, LedgerState, apply
 from unbroken.checkpoint.records.orders import Order, OrderBox, order_key
+from unbroken.checkpoint.records.run import read_written_status
 from unbroken.checkpoint.store import open_store
 from unbroken.comm.messages import host_of
 from unbroken.comm.settings import Credentials
@@ -157,3 +158,21 @@ def test_a_kept_checkpoint_stays_when_a_refused_launch_withdraws_its_flags() -> 
         apply(state, c.Prune((5,)))
     with pytest.raises(Forbidden, match="kept for good"):
         apply(state, c.KeepForGood(4))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stop-beside-a-frozen-host-looks-dead.md")
+def test_a_stop_beside_a_frozen_host_is_recorded_as_a_stop(tmp_path: Path) -> None:
+    with (
+        EtcdCluster(tmp_path / "etcd", size=1) as etcd,
+        Trial(tmp_path, *RARELY, "--max-stages", 1, steps=STEPS, deadline=60) as trial,
+    ):
+        settled(coordinating := trial.join(etcd.endpoints, 1), 1)
+        frozen = trial.join(etcd.endpoints, 1)
+        settled(coordinating, 2)
+        frozen.signal_all(signal.SIGSTOP)
+        with Command("stop", trial.directory, env=TOKEN) as stop:
+            coordinating.wait(STOPPED)
+            stop.kill()
+        frozen.kill()
+    status = read_written_status(open_store(str(trial.directory)))
+    assert status and status.state == "stopped"

@@ -79,3 +79,13 @@ def test_a_bad_dictionary_of_sets_is_refused(held_out: dict[str, object], messag
 def test_a_dictionary_by_index_is_one_data_set() -> None:
     by_index = {0: (torch.ones(8), torch.ones(8))}
     assert dataclasses.replace(load(), eval_dataset=by_index).held_out_sets == {"": by_index}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/evaluate-ignores-a-lost-ledger-entry.md")
+def test_no_older_checkpoint_is_evaluated_in_silence_if_the_ledger_is_behind(tmp_path: Path) -> None:
+    unbroken("run", JOB, "--dir", tmp_path, "--keep-every", 10, "--deadline", 60)
+    entries = sorted((tmp_path / "ledger").glob("0*.json"))
+    newest = min(entry for entry in entries if "step-000000030" in entry.read_text())
+    for lost in (*(entry for entry in entries if entry >= newest), tmp_path / "ledger/snapshot.json"):
+        lost.unlink(missing_ok=True)
+    assert "ledger is behind" in unbroken("evaluate", JOB, tmp_path, status=1).errors

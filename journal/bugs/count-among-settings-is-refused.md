@@ -1,0 +1,13 @@
+# A count for a log is refused if it shares a dictionary with a setting
+
+Severity: broken promise. Status: open.
+
+**How it showed.** A layer did `settings["calls"] += 1` and multiplied by `settings["scale"]`. It trained at `bbf2f81a`, and now exits 2. With the `unchecked=[...]` of the message, such a run resumes with its bits.
+
+**Found by.** An independent tester, a model.
+
+**Cause.** [The reading of a pass](../leftovers.md) follows a container as a whole, and not by its keys.
+
+**Fix.** None yet.
+
+**Test.** `tests/preflight/test_leftover_gaps.py::test_an_idle_count_in_a_dictionary_of_settings_is_accepted` is expected to fail.

@@ -1,0 +1,59 @@
+"""Layers that the reading of a pass's code misjudges. The judge is the plain loop of test_leftovers.py."""
+
+from typing import Any
+
+import pytest
+import torch
+from torch import Tensor, nn
+
+from tests.preflight.test_leftovers import around, remembers
+from tests.support import inprocess
+from unbroken.errors import Refused
+
+BUG = "journal/bugs/count-acts-unseen-by-the-reading.md"
+
+
+class Counts(nn.Linear):
+    def __init__(self) -> None:
+        super().__init__(6, 6)
+        self.calls, self.settings = 0, {"calls": 0, "scale": 0.5}
+
+
+class ScalesANarrowedView(Counts):
+    def forward(self, x: Tensor) -> Tensor:
+        self.calls += 1
+        y = super().forward(x)
+        head = torch.narrow(y, 1, 0, 3)
+        if self.calls > 60:
+            head *= 0.5
+        return y
+
+
+class WritesThroughALoop(Counts):
+    def forward(self, x: Tensor) -> Tensor:
+        self.calls += 1
+        y, z = super().forward(x), x.tanh() * 2
+        for branch in (y, z):
+            if self.calls > 60:
+                branch[:, :3] = 0
+        return y + z
+
+
+class CountsAmongItsSettings(Counts):
+    def forward(self, x: Tensor) -> Tensor:
+        self.settings["calls"] += 1
+        return super().forward(x) * self.settings["scale"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=BUG)
+@pytest.mark.parametrize("layer", [ScalesANarrowedView, WritesThroughALoop])
+def test_a_count_that_acts_indirectly_is_refused(layer: Any) -> None:
+    assert remembers(layer)
+    with pytest.raises(Refused, match="calls"):
+        inprocess.probe(around(layer))
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/count-among-settings-is-refused.md")
+def test_an_idle_count_in_a_dictionary_of_settings_is_accepted() -> None:
+    assert not remembers(CountsAmongItsSettings)
+    inprocess.probe(around(CountsAmongItsSettings))
