@@ -75,3 +75,8 @@ All were on one machine of 32 cores, while other work kept it busy.
 | bbf2f81a | all | 1 of 6,957 failed, in 30 minutes. A step was repaired with no fault, probably after a false suspicion. |
 | the gate and declared times | 94 and then 104 trials, three at once on four cores | All passed. Two other files could not be imported, which was our mistake. |
 | 5fad775e, the first scheduler | all | 14 failed, in 23 minutes. Two were starved, as above. Seven, and the two files again, were our mistakes in imports and flags. Five came from other changes. |
+| 9603830a | `make quick`, with three workers | 6 of 5,277 failed, all from another change. It took 421 s, so 16 workers should need about 100 s. |
+| 9603830a | the 606 short tests of processes and sockets, three at once on four cores beside two busy processes | One failed, from another change. |
+| 78901410 | ten trials that had failed or that bound a time, in the same way | All passed. |
+
+The process tests have not yet passed three times running.
