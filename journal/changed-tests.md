@@ -1699,3 +1699,33 @@ They go by the faults, the events and the delivered messages, and by whom a host
 | The lasting flag is tried in a real run | As strict. It demands the reference's evaluations exactly, and what is still open has a strict expected failure. |
 | Seed 47000000119 must pass, and `may_blame_the_job` excuses no wrong sum | Stricter. Another seed shows what is still open. |
 | `RareBranch`, a served example that asks for the step, and a first load that hangs are expected to fail | Their fixes were undone, and the bugs are listed. 28b91a1f had neither those fixes nor these tests. |
+
+## From bbf2f81a
+
+By an independent reader, a model, who wrote none of it and read up to 7eca57a9. No test changed a fault's limit, length, workload or seed.
+`tests/audit/`, `tests/chaos/` and `benchmarks/storm.py` have no changed check.
+
+| change | verdict |
+|---|---|
+| Rates that an older version did not record: a warning became a refusal, and its two tests check only a return value | **Was weaker, and is restored.** No test reached the refusal. `test_a_start_that_cannot_compare_the_rates_needs_a_declaration` does now. |
+| Six accepted jobs of `subtle.py` were rewritten or are now refused, and so is the job with scratch files | **Narrower on purpose**: a count or a history must now be seen to reach no result. Every job that had to be refused still has to be. |
+| The trials of counters are gone, with the tests of their confinement | Rightly deleted, since nothing pretends a count any more. But reading the code misses some counters that a trial found, and no old test had those: see `test_leftover_gaps.py`. |
+| A `Trial` waits at a gate, and plans by declared times | As strict. Deadlines keep the real clock, each trap must still fire, and the tests of balance, offloading and traces still measure. **Lost:** the layouts and the moments of a kill that a busy machine chose by chance. |
+| The suite's scheduler and priorities | As strict. In a toy suite of 200 tests each ran once, also after a crash of either kind of worker, and a failure or a crash gave status 1. |
+| `_check_witnesses` exempts a pair whose holders are on three machines | As strict. Only racks give such a pair a witness, and it is then three parties, which the check never covered. |
+| The simulation's stand-ins, pools and crowds | As strict. Of 96 old seeds, 90 had the same number of events, time and paths. The other six have relays, whose protocol changed, so three of them drew other faults. |
+| A barred host under a new name, and the other expected failures that must now pass | Stricter. With all hosts lost, the old test waited for a place that only the bug gave. The new one demands a pause and no step. |
+| `test_advice.py` no longer recovers a lost ledger in place | Rightly replaced. Each loss must now be refused, name the right step and change no byte. The lost retractions fed only starts, which are refused. |
+| Relays begin above 64 hosts, and forks need `--buffers` or `--sources` | As strict. Each follows the product, with the same counts. |
+| `test_docs.py` | Stricter on lengths and links. It no longer runs two commands that left the manual. |
+
+These bugs were planted, each in a copy of the source, to try the new harness:
+
+| bug | result |
+|---|---|
+| The silent are evicted after 1.2 deadlines | Caught by `test_a_hung_layer_is_evicted_and_its_worker_replaced`. Raising only `SILENCE` is harmless, since `UNSEEN` then evicts in time. |
+| A successor forgets the sightings | Caught by `test_a_frozen_worker_s_deadline_outlives_the_coordinator`. |
+| `Replica.verify` does nothing | Caught by `test_a_state_that_changes_between_updates_is_replaced`. |
+| A kept attempt forgets its checksums | Caught by `test_no_survivor_runs_a_pass_twice`, as at bbf2f81a. |
+| A kept attempt forgets its deferred passes | Missed by that test's `zb-v` case, at bbf2f81a too. The simulation plants this bug itself. |
+| A start ignores rates that it cannot compare | Caught only by the restored test. |
