@@ -14,8 +14,15 @@ Tokens a second from `benchmarks/local.py once`, on 12 cores of an otherwise idl
 | the same, on local-12 | the same, 20 timed steps | 17,003, 17,703, 17,048 | 17,752, 16,365, 17,325 | 1.04, 0.92, 1.02 |
 | the state's copy in the background, on llama-12 | side by side, 5 timed steps | 975, 1,017, 958 | 975, 972, 979 | 1.00, 0.96, 1.02: **not kept** |
 | a cheaper checker on top of that, on llama-12 | side by side, 5 timed steps | 980, 971, 1,030 | 982, 1,026, 1,048 | 1.00, 1.06, 1.02 |
+| **all that was kept (ec04d1aa), on llama-12** | side by side with bbf2f81a, 6 timed steps | 773, 894, 849 | 926, 996, 975 | **1.20, 1.11, 1.15** |
+| **the same, on local-12** | the same, 14 timed steps | 16,077, 17,165, 15,748 | 16,815, 18,902, 17,377 | **1.05, 1.10, 1.10** |
 
-The first two rows include other work since bbf2f81a, none of it meant to change the step. Runs in turn drift too much to show 5%.
+Rows against bbf2f81a include all other work since then. Runs in turn drift too much to show 5%, so most pairs ran at the same time, and swapped their cores.
+
+- **Step 1** of llama-12 ended after 29.6, 20.7 and 20.8 s, against 30.3, 20.9 and 21.2. On local-12 it was later: 11.2, 9.5 and 9.7 s, against 10.1, 7.9 and 8.0.
+  By mistake, the agent of ec04d1aa imported PyTorch along with the seal's code. That is fixed, and the start has not been timed since.
+- **A worker's peak** on llama-12 was 1,426 to 1,452 MiB in 6 runs of bbf2f81a. With early samples it was 1,367 to 1,455 in 16 runs, and 1,527 and 1,537 in two. We do not know why.
+- Three of the 12 runs in the third and fourth rows had a second layout, whose cause was not recorded. No other run had one.
 
 ## Early samples
 
