@@ -78,5 +78,6 @@ All were on one machine of 32 cores, while other work kept it busy.
 | 9603830a | `make quick`, with three workers | 6 of 5,277 failed, all from another change. It took 421 s, so 16 workers should need about 100 s. |
 | 9603830a | the 606 short tests of processes and sockets, three at once on four cores beside two busy processes | One failed, from another change. |
 | 78901410 | ten trials that had failed or that bound a time, in the same way | All passed. |
+| 4fa18665 | 119 tests of 5 to 13 s with real processes, three at once on four cores | All passed. |
 
 The process tests have not yet passed three times running.
