@@ -149,7 +149,8 @@ def test_an_export_says_that_the_parent_has_retracted_the_fork_s_start(command: 
     command.reference(parent := tmp_path / "parent", steps=2)
     command.reference(tmp_path / "fork", "--init-from", parent)
     run(parent, "--from-save", 0, "--retract", steps=2)
-    assert "since retracted" in command("export", tmp_path / "fork", tmp_path / "out").errors
+    assert "since retracted" in command("export", tmp_path / "fork", tmp_path / "out", status=2).errors
+    assert "since retracted" in command("export", tmp_path / "fork", tmp_path / "out", "--accept-doubt").errors
 
 
 def test_a_late_write_of_a_superseded_coordinator_does_not_count(tmp_path: Path) -> None:
