@@ -45,6 +45,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [orders.md](orders.md) | `save`, `stop` and `drain` are signed files in the store, which only the coordinator reads. |
 | [checked-sums.md](checked-sums.md) | Each addition and rounding of the integer sum has a witness, most of them in every step. |
 | [step-costs.md](step-costs.md) | Why the spot checks' budget of time was undone, and what the integer sum, the hashes and Python cost a step. |
+| [guards-off-the-critical-path.md](guards-off-the-critical-path.md) | Spot checks leave during the step and run on idle cores. Copying the state in the background gained nothing. |
 | [cold-code.md](cold-code.md) | An account of all that a worker spends beyond a plain loop, and the most that a leaner executor can gain. |
 | [checks-all.md](checks-all.md) | With `--checks all`, another machine repeats every pass before the vote. |
 | [cuda.md](cuda.md) | Training on GPUs, built and tested without one. |
@@ -154,6 +155,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [simulating-the-real-worker.md](simulating-the-real-worker.md) | The real trainer, all-reduce and checkpoint writer in the simulation, on greenlets. |
 | [chaos.md](chaos.md) | A thousand faults against real processes. |
 | [job-fuzzer.md](job-fuzzer.md) | Generated jobs, compared across layouts, across a resume and with a plain loop. |
+| [steady-tests.md](steady-tests.md) | A gate, declared times and free cores, so that tests of real processes do not race. |
 | [planted-bugs.md](planted-bugs.md) | The bugs that we plant to show that each check can fail. |
 | [audit-after-the-fixes.md](audit-after-the-fixes.md) | The promises, checked before and after the fixes for lost work and wrong answers. |
 | [audit-after-the-redesign.md](audit-after-the-redesign.md) | What independent testers found in the new mechanisms, the recorded audit, and why the source grew. |
@@ -172,6 +174,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [second-audit.md](second-audit.md) | A second audit, on 32 machines, with relays and without. |
 | [final-audit.md](final-audit.md) | A third audit, on two clusters of 32 hosts. |
 | [one-audit-harness.md](one-audit-harness.md) | The three audits' checks merged into one harness, with every old and new limit. |
+| [test-of-0-4.md](test-of-0-4.md) | What an independent tester tried and found in the new rules and commands of 0.4. |
 | [repair-bugs.md](repair-bugs.md) | What two reviews of repairs, joins and offloading found. |
 | [relay-bugs.md](relay-bugs.md) | What a review and a simulation of the relays found. |
 | [second-review.md](second-review.md) | What a review of the GEMM kernel, the cheaper passes and `replay` found. |

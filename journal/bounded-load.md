@@ -39,13 +39,22 @@ No timeout changed. Runs of up to 32 hosts have one turn, and take the routes th
 ## What the first version got wrong
 
 - Flow control hides the backlog. The coordinator saw few waiting messages, thought itself prompt, and blamed the workers. So the relays now say how long they wait.
+- A simulated loss of an eighth of 1,000 hosts, with the coordinator, still overran the successor. The watchers evicted a few workers in each tick, and each time called the roll with all evictions so far.
+  Every answer repeated them, every host sent a heartbeat at once, and each of those got the whole table. Evictions are now announced in bulk, are not repeated, and hurry only their own host's heartbeat.
+  With 64 of 512 workers lost, the successor's host carried 20 MB in the next two seconds before, and 3 MB after.
 - Relays' own hosts stayed behind other relays, since a host no longer left a route that answered.
+
+The new timings also exposed two older ways for an eviction to come late after a failover. A successor that learned the layout before any table forgot since when a worker had been missing.
+And it took a frozen worker's first report for fresh, although a cut had held that up for seconds (seed 6000000834). It now asks for such a report again.
 
 ## The price
 
 If nearly all relays die at the same instant, only about a hundred hosts may dial the coordinator in each deadline. The others' workers are evicted, and return through the new relays.
 With 500 simulated hosts that made about 220 false evictions and one more election, and all were back in a layout after 13 s.
 Relays are the first hosts of a random order, so that takes the loss of most of the cluster. With half of it lost, one survivor in 512 finds none of its nine.
+
+At 1,000 simulated hosts a start takes 102 connections and one election. A successor's core is full for about three seconds after the loss of an eighth.
+In one of two such runs it was replaced once more, with no false eviction. We did not find out why. Every relay's host still sends it a whole table, which is what we would remove next.
 
 ## Questions for real hosts
 

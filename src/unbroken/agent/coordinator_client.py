@@ -174,8 +174,10 @@ class CoordinatorClient:
         connections.tend_roll_calls(now, self.is_lost)
         if notice := self._watcher.notice(has_relays=bool(connections.relays)):
             self._notices.put(notice)
-        if evictions := self._watcher.take_evictions():
-            connections.heartbeat_due = True
+        evictions = self._watcher.take_evictions()
+        # In a large run, a hundred evictions must not each bring the coordinator a heartbeat from every host.
+        is_small, own = connections.table.turns == 1, self._watcher.pulse.silences
+        connections.heartbeat_due |= any(is_small or event.worker in own for event in evictions)
         return [*events, *evictions]
 
     def try_first(self, routes: m.RouteTable, door: str) -> None:
@@ -263,7 +265,8 @@ class CoordinatorClient:
         if route is not None and route.generation > elected.generation and not self._lost.is_set():
             candidate.kill()  # If this host switched to the older one, only etcd could lead it back.
         else:
-            self.connections.own_coordinator, self._winner = elected.address, candidate
+            self._winner = candidate
+            self.connections.note_own_coordinator(elected.address)
             self._connect(elected.address)
 
     def _take_resignation(self, resigned: Resigned) -> None:

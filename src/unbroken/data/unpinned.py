@@ -12,11 +12,12 @@ import os
 import re
 import socket
 import sys
+import threading
 import traceback
 from collections.abc import Collection, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
 
 from unbroken.data import helper_process
@@ -34,6 +35,8 @@ _SEEN_IN_LOADS = 2
 _REREADS, _BUFFER_BYTES = 4, 32 << 10
 """A reader that seeks may read this many times its file's size, and this much more."""
 _TCP_INFO_BYTES, _BYTES_RECEIVED = 136, slice(128, 136)
+_LOOK_SECONDS = 0.0002
+_LIBC = ctypes.CDLL(None)
 SERVER = "a server"
 
 
@@ -74,12 +77,11 @@ class UnpinnedReads:
     @contextmanager
     def loading(self) -> Iterator[None]:
         """Goes around the calls of the data set and of `collate`."""
-        files, received = len(self._opened), self._bytes_received()
-        with _counting("thread-self") as of_thread, _counting("self") as of_process, listening(self._on_audit_event):
+        with self._watching_connections(), listening(self._on_audit_event), _counting() as counts:
+            files = len(self._opened)  # The counting has opened its own.
             yield
-        opened, read, written = self._opened[files:], of_thread.read - of_process.overhead, of_thread.written
-        self._reads_without_opening |= of_process.read > 0 and not opened
-        self._served_loads += self._bytes_received() > received
+        opened, read, written = self._opened[files:], counts.read, counts.written
+        self._reads_without_opening |= counts.read_by_any_thread > 0 and not opened
         self._program_loads += self._runs_programs and read > 0
         self._runs_programs = False
         if not written:  # Otherwise it talks to a process of the job's, or fills a cache in C.
@@ -113,14 +115,34 @@ class UnpinnedReads:
         elif (found := path_in(event, arguments)) and not found[1]:
             self._opened.append(found[0])
 
-    def _bytes_received(self) -> int:
-        """Over the job's TCP connections. A library in C may have made those, and kept them open."""
-        total = 0
-        for descriptor in (number for link, number in _sockets().items() if link not in self._own_connections):
+    @contextmanager
+    def _watching_connections(self) -> Iterator[None]:
+        """A client in C tells Python nothing, and may close each connection at once. So a thread looks meanwhile."""
+        before, has_ended = self._bytes_received(), threading.Event()
+
+        def sees_a_new_one() -> bool:
+            while not has_ended.wait(_LOOK_SECONDS):
+                if self._bytes_received().keys() - before.keys():
+                    return True
+            return False
+
+        with ThreadPoolExecutor(1) as thread:
+            has_seen = thread.submit(sees_a_new_one)
+            try:
+                yield
+            finally:
+                has_ended.set()
+        self._served_loads += has_seen.result() or not self._bytes_received().items() <= before.items()
+
+    def _bytes_received(self) -> dict[str, int]:
+        """For each of the job's TCP connections."""
+        received = {}
+        for link, descriptor in _sockets().items():
             info, size = ctypes.create_string_buffer(_TCP_INFO_BYTES), ctypes.c_int(_TCP_INFO_BYTES)
-            ctypes.CDLL(None).getsockopt(descriptor, socket.IPPROTO_TCP, socket.TCP_INFO, info, ctypes.byref(size))
-            total += int.from_bytes(info.raw[_BYTES_RECEIVED], sys.byteorder)
-        return total
+            is_tcp = not _LIBC.getsockopt(descriptor, socket.IPPROTO_TCP, socket.TCP_INFO, info, ctypes.byref(size))
+            if is_tcp and link not in self._own_connections:
+                received[link] = int.from_bytes(info.raw[_BYTES_RECEIVED], sys.byteorder)
+        return received
 
 
 def connections() -> set[str]:
@@ -144,22 +166,28 @@ def _most_bytes_from(path: str) -> float:
 
 @dataclass
 class _Counts:
-    """Bytes from and to files and pipes."""
+    """Bytes from and to files and pipes. The first two are this thread's."""
 
     read: int = 0
     written: int = 0
-    overhead: int = 0
-    """What the counting itself has read."""
+    read_by_any_thread: int = 0
 
 
 @contextmanager
-def _counting(whose: str) -> Iterator[_Counts]:
-    """The result is whole on exit. A kernel may be built without these counts, which then stay 0."""
-    counts, path = _Counts(), Path(f"/proc/{whose}/io")
-    before = path.read_bytes() if path.exists() else b""
-    yield counts
-    if before:
-        after = path.read_bytes()
-        counts.read = int(after.split()[1]) - int(before.split()[1]) - len(before)
-        counts.written = int(after.split()[3]) - int(before.split()[3])
-        counts.overhead = len(before) + len(after)
+def _counting() -> Iterator[_Counts]:
+    """The result is whole on exit. A kernel may be built without these counts, which then stay 0.
+
+    It opens no file meanwhile, since a preloaded library may read something of its own at each `open`.
+    """
+    counts = _Counts()
+    if not os.path.exists("/proc/self/io"):
+        yield counts
+        return
+    with open("/proc/self/io", "rb", 0) as process, open("/proc/thread-self/io", "rb", 0) as thread:
+        before = [os.pread(file.fileno(), 4096, 0) for file in (process, thread)]
+        yield counts
+        after = [os.pread(file.fileno(), 4096, 0) for file in (thread, process)]
+    counts.read = int(after[0].split()[1]) - int(before[1].split()[1]) - len(before[1])
+    counts.written = int(after[0].split()[3]) - int(before[1].split()[3])
+    own = sum(map(len, (*before, after[0])))
+    counts.read_by_any_thread = int(after[1].split()[1]) - int(before[0].split()[1]) - own
