@@ -81,7 +81,6 @@ def test_a_dictionary_by_index_is_one_data_set() -> None:
     assert dataclasses.replace(load(), eval_dataset=by_index).held_out_sets == {"": by_index}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/evaluate-ignores-a-lost-ledger-entry.md")
 def test_no_older_checkpoint_is_evaluated_in_silence_if_the_ledger_is_behind(tmp_path: Path) -> None:
     unbroken("run", JOB, "--dir", tmp_path, "--keep-every", 10, "--deadline", 60)
     entries = sorted((tmp_path / "ledger").glob("0*.json"))

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from unbroken.agent import older_runs
 from unbroken.agent.reference import preflight_in_child
+from unbroken.checkpoint import forgotten
 from unbroken.checkpoint.catalog import is_kept, saved_steps
 from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
 from unbroken.checkpoint.records.run import RunRecord, read_bits
@@ -22,6 +23,7 @@ from unbroken.preflight.fingerprint import PreflightResult, bits_differences, jo
 def evaluate(directory: str, file: JobFile, step: int | None, warn: Callable[[str], None]) -> Evaluated:
     """Without a `step`, the newest checkpoint is taken. Only the job's evaluation may differ from the run's."""
     store, run = open_run(directory)
+    store = forgotten.for_reading(store, step, f"{directory}@")
     _choose_step(store, step)  # Before the preflight, which takes a while.
     preflight = older_runs.guarded(preflight_in_child(file), store, directory)
     if not (held_out := preflight.profile.held_out):
