@@ -154,7 +154,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 
 | bug | status |
 |---|---|
-| [A count can act in a way that the reading of the code misses](count-acts-unseen-by-the-reading.md) | **open** |
+| [A count can act in a way that the reading of the code misses](count-acts-unseen-by-the-reading.md) | fixed |
 | [`evaluate` takes an older checkpoint if the ledger has lost its end](evaluate-ignores-a-lost-ledger-entry.md) | fixed |
 | [A source repeats examples if one fork transforms it and the next does not](removed-transform-repeats-examples.md) | fixed |
 | [An edited metric could take a term out of the loss](metric-changes-the-terms.md) | fixed |

@@ -2,6 +2,8 @@
 
 import re
 import runpy
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -58,9 +60,10 @@ def test_a_layer_that_acts_on_a_hash_of_its_count_is_refused() -> None:
     assert status == 2
 
 
-def test_trying_a_counter_changes_no_file_and_prints_nothing(tmp_path: Path) -> None:
+@pytest.mark.parametrize("machine", ["", "without_seccomp"])
+def test_trying_a_counter_changes_no_file_and_prints_nothing(tmp_path: Path, machine: str) -> None:
     (tmp_path / "snapshot").write_text("Three weeks of training.")
-    snapshots = {"case": "snapshots", "folder": str(tmp_path)}
+    snapshots = {"case": "snapshots", "folder": str(tmp_path)} | ({"machine": machine} if machine else {})
     found = outcomes(path("subtle"), {"harmless": snapshots, "acts": snapshots | {"case": "a count with a period"}})
     assert found["harmless"] == (0, "") and found["acts"][0] == 2
     assert {file.name: file.read_bytes() for file in tmp_path.iterdir()} == {"snapshot": b"Three weeks of training."}
@@ -100,3 +103,28 @@ def test_an_error_that_does_not_repeat_is_not_blamed_on_the_overlap(monkeypatch:
 def test_their_sound_twins_are_accepted() -> None:
     found = outcomes(path("subtle"), {case: {"case": case} for case in SUBTLE["ACCEPTED"]})
     assert {case: one for case, one in found.items() if one != (0, "")} == {}
+
+
+CONFINED = """
+import sys, numpy
+from unbroken.agent.preflight_runner import confinement, subprocesses
+
+confinement._COPIED_BYTES = int(sys.argv[2])
+mapped, file = numpy.memmap(sys.argv[1], "u1", "r+"), open(sys.argv[1], "r+b", 0)
+file.seek(1)
+subprocesses.limit_growth(1 << 20)
+confinement.confine()
+mapped[0] = 7
+assert file.read(1) == b"b" and list(mapped[:2]) == [7, ord("b")]
+try:
+    file.write(b"x")
+except OSError:
+    assert not confinement._COPIED_BYTES
+"""
+
+
+@pytest.mark.parametrize("copied_bytes", [0, 1 << 30])
+def test_a_trial_changes_no_file_that_the_job_has_open_or_mapped(tmp_path: Path, copied_bytes: int) -> None:
+    (path := tmp_path / "log").write_bytes(contents := b"ab" * (2 << 20))
+    subprocess.run([sys.executable, "-c", CONFINED, path, str(copied_bytes)], check=True)
+    assert path.read_bytes() == contents

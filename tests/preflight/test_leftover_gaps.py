@@ -1,5 +1,6 @@
 """Layers that the reading of a pass's code misjudges. The judge is the plain loop of test_leftovers.py."""
 
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -8,9 +9,8 @@ from torch import Tensor, nn
 
 from tests.preflight.test_leftovers import around, remembers
 from tests.support import inprocess
+from tests.support.harness import ROOT, unbroken
 from unbroken.errors import Refused
-
-BUG = "journal/bugs/count-acts-unseen-by-the-reading.md"
 
 
 class Counts(nn.Linear):
@@ -45,12 +45,13 @@ class CountsAmongItsSettings(Counts):
         return super().forward(x) * self.settings["scale"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=BUG)
 @pytest.mark.parametrize("layer", [ScalesANarrowedView, WritesThroughALoop])
-def test_a_count_that_acts_indirectly_is_refused(layer: Any) -> None:
+def test_a_count_that_acts_indirectly_is_refused(layer: Any, tmp_path: Path) -> None:
     assert remembers(layer)
-    with pytest.raises(Refused, match="calls"):
-        inprocess.probe(around(layer))
+    job = f"from {__name__} import {layer.__name__}, around\ndef job(): return around({layer.__name__})\n"
+    (tmp_path / "job.py").write_text(job)
+    line, variables = ("reference", tmp_path / "job.py", "--dir", tmp_path / "run"), {"PYTHONPATH": str(ROOT)}
+    assert "each call changes calls" in unbroken(*line, status=2, env=variables).errors
 
 
 @pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/count-among-settings-is-refused.md")

@@ -1,13 +1,23 @@
 """Linux-specific helpers, mainly to ensure that no process outlives its agent."""
 
 import ctypes
+import errno
+import mmap
 import os
 import resource
 import signal
+import struct
 import time
+from collections.abc import Iterable, Mapping
 
 _PR_SET_PDEATHSIG = 1
+_PR_SET_SECCOMP = 22
 _PR_SET_CHILD_SUBREAPER = 36
+_PR_SET_NO_NEW_PRIVS = 38
+_SECCOMP_MODE_FILTER = 2
+_MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000
+_LOAD, _IF_EQUAL, _IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x45, 0x06  # BPF's instructions.
+_ALLOW, _DENY = 0x7FFF_0000, 0x0005_0000 | errno.EROFS
 
 
 def die_with_parent(parent: int) -> None:
@@ -23,6 +33,15 @@ def die_with_parent(parent: int) -> None:
 def outlive_parent() -> None:
     """Undoes `die_with_parent`. The parent's end then only wakes this process, if it is stopped."""
     _call_libc("prctl", _PR_SET_PDEATHSIG, signal.SIGCONT, 0, 0, 0)
+
+
+def map_privately(address: int, size: int, descriptor: int, offset: int) -> None:
+    """Replaces a mapping of a file with one whose writes do not reach the file."""
+    flags, long = mmap.MAP_PRIVATE | _MAP_FIXED | _MAP_NORESERVE, ctypes.c_long
+    call = ctypes.CDLL(None, use_errno=True).mmap
+    call.restype = long
+    if call(long(address), long(size), mmap.PROT_READ | mmap.PROT_WRITE, flags, descriptor, long(offset)) == -1:
+        raise OSError(ctypes.get_errno(), "mmap failed")
 
 
 def fork_for(adopter: int) -> bool:
@@ -61,6 +80,27 @@ def enter_namespaces(holder: int) -> None:
     for kind in ("net", "uts"):
         with open(f"/proc/{holder}/ns/{kind}") as namespace:
             _call_libc("setns", namespace.fileno(), 0)
+
+
+def deny_system_calls(always: Iterable[int], flagged: Mapping[int, int], flags: int) -> None:
+    """Makes calls fail for good, by number. Those in `flagged` fail only with any of `flags` in the given argument."""
+    deny, allow = (_RETURN, 0, 0, _DENY), (_RETURN, 0, 0, _ALLOW)
+    program = [(_LOAD, 0, 0, 0)]  # A condition has the numbers of instructions to skip if it holds, and if not.
+    for number in always:
+        program += [(_IF_EQUAL, 0, 1, number), deny]
+    for number, argument in flagged.items():
+        program += [
+            (_IF_EQUAL, 0, 4, number),
+            (_LOAD, 0, 0, 16 + 8 * argument),
+            (_IF_ANY_BIT, 0, 1, flags),
+            deny,
+            allow,
+        ]
+    program.append(allow)
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *instruction) for instruction in program))
+    header = ctypes.create_string_buffer(struct.pack("HP", len(program), ctypes.addressof(code)))
+    _call_libc("prctl", _PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)
+    _call_libc("prctl", _PR_SET_SECCOMP, _SECCOMP_MODE_FILTER, ctypes.addressof(header), 0, 0)
 
 
 def _call_libc(function: str, *arguments: int) -> None:

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import platform
 import time
 from collections.abc import Callable
 from functools import partial
@@ -495,7 +496,9 @@ OTHERS = {
 }
 
 
-def job(case: str, steps: int = 6, folder: str = "", unchecked: str = "") -> Job:
+def job(case: str, steps: int = 6, folder: str = "", unchecked: str = "", machine: str = "") -> Job:
+    if machine:
+        platform.machine = lambda: machine
     usual = {
         "dataset": examples(),
         "loss": lambda output, target: ((output - target).square().sum(), len(target)),

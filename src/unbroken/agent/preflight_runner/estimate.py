@@ -67,7 +67,7 @@ def _probe_each_kind(model: Model, flops: float | None) -> Iterator[Probed]:
             if flops:
                 profile = timed_by_operations(probe.profile, model, index, inputs[0], flops)
                 probe = msgspec.structs.replace(probe, profile=profile)
-            known[kind] = Probed(probe, psutil.Process().memory_info().shared, resident_code()), outputs
+            known[kind] = Probed(probe, [], psutil.Process().memory_info().shared, resident_code()), outputs
         probed, inputs = known[kind]
         yield probed
 

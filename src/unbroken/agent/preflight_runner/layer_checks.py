@@ -10,8 +10,9 @@ from typing import Any, cast
 import msgspec
 import psutil
 
+from unbroken.agent.preflight_runner.confinement import confine
 from unbroken.agent.preflight_runner.footprint import reserved_bytes
-from unbroken.agent.preflight_runner.layer_probes import LayerProbes, Probed
+from unbroken.agent.preflight_runner.layer_probes import LayerProbes, Probed, unpack
 from unbroken.agent.preflight_runner.passed_checks import CheckedLayers
 from unbroken.agent.preflight_runner.plain_loop_check import PlainLoopCheck
 from unbroken.agent.preflight_runner.side_by_side import Piece, SideBySide
@@ -25,6 +26,7 @@ from unbroken.numerics.optimizer_plan import OptimizerPlan
 from unbroken.numerics.planned_optimizer import plan_of, with_plan
 from unbroken.preflight.checks.all_rates import steps_in
 from unbroken.preflight.checks.comparison import allowed_uses, compare_with_probes, compare_with_surveys, layer_groups
+from unbroken.preflight.checks.counters import check_counters
 from unbroken.preflight.checks.former_names import changed_by_names, stale_filter
 from unbroken.preflight.checks.held_out import check_held_out
 from unbroken.preflight.checks.layers import check_no_modes
@@ -35,6 +37,7 @@ from unbroken.preflight.profiling.assembly import sparse_dims
 from unbroken.preflight.profiling.probe import LayerProbe
 from unbroken.preflight.profiling.survey import late_texts, survey_digest, typical_seconds
 
+_COUNTER_SECONDS, _COUNTER_PASSES = 20.0, 20  # Added up, the limit on a call while a layer's counters are tried.
 _WINDOW_DIVISOR = 3  # The plain loop holds as many layers at once as fit in a third of a worker's free memory.
 
 
@@ -80,9 +83,13 @@ def check_layers(
         return check_layers(job, limits, saved_step, pool, () if has_other_optimizers else probes)
     (plain,) = pool.results(plain_loop)
     compare_with_probes(job, probes, plain)
+    for index, probed in enumerate(found):
+        if probed.probe.counts:
+            _try_counters(job, index, probed, limits)
     if held:
         list(pool.results(held_out_check))
     compare_with_surveys(probes, layers.surveys)
+    found = [msgspec.structs.replace(probed, inputs=[]) for probed in found]
     survey, seconds = survey_digest(layers.surveys), typical_seconds(layers.surveys)
     uses, late = allowed_uses(probes, plain), late_texts(layers.surveys)
     return CheckedLayers(found, survey, plan, uses, log.close(), seconds, late)
@@ -131,6 +138,24 @@ def _plan_optimizers(job: Job, probes: list[LayerProbe], saved_step: int, limits
         model, timeout = empty_model(job, log.announce), limits.call_timeout * len(probes)
         (plan,) = in_child(lambda: "the whole model's optimizer", find, OptimizerPlan, limits.threads, timeout, log)
     return cast(OptimizerPlan, plan)
+
+
+def _try_counters(job: Job, index: int, probed: Probed, limits: Limits) -> None:
+    """Checks a layer that counts. A hang or a crash is left for training."""
+
+    def check() -> Iterator[None]:
+        model = empty_model(job, log.announce)
+        model.sparse_dims = probed.probe.sparse_dims
+        check_counters(model, index, unpack(probed.inputs, model)[0], confine)
+        yield None
+
+    timeout = _COUNTER_SECONDS + _COUNTER_PASSES * probed.probe.profile.seconds
+    try:
+        with closing(CallLog()) as log:
+            limits = replace(limits, call_timeout=timeout, log=log)
+            list(limits.subprocess(lambda _: f"layer {index}", check, Any).items())
+    except JobFailed as error:
+        report_skipped(f"the trial of layer {index} with other counts", error)
 
 
 def _try_held_out(job: Job, held: HeldOut, layers: set[int], limits: Limits) -> None:

@@ -45,6 +45,8 @@ class _Surveyed(msgspec.Struct, frozen=True):
 
 class Probed(msgspec.Struct, frozen=True):
     probe: LayerProbe
+    inputs: Packed
+    """Only for a layer that counts, and so needs another check."""
     libraries: int
     """Bytes of mapped files, mostly PyTorch's code, that are in memory after running the layer."""
     code: frozenset[Block]
@@ -149,7 +151,7 @@ class LayerProbes:
             code = frozenset() if known else resident_code()
             if not known:
                 check_round_trip({name: state.state() for name, state in model.layer_states.items()})
-            yield Probed(probe, psutil.Process().memory_info().shared, code)
+            yield Probed(probe, pack(inputs) if probe.counts else [], psutil.Process().memory_info().shared, code)
             earlier.append(probe)
             inputs = outputs
 

@@ -20,6 +20,7 @@ from unbroken.numerics.process_settings import process_settings
 from unbroken.numerics.state import CONVERTED
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight import definitions, model_library
+from unbroken.preflight.checks import counters
 from unbroken.preflight.checks import layers as checks
 from unbroken.preflight.checks.all_rates import scheduled_kinds, scheduler_hashes
 from unbroken.preflight.checks.backward import check_no_injected_gradient, check_overlap
@@ -95,6 +96,8 @@ class LayerProbe(msgspec.Struct, frozen=True):
     definition: Definition = Definition()
     sparse_dims: dict[str, int] = {}
     """`JobProfile.sparse_dims`, at least for this layer."""
+    counts: bool = False
+    """Whether a pass changes a number that it can reach, or it keeps a time. If so, `check_counters` must be run."""
     tried_steps: int = 0
     """The job's `steps`, if the layer keeps a value from `current_step()`, and has been tried up to there."""
     runs_job_code: bool = False
@@ -237,8 +240,9 @@ def _probe(
         sparse_dims=dict(model.sparse_dims),
         runs_job_code=any(state.update and state.update.runs_job_code for state in states),
     )
-    if is_full and _check_updated(model, index, runner, (inputs, second_inputs), reads_step):
-        probe = msgspec.structs.replace(probe, tried_steps=model.job.steps)
+    if is_full:
+        counts, has_tried_steps = _check_updated(model, index, runner, (inputs, second_inputs), reads_step)
+        probe = msgspec.structs.replace(probe, counts=counts, tried_steps=model.job.steps if has_tried_steps else 0)
     return probe, (first.outputs, second_outputs)
 
 
@@ -268,18 +272,25 @@ def _digest_without_ramp(model: Model, index: int, inputs: Tensors) -> str:
         model.keep(())
 
 
-def _check_updated(model: Model, index: int, runner: LayerRunner, inputs: Activations, reads_step: bool) -> bool:
-    """The checks that follow the update, which opens any gate that starts at zero. Returns `Leftovers.check`."""
+def _check_updated(
+    model: Model, index: int, runner: LayerRunner, inputs: Activations, reads_step: bool
+) -> tuple[bool, bool]:
+    """The checks that follow the update, which opens any gate that starts at zero.
+
+    Returns `LayerProbe.counts`, and the result of `Leftovers.check`.
+    """
+    before = counters.numbers(model, index)
     leftovers = Leftovers(model, index, runner.again)
     try:
         expected = runner.again().digest
         leftovers.note_changes()
     except JobFailed:  # The update was made from random gradients.
-        return False
+        return False, False
+    counts = bool(counters.changed(before, counters.numbers(model, index)) or counters.start_times(before))
     check_overlap(model, index, runner, inputs[1], expected, _RING_SIZE if leftovers.changing else 1)
     has_tried_steps = leftovers.check(inputs[0], reads_step)  # Before any other pass at a later step.
     check_no_injected_gradient(model, index, inputs[0])
-    return has_tried_steps
+    return counts and not model.job.unchecked, has_tried_steps
 
 
 def _deferrable(split: PassMeasurement | None, unsplit: list[PassMeasurement]) -> float:

@@ -51,15 +51,15 @@ class SharedState:
         }
 
 
-def reachable_state(roots: Sequence[object], ignored: Sequence[object]) -> Iterator[object]:
-    """The objects that can hold state, nearest to `roots` first."""
+def reachable_state(roots: Sequence[object], ignored: Sequence[object] = (), filled: bool = False) -> Iterator[object]:
+    """The objects that can hold state, nearest to `roots` first. With `filled`, only those that hold something now."""
     pending, seen, count = deque((root, 0) for root in roots), {id(one): one for one in ignored}, 0
     while pending and count < _MAX_OBJECTS:
         found, depth = pending.popleft()
         if id(found) in seen or isinstance(found, _SCALARS) or is_library(found):
             continue
         seen[id(found)] = found
-        if not isinstance(found, FunctionType | MethodType | partial | tuple):
+        if not isinstance(found, FunctionType | MethodType | partial | tuple) and (not filled or items_of(found)):
             count += 1
             yield found
         if depth < _MAX_DEPTH:
@@ -83,16 +83,16 @@ def later_results(model: Model, index: int, step: int, micro_batch: int, outputs
     return results
 
 
-def _is_library_name(module: object) -> bool:
+def is_library_name(module: object) -> bool:
     return str(module).partition(".")[0] in _LIBRARIES
 
 
 def is_library(found: object) -> bool:
     match found:
         case ModuleType():
-            return _is_library_name(found.__name__)
+            return is_library_name(found.__name__)
         case type() | FunctionType():
-            return _is_library_name(found.__module__)
+            return is_library_name(found.__module__)
     return False
 
 
