@@ -1709,7 +1709,7 @@ By an independent reader, a model, who wrote none of it and read up to 7eca57a9.
 |---|---|
 | Rates that an older version did not record: a warning became a refusal, and its two tests check only a return value | **Was weaker, and is restored.** No test reached the refusal. `test_a_start_that_cannot_compare_the_rates_needs_a_declaration` does now. |
 | Six accepted jobs of `subtle.py` were rewritten or are now refused, and so is the job with scratch files | **Narrower on purpose**: a count or a history must now be seen to reach no result. Every job that had to be refused still has to be. |
-| The trials of counters are gone, with the tests of their confinement | Rightly deleted, since nothing pretends a count any more. But reading the code misses some counters that a trial found, and no old test had those: see `test_leftover_gaps.py`. |
+| The trials of counters are gone, with the tests of their confinement | Rightly deleted, since nothing pretends a count any more. But reading the code misses some counters that a trial found, and no old test had those: see `test_leftover_gaps.py`. The trials and these tests were restored after this review. |
 | A `Trial` waits at a gate, and plans by declared times | As strict. Deadlines keep the real clock, each trap must still fire, and the tests of balance, offloading and traces still measure. **Lost:** the layouts and the moments of a kill that a busy machine chose by chance. |
 | The suite's scheduler and priorities | As strict. In a toy suite of 200 tests each ran once, also after a crash of either kind of worker, and a failure or a crash gave status 1. |
 | `_check_witnesses` exempts a pair whose holders are on three machines | As strict. Only racks give such a pair a witness, and it is then three parties, which the check never covered. |

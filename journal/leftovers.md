@@ -17,6 +17,10 @@ We guessed that attribute names would rarely collide. The first meter that we tr
 An independent tester then found five counts that the trials had refused and the first reading missed: in a namespace, a thread's locals or a scheduler, and steering a change of a view or `inplace=True`.
 It also found four refusals of mere logging. So the reading follows views, tells classes apart, and counts a library's object as changed with its attributes.
 
+**Deleting the trials was a mistake.** Two more rounds of the tester's layers found five and then two counts that the trials had refused and the reading missed, and one such run ended with wrong bits and status 0.
+A list of the ways in which Python changes a value will not end. So the trials and their confinement are back, and run after the reading, for the layers that count. That keeps 450 lines, and two mechanisms for one rule.
+A job that declares anything `unchecked` gets only the reading.
+
 ## Values that are set from the step
 
 Reading cannot tell `self.hard = True` under an `if` from a cache that is keyed by the step. So if `current_step()` reaches an attribute or a global that a result depends on, the layer is run at steps all over the run,
