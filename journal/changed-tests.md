@@ -1729,3 +1729,8 @@ These bugs were planted, each in a copy of the source, to try the new harness:
 | A kept attempt forgets its checksums | Caught by `test_no_survivor_runs_a_pass_twice`, as at bbf2f81a. |
 | A kept attempt forgets its deferred passes | Missed by that test's `zb-v` case, at bbf2f81a too. The simulation plants this bug itself. |
 | A start ignores rates that it cannot compare | Caught only by the restored test. |
+
+Two tests changed after that review, and no independent reader has checked them:
+
+- `test_a_later_host_only_surveys_the_layers…` counts four passes where it counted three. A layer that reads a variable now gets one more, which shows whether the variable goes only into logs.
+- `test_a_count_that_acts_indirectly_is_refused` runs the command, since the restored trials need processes of their own. It was an expected failure.

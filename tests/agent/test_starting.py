@@ -81,7 +81,7 @@ def test_a_later_host_only_surveys_the_layers_unless_something_has_changed_that_
 
     (job := tmp_path / "watched.py").write_text(_WATCHED_JOB)
     assert start(0).count("a pass in ub-preflight") > 10
-    assert start(0).count("a pass in ub-preflight") == 3
+    assert start(0).count("a pass in ub-preflight") == 4  # One of them follows the variable that the layer reads.
     (verdict,) = (tmp_path / "run" / "fingerprints" / "verdicts").iterdir()
     verdict.write_bytes(verdict.read_bytes()[:-1])
     assert start(0).count("a pass in ub-preflight") > 10
