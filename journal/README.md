@@ -203,7 +203,7 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | GPUs | `--device cuda` passes on the stand-in, and has never run on a GPU: eight requests for one failed ([cuda.md](cuda.md)). | Spot checks and all-reduces go through the host, and transformers' masks wait for the device. | `make test-cuda` on a GPU. Then lend tensors within a host. |
 | Real pools | Unequal memory, `--machine` and `--rack` work ([unequal-hosts.md](unequal-hosts.md)). Of 531 joins of equal memory, 2 gave up a replica and 76 were predicted over 3% slower. | One loss in a group of two can still cost a restore. | Repeat that update on another machine. Then sites and churn. |
 | The user's own module, and a live run | `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts. | | `Job(model=...)`, on `numerics/own_names.py`. Buffers of `accumulate` must be exempt in `agent/init_from/buffers.py`. |
-| Steady tests | The gate, declared times and `make quick` exist ([steady-tests.md](steady-tests.md)). The three passes in a row, one beside 16 busy processes, have not run. | The failure detector keeps the real clock. The chaos test in `tests/device/test_cuda.py` needs a checkpoint within 7 s, and has failed once under load. | Let that test wait for the checkpoint. Run `make record` on an idle machine. |
+| Steady tests | The gate, declared times and `make quick` exist ([steady-tests.md](steady-tests.md)). The three passes in a row, one beside 16 busy processes, have not run. | The failure detector keeps the real clock. | Run `make record` on an idle machine. |
 | src/ below 74,000 lines | 75,900. | The rules for forks and passes added more than they replaced. | Delete the watchers or the ties' special cases, and have one mechanism for counts. |
 
 Not yet shown for the new rules on ledgers, forks, pins and names:

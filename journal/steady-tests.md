@@ -81,3 +81,12 @@ All were on one machine of 32 cores, while other work kept it busy.
 | 4fa18665 | 119 tests of 5 to 13 s with real processes, three at once on four cores | All passed. |
 
 The process tests have not yet passed three times running.
+
+## Two failures of the merged code
+
+| run | failure | cause | change |
+|---|---|---|---|
+| `d9bdfa6b` | The fuzzer of corrupted files hung. | A real bug, which `bbf2f81a` has too: `verify` made a list as long as a count in `run.json`. | It stops at the first missing file. |
+| `302e5f2d` | The chaos test of `--device cuda` saw no restore. | The test was wrong: it assumed a checkpoint before the power cut at 7 s. | The faults are the same. It demands that restore if a checkpoint came first, and always makes one of its own afterwards. |
+
+The first of those runs also failed a test that counts the survey's passes: see [changed-tests.md](changed-tests.md).

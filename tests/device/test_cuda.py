@@ -64,8 +64,16 @@ def test_an_example_keeps_its_bits_under_chaos_on_two_hosts_with_two_gpus_each(t
         chaos.wait_for("fault", lambda fault: fault["kind"] == "power")
         (tmp_path / "hurry").touch()
         (verdict,) = chaos.wait().all("verdict")
-    assert verdict["passed"] and verdict["faults"] == {"freeze": 1, "crash": 1, "power": 1} and chaos.all("restored")
+    assert verdict["passed"] and verdict["faults"] == {"freeze": 1, "crash": 1, "power": 1}
     assert SKIPPED not in (tmp_path / "run/chaos/hosts.log").read_text() + chaos.output
+    # On a slow machine the power fails before the first checkpoint. So one restore is made for certain.
+    before_cut = chaos.events[: chaos.events.index(chaos.all("fault")[-1])]
+    assert chaos.all("restored") or "saved" not in [event["event"] for event in before_cut]
+    step = sorted({event["step"] for event in chaos.all("saved")})[-2]
+    flags = ["--dir", tmp_path / "run", "--workers=2", "--stages=2", f"--from-save={step}"]
+    again = unbroken("run", job, *CUDA, *flags, env=gpu.environment(2))
+    assert again.all("restored")[0]["step"] == step
+    assert again.all("finished")[0]["hash"] == chaos.all("finished")[0]["hash"]
 
 
 @pytest.mark.parametrize("fault", ["spoil", "hang", "memory"])

@@ -3,6 +3,7 @@
 import secrets
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import chain
 from typing import Literal, TypeVar
 
 import msgspec
@@ -166,9 +167,10 @@ def check_pins_exist(store: Store, run: RunRecord) -> None:
     if not has_trained(store):
         return
     began_with_texts = (run.job.first_format or run.job.format) >= _FIRST_WITH_PINS
-    remedies = dict.fromkeys(map(texts_path, range(run.texts or began_with_texts)), "fork the run with --init-from")
-    remedies |= dict.fromkeys(pins.unlisted_baselines(store), "delete all of pins/ if the data has not changed")
-    for path, remedy in remedies.items():
+    numbers = range(run.texts or began_with_texts)  # A damaged record may have any count, so no list is made.
+    texts = ((texts_path(number), "fork the run with --init-from") for number in numbers)
+    baselines = [(path, "delete all of pins/ if the data has not changed") for path in pins.unlisted_baselines(store)]
+    for path, remedy in chain(texts, baselines):
         if store.get(path, _LARGEST) is None:
             raise Damaged(f"The run's record is damaged: {path} is missing. Put it back, or {remedy}.")
 
