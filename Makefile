@@ -97,7 +97,7 @@ platforms:
 	set -e; for python in 3.11 3.14; do for torch in 'torch==2.11.0' torch; do \
 		rm -rf build/platform; \
 		micromamba create --quiet --yes --prefix "$(CURDIR)/build/platform" --channel conda-forge python=$$python pip; \
-		build/platform/bin/pip install --quiet "$$torch" . pytest pytest-timeout hypothesis; \
+		build/platform/bin/pip install --quiet "$$torch" . pytest pytest-timeout pytest-xdist hypothesis; \
 		build/platform/bin/pytest -q -s tests/platforms.py tests/numerics/test_split_backward.py \
 			tests/numerics/test_table_gradients.py tests/numerics/test_update_rules.py; \
 	done; done; rm -rf build/platform
