@@ -574,6 +574,8 @@ class Peer(msgspec.Struct, frozen=True, array_like=True):
     """What a typical layer's forward pass took in its host's preflight."""
     rack: str = ""
     """Its host's `--rack`."""
+    site: str = ""
+    """Its host's `--site`. The link between two sites may be slow, and all their hosts share it."""
 
 
 class Progress(msgspec.Struct, frozen=True):

@@ -103,6 +103,7 @@ class Settings(msgspec.Struct, frozen=True):
     machine: str = ""
     """Empty if the host name is the machine's name."""
     rack: str = ""
+    site: str = ""
 
 
 class Credentials(msgspec.Struct, frozen=True):

@@ -108,6 +108,7 @@ def work(
         settings.checks == "all",
         preflight_seconds=preflight.typical_seconds,
         rack=settings.rack,
+        site=settings.site,
     )
     protocol, inbox = WorkerProtocol(peer, takes_head_starts=isinstance(backend, ZeroMQBackend)), Inbox()
     timer = CallTimer(deadline, settings.call_timeout, preflight.call_times, restarted)
