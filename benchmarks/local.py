@@ -1,6 +1,7 @@
 """Measures Unbroken and the peers on one machine. README.md defines the settings and the figures.
 
 python benchmarks/local.py once llama-12
+python benchmarks/local.py compare llama-12                        # this tree against main, side by side
 python benchmarks/local.py no-faults local-12                      # `make bench`
 python benchmarks/local.py no-faults llama --peers "" --unbroken old=31758e7 --unbroken now= --same-bits
 python benchmarks/local.py no-faults local-12 --peers "" --unbroken now= --unbroken "gpipe=--schedule gpipe"
@@ -12,7 +13,7 @@ import sys
 from argparse import ArgumentParser, RawDescriptionHelpFormatter
 from pathlib import Path
 
-from harness.local import no_faults, once, storms, time_lost
+from harness.local import compare, no_faults, once, storms, time_lost
 from harness.local.contenders import parse_variant
 from harness.machine import choose_gemm
 from harness.settings import add_setting_flags, core_list
@@ -34,6 +35,16 @@ def add_once_flags(parser: ArgumentParser) -> None:
     add_variant_flag(parser)
     parser.add_argument("--warm-up", type=int, default=5, help="steps that are not timed, at least 1 (default: 5)")
     parser.add_argument("--steps", type=int, default=10, help="steps that are timed (default: 10)")
+
+
+def add_compare_flags(parser: ArgumentParser) -> None:
+    add, variant = parser.add_argument, {"type": parse_variant, "metavar": '"NAME=[TREE] FLAGS"'}
+    add("--old", default="old=main", **variant, help="TREE is a folder or a git revision (default: old=main)")
+    add("--new", default="new=", **variant, help="(default: this tree)")
+    add("--pairs", type=int, default=2, help="how often both are run; the cores are swapped each time (default: 2)")
+    add("--first-pair", type=int, default=1, metavar="N", help="an even number starts with the cores swapped")
+    add("--warm-up", type=int, default=3, help="steps that are not timed, at least 1 (default: 3)")
+    add("--steps", type=int, default=8, help="steps that are timed (default: 8)")
 
 
 def add_comparison_flags(parser: ArgumentParser) -> None:
@@ -99,6 +110,12 @@ def main() -> int:
     commands = parser.add_subparsers(required=True)
     for name, module, add_flags, purpose in (
         ("once", once, add_once_flags, "one short run: tokens a second, the time to step 1 and the results' hash"),
+        (
+            "compare",
+            compare,
+            add_compare_flags,
+            "two revisions side by side: speed, bits, and where a step's time goes",
+        ),
         ("no-faults", no_faults, add_no_faults_flags, "goodput without faults, or with one slowed worker"),
         ("storm", storms, add_storm_flags, "goodput under seeded faults (needs root)"),
         ("time-lost", time_lost, add_time_lost_flags, "the time that each kind of fault costs (needs root)"),

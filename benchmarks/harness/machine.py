@@ -8,7 +8,7 @@ import sys
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import IO
+from typing import IO, NamedTuple
 
 import psutil
 
@@ -114,6 +114,20 @@ def peak_memory(pid: int) -> int:
     with suppress(OSError):
         return int(_field(Path(f"/proc/{pid}/status"), "VmHWM", "0").split()[0]) << 10
     return 0
+
+
+class NamedProcess(NamedTuple):
+    pid: int
+    name: str
+
+
+def processor_seconds(pid: int) -> dict[NamedProcess, float]:
+    """The processor time so far of a process and of each of its descendants."""
+    seconds = {}
+    for process in process_tree(pid):
+        with suppress(psutil.NoSuchProcess):
+            seconds[NamedProcess(process.pid, process.name())] = sum(process.cpu_times()[:2])
+    return seconds
 
 
 def open_sockets(pid: int) -> int:

@@ -8,11 +8,11 @@ import sys
 import time
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import IO, Any
 
-from harness.machine import peak_memory, pin, started
+from harness.machine import NamedProcess, peak_memory, pin, processor_seconds, started
 
 Event = dict[str, Any]
 _REPORT_SPREAD = 2.0
@@ -44,6 +44,8 @@ class RunLog:
     events: list[Event]
     peak_memory: list[int]
     status: int
+    processor_seconds: dict[int, dict[NamedProcess, float]] = field(default_factory=dict)
+    """What each of its processes had used by the end of each step."""
 
 
 @dataclass(frozen=True)
@@ -84,7 +86,7 @@ def run_trainer(
     errors: IO[str] | None = None,
 ) -> RunLog:
     """Runs a trainer to its end on `cores`, collects its events, and applies the slowdown if there is one."""
-    events, peaks, newest, start = [], {}, 0, time.time()
+    events, peaks, used, newest, start = [], {}, {}, 0, time.time()
     with started(argv, cores, environment, errors) as process, ExitStack() as busy:
         for event in (json.loads(line) for line in process.stdout if line.startswith('{"event"')):
             events.append(event)
@@ -94,11 +96,12 @@ def run_trainer(
                 continue
             newest = event["step"]
             peaks = {pid: max(peak, peak_memory(pid)) for pid, peak in peaks.items()}
+            used[newest] = processor_seconds(process.pid)
             if slowdown and event["step"] == slowdown.after:
                 busy.enter_context(started([sys.executable, "-c", "while True: pass"], [cores[slowdown.worker]], {}))
             if slowdown and event["step"] == slowdown.until:
                 busy.close()
-        return RunLog(start, events, list(peaks.values()), process.wait())
+        return RunLog(start, events, list(peaks.values()), process.wait(), used)
 
 
 def _track_workers(workers: Sequence[Event], peaks: dict[int, int], cores: Sequence[int]) -> None:

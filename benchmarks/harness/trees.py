@@ -3,6 +3,7 @@
 `make cluster-bundle TREES=31758e7` runs this module, which prints the folder of each revision.
 """
 
+import compileall
 import subprocess
 import sys
 from pathlib import Path
@@ -21,6 +22,7 @@ def source_tree(name: str) -> Path:
         built = subprocess.run(argv, cwd=tree, capture_output=True, text=True, check=False)
         if not any((tree / "src").rglob("*.so")):
             sys.exit(f"The C kernels of {tree} could not be built. Install a C compiler.\n{built.stderr}")
+    compileall.compile_dir(tree / "src", quiet=1)  # As pip does. Otherwise each start might compile the sources.
     return tree
 
 

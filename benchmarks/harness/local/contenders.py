@@ -62,7 +62,7 @@ def parse_variant(text: str) -> Variant:
     name, _, rest = text.partition("=")
     variables = dict(word.split("=", 1) for word in shlex.split(rest) if _is_variable(word))
     argv = [word for word in shlex.split(rest) if not _is_variable(word)]
-    tree = source_tree(argv.pop(0)) if argv and not argv[0].startswith("-") else ROOT
+    tree = source_tree(argv.pop(0) if argv and not argv[0].startswith("-") else str(ROOT))
     return Variant(name, tree, tuple(argv), variables)
 
 
@@ -85,7 +85,8 @@ def describe(contender: Contender) -> str:
 def time_once(contender: Contender, trial: Trial, layer_seconds: Sequence[float], ideal: float | None) -> Timing | None:
     """Runs a contender once without faults. Returns None if the run failed, and so does not count."""
     if isinstance(contender, Variant):
-        run_log, valid = _run_unbroken(contender, trial)
+        with tempfile.TemporaryDirectory(prefix="unbroken-bench-") as directory:
+            run_log, valid = run_unbroken(contender, trial, directory)
     else:
         run_log = _run_peer(contender, trial, layer_seconds)
         valid = any(event.get("step") == trial.last_step for event in run_log.events)
@@ -98,16 +99,15 @@ def time_once(contender: Contender, trial: Trial, layer_seconds: Sequence[float]
     return timed
 
 
-def _run_unbroken(variant: Variant, trial: Trial) -> tuple[RunLog, bool]:
+def run_unbroken(variant: Variant, trial: Trial, directory: str, *flags: str) -> tuple[RunLog, bool]:
     """Returns the run's log, and whether the run passed `unbroken verify`."""
     setting = trial.setting.with_arguments(f"steps={trial.last_step}")
     environment = {"PYTHONPATH": str(variant.tree / "src"), **variant.variables}
-    with tempfile.TemporaryDirectory(prefix="unbroken-bench-") as directory:
-        argv = [*UNBROKEN, "run", *setting.job_args(), "--dir", directory, "--workers", str(setting.workers)]
-        argv += [*setting.flags(), "--json", *variant.flags]
-        run_log = run_trainer(argv, trial.cores, environment, trial.slowdown, trial.pinned)
-        with started([*UNBROKEN, "verify", directory], trial.cores, environment) as verify:
-            findings, _ = verify.communicate()
+    argv = [*UNBROKEN, "run", *setting.job_args(), "--dir", directory, "--workers", str(setting.workers)]
+    argv += [*setting.flags(), "--json", *flags, *variant.flags]
+    run_log = run_trainer(argv, trial.cores, environment, trial.slowdown, trial.pinned)
+    with started([*UNBROKEN, "verify", directory], trial.cores, environment) as verify:
+        findings, _ = verify.communicate()
     if verify.returncode:
         print(findings, file=sys.stderr)
     return run_log, verify.returncode == 0
