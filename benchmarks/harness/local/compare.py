@@ -75,8 +75,6 @@ def main(flags: Namespace) -> int:
     print(account.table("ms of a core's step", {name: [run.processes for run in own] for name, own in runs.items()}))
     same_bits = len({run.timed.bits for own in runs.values() for run in own}) == 1
     each = ", ".join(f"{ratio:.3f}" for ratio in ratios)
-    print(
-        f"{flags.setting}: {flags.new.name} is {geometric_mean(ratios):.3f} times as fast as {flags.old.name} ({each}), "
-        + ("with the same bits" if same_bits else "but THE BITS DIFFER")
-    )
+    bits = "with the same bits" if same_bits else "but THE BITS DIFFER"
+    print(f"{flags.new.name} is {geometric_mean(ratios):.3f} times as fast as {flags.old.name} ({each}), {bits}")
     return 0 if same_bits else 1
