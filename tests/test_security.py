@@ -171,7 +171,8 @@ def test_a_flipped_bit_is_not_delivered_and_the_connection_recovers(network: Net
 def test_the_source_has_no_way_to_unpickle() -> None:
     modules = {"pickle", "_pickle", "cloudpickle", "dill", "marshal", "shelve", "joblib"}
     calls = ("torch.load", "jit.load", "numpy.load", "np.load", "_pyobj", "_object", "_object_list")
-    for path in (ROOT / "src").rglob("*.py"):
+    # torch.distributed.checkpoint's format is a pickle. tests/forks/test_dcp.py shows that its reader runs no code.
+    for path in set((ROOT / "src").rglob("*.py")) - {ROOT / "src/unbroken/agent/init_from/dcp/reader.py"}:
         nodes = list(ast.walk(ast.parse(path.read_text())))
         imports = [n for n in nodes if isinstance(n, ast.Import | ast.ImportFrom)]
         names = {f"{getattr(n, 'module', '')}.{alias.name}" for n in imports for alias in n.names}

@@ -188,13 +188,13 @@ def preflight_in_child(file: JobFile, saved_step: int = 0) -> PreflightResult:
 
 
 def load_checkpoint(model: Model, store: Store, step: int) -> None:
-    """For a model that holds all layers. Step 0 is the state that they were built with."""
+    """Into the layers that the model holds. Step 0 is the state that they were built with."""
     if not step:
         return
     manifest = catalog.read_manifest(store, step)
     for name, state in read_layer_states(store, manifest, list(model.layer_states)):
         model.layer_states[name].load(state)
-    if model.digests() != manifest.layer_states:
+    if not model.digests().items() <= manifest.layer_states.items():
         raise damaged(manifest.path, "lists hashes that do not match its tensors")
 
 

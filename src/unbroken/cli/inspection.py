@@ -58,6 +58,9 @@ def register(add_command: AddCommand) -> None:
     parser.switch("--accept-doubt", "export a fork although its parent's checkpoint has since been put in doubt")
     parser.option("--step N", at_least(1), "the checkpoint to export", unset="the newest")
     parser.choice("--dtype", ("same", "float32", "bfloat16", "float16"), "the type of the floating-point weights")
+    parser.switch("--dcp", "write the weights and the optimizer's state as torch.distributed.checkpoint does")
+    parser.option("--job JOB.py", local_path, "with --dcp: the job file", unset="the one that the run recorded")
+    flags.add_set_flag(parser)
 
     parser = add("replay", _replay, "Recompute a past step from a checkpoint and compare it with the history.")
     parser.add_argument("--step", type=at_least(1), required=True, metavar="N", help="the step to recompute")
@@ -136,6 +139,10 @@ def _verify(args: Namespace) -> int:
 
 
 def _export(args: Namespace) -> int:
+    if args.dcp:
+        return _export_dcp(args)
+    if args.job or args.set:
+        raise Refused("Only an export with --dcp loads the job. Drop --job and --set.")
     if os.path.isdir("/sys/kernel/mm/transparent_hugepage"):  # Page faults would be a third of an export's time.
         os.environ.setdefault("THP_MEM_ALLOC_ENABLE", "1")
     import torch
@@ -166,6 +173,22 @@ def _export(args: Namespace) -> int:
         )
     print(f"exported step {step} to {args.out}")
     return 0
+
+
+def _export_dcp(args: Namespace) -> int:
+    if args.huggingface is not None or args.dtype != "same":
+        raise Refused("--dcp writes the state as it was trained, so it takes neither --huggingface nor --dtype.")
+    directory, out = flags.directory(args), args.out if "://" in args.out else str(Path(args.out).absolute())
+    file = in_own_arithmetic(partial(_replayed_job, args, directory))
+
+    def write() -> int:
+        from unbroken.observe.export_dcp import export_dcp
+
+        step = export_dcp(directory, out, file, args.step, args.accept_doubt, partial(print, file=sys.stderr))
+        print(f"exported step {step} to {args.out}", flush=True)
+        return 0
+
+    return watched(write)
 
 
 def in_own_arithmetic(find_job: Callable[[], JobFile]) -> JobFile:

@@ -29,7 +29,7 @@ def evaluate(directory: str, file: JobFile, step: int | None, warn: Callable[[st
     if not (held_out := preflight.profile.held_out):
         raise Refused(f"{file.path} has no held-out set. Give its Job an eval_dataset and an eval_every.")
     step = _choose_step(store, step)
-    if difference := _difference(store, run, preflight, step, warn):
+    if difference := difference_from_run(store, run, preflight, step, warn):
         raise Refused(f"The run cannot be evaluated with {file.path}: {difference}. Only the evaluation may differ.")
     try:
         model = model_at(step, directory, store, run, file, preflight)
@@ -51,7 +51,7 @@ def _choose_step(store: Store, step: int | None) -> int:
     return kept[-1] if step is None else step
 
 
-def _difference(
+def difference_from_run(
     store: Store, run: RunRecord, preflight: PreflightResult, step: int, warn: Callable[[str], None]
 ) -> str:
     """Another processor is fine, although its fingerprints of the layers then say nothing."""

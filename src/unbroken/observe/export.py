@@ -86,6 +86,32 @@ def export(
     accept_doubt: bool = False,
 ) -> int:
     """Returns the exported step. An earlier export in `out` is replaced only after all weights were read."""
+
+    def write(store: Store, run: RunRecord, manifest: Manifest) -> None:
+        _write(store, run, manifest, Path(out), form or Form(), dtype)
+        if names := _flattened(manifest):
+            warn(
+                f"The extra state {', '.join(names)} is not one tensor, so it is in {EXTRA_STATE}. Load the "
+                "export with `unbroken.exports.load_export(model, folder)`."
+            )
+        if not form and (names := _converted(manifest)):
+            warn(
+                f"Modules convert {', '.join(names[:3])} in their `state_dict`, so such weights are in "
+                f"{EXTRA_STATE}. Load the export with `unbroken.exports.load_export(model, folder)`."
+            )
+
+    return export_with(write, directory, out, warn, step, accept_doubt)
+
+
+def export_with(
+    write: Callable[[Store, RunRecord, Manifest], None],
+    directory: str,
+    out: str,
+    warn: Callable[[str], None],
+    step: int | None,
+    accept_doubt: bool,
+) -> int:
+    """Calls `write` with a checkpoint that can be trusted, and again if a live run deletes that. Returns its step."""
     store, run = open_run(directory)
     if "://" in out:
         raise Refused(f"OUT must be a folder on this machine, not {out}.")
@@ -101,17 +127,7 @@ def export(
     overtaken = 0
     while manifest := newest_checkpoint(store) if step is None else _at(store, step):
         try:
-            _write(store, run, manifest, Path(out), form or Form(), dtype)
-            if names := _flattened(manifest):
-                warn(
-                    f"The extra state {', '.join(names)} is not one tensor, so it is in {EXTRA_STATE}. Load the "
-                    "export with `unbroken.exports.load_export(model, folder)`."
-                )
-            if not form and (names := _converted(manifest)):
-                warn(
-                    f"Modules convert {', '.join(names[:3])} in their `state_dict`, so such weights are in "
-                    f"{EXTRA_STATE}. Load the export with `unbroken.exports.load_export(model, folder)`."
-                )
+            write(store, run, manifest)
             return manifest.step
         except Damaged:
             if is_kept(store, manifest.step):

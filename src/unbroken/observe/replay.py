@@ -111,13 +111,19 @@ def _load_model(
 def model_at(
     step: int, directory: str, store: Store, run: RunRecord, file: JobFile, preflight: PreflightResult, last: int = 0
 ) -> Model:
-    """The whole model, with the state of that checkpoint. With `last`, its job ends at that step."""
+    """The whole model, with the state of that checkpoint."""
+    model = model_of_run(directory, run, file, preflight, last)
+    build_whole(model)
+    load_checkpoint(model, store, step)
+    return model
+
+
+def model_of_run(directory: str, run: RunRecord, file: JobFile, preflight: PreflightResult, last: int = 0) -> Model:
+    """It holds no layer yet. With `last`, its job ends at that step."""
     job = with_plan(open_job(file, older_run=preflight.older_run), preflight.optimizers)
     job = dataclasses.replace(job, steps=last or job.steps)
     model = empty_model(as_forked(job, for_run(preflight, run, directory)))
     model.sparse_dims = preflight.profile.sparse_dims
-    build_whole(model)
-    load_checkpoint(model, store, step)
     return model
 
 

@@ -7,6 +7,8 @@ start          the steps of a start, and their order. Begin here.
 parent         finds the parent's checkpoint, and refuses one that cannot be trusted
 recipe         says how the fork's job may differ from the parent's
 copying        writes the fork's checkpoint, in a process that has loaded the job
+dcp            does the same from a checkpoint of torch.distributed.checkpoint
+writing        names the files that either writes
 forked_job     gives the job in each process the fork's position and initial weights, from `forked_preflight`
 buffers        has the user choose where the job builds a buffer otherwise than it was saved
 mixtures       records the run's sources and their weights, so that a fork knows how far each source has got

@@ -43,7 +43,7 @@ def adopt(layer_state: LayerState, saved: State, step: int, change: RecipeChange
     saved_record.refuse_moved_weights(update, record, saved)
     saved_record.refuse_regrouping(update, record, saved)
     built = _settings(update)
-    _replay_schedule(layer_state, update, step)
+    replay_schedule(layer_state, update, step)
     replayed, own_values = _settings(update), first_values(update) if change.new_first_values else {}
     has_dropped_groups = saved_record.drop_groups(update, record)
     # Unless the job's own code can change a setting by the gradients, the replay is all that there is to know.
@@ -69,7 +69,7 @@ def adopt(layer_state: LayerState, saved: State, step: int, change: RecipeChange
         )
 
 
-def _replay_schedule(layer_state: LayerState, update: SealedUpdate, step: int) -> None:
+def replay_schedule(layer_state: LayerState, update: SealedUpdate, step: int) -> None:
     try:
         with layer_state.switching(), catch_warnings(action="ignore"):  # PyTorch warns that no update was made.
             for number in range(1, step + 1) if update.built.schedulers else ():

@@ -11,6 +11,7 @@ from typing import TypeVar
 
 from unbroken.agent.init_from.parent import Parent, refusal
 from unbroken.checkpoint.manifest import Manifest
+from unbroken.comm.settings import InitFrom
 from unbroken.device.host import hash_like
 from unbroken.numerics import extra_state
 from unbroken.numerics.digests import combine
@@ -22,9 +23,8 @@ _MOST_LISTED = 8
 
 
 def built_buffers(parent: Parent, model: Model) -> dict[str, State]:
-    """By name, the buffers that replace the saved ones. Refuses a difference for which `--buffers` has no choice."""
-    choices, chosen = parent.flag.buffers, dict[str, State]()
-    names, undecided = list[str](), list[str]()
+    """By name, the buffers that replace the saved ones."""
+    names, differing = list[str](), dict[str, State]()
     for layer, hashes in _layers_with_buffers(parent.manifest).items():
         model.keep(())
         model.build(layer, at_start=True)
@@ -33,25 +33,30 @@ def built_buffers(parent: Parent, model: Model) -> dict[str, State]:
             if name in layer_state.parameters or name not in saved:  # Format 1 saved no extra state.
                 continue
             names.append(name)
-            listed = next(iter(saved[name].values()))  # It shows the hash function of the parent's device.
-            if {key: hash_like(tensor, listed) for key, tensor in built.items()} == saved[name]:
-                continue
-            choice = next((choice for pattern, choice in choices if fnmatchcase(name, pattern or "*")), None)
-            if choice is None:
-                undecided.append(name)
-            elif choice == "built":
-                chosen[name] = {key: tensor.cpu() for key, tensor in built.items()}
-    for pattern, _ in choices:
+            example = next(iter(saved[name].values()))  # It shows the hash function of the parent's device.
+            if {key: hash_like(tensor, example) for key, tensor in built.items()} != saved[name]:
+                is_wanted = _choice(parent.flag, name) == "built"
+                differing[name] = {key: tensor.cpu() for key, tensor in built.items() if is_wanted}
+    return {name: differing[name] for name in chosen_as_built(parent.flag, names, list(differing))}
+
+
+def chosen_as_built(flag: InitFrom, names: list[str], differing: list[str]) -> set[str]:
+    """`names` has all the buffers. Refuses one of the `differing` for which `--buffers` has no choice."""
+    for pattern, _ in flag.buffers:
         if pattern and not any(fnmatchcase(name, pattern) for name in names):
-            raise refusal(parent.flag, f"--buffers names {pattern}, but the buffers are {_listed(names) or 'none'}.")
-    if undecided:
+            raise refusal(flag, f"--buffers names {pattern}, but the buffers are {listed(names) or 'none'}.")
+    if undecided := [name for name in differing if _choice(flag, name) is None]:
         raise refusal(
-            parent.flag,
-            f"this job builds other values than the checkpoint has for the buffers {_listed(undecided)}. Add "
+            flag,
+            f"this job builds other values than the checkpoint has for the buffers {listed(undecided)}. Add "
             "`--buffers built` to train with this job's, or `--buffers saved` to keep the checkpoint's. To choose for "
             f"each, use patterns, as in `--buffers '*.{undecided[0].rpartition('.')[2]}=built,saved'`.",
         )
-    return chosen
+    return {name for name in differing if _choice(flag, name) == "built"}
+
+
+def _choice(flag: InitFrom, name: str) -> str | None:
+    return next((choice for pattern, choice in flag.buffers if fnmatchcase(name, pattern or "*")), None)
 
 
 def with_buffers(state: State, buffers: Mapping[str, State]) -> State:
@@ -65,13 +70,13 @@ def _layers_with_buffers(manifest: Manifest) -> dict[int, dict[str, str]]:
     layers = defaultdict[int, dict[str, str]](dict)
     for shard in manifest.shards:
         for name in filter(str.isdecimal, shard.tensors):  # A tied weight has no buffers.
-            layers[int(name)] |= {key: hashed for key, hashed in shard.tensors[name].items() if is_in_state_dict(key)}
+            layers[int(name)] |= only_state_dict(shard.tensors[name])
     of_parameters = {layer: manifest.layer_states[str(layer)].weights for layer in layers}
     return {layer: layers[layer] for layer in sorted(layers) if combine(layers[layer]) != of_parameters[layer]}
 
 
-def is_in_state_dict(key: str) -> bool:
-    return key[0].isdecimal() or f".{extra_state.KEY}" in key
+def only_state_dict(state: Mapping[str, T]) -> dict[str, T]:
+    return {key: value for key, value in state.items() if key[0].isdecimal() or f".{extra_state.KEY}" in key}
 
 
 def _by_buffer(values: Mapping[str, T]) -> dict[str, dict[str, T]]:
@@ -83,6 +88,6 @@ def _by_buffer(values: Mapping[str, T]) -> dict[str, dict[str, T]]:
     return dict(groups)
 
 
-def _listed(names: list[str]) -> str:
+def listed(names: list[str]) -> str:
     more = f" and {len(names) - _MOST_LISTED} more" if len(names) > _MOST_LISTED else ""
     return ", ".join(names[:_MOST_LISTED]) + more

@@ -15,14 +15,24 @@ import msgspec
 from unbroken.agent.host import retry_until_available
 from unbroken.agent.init_from import buffers, devices, parts, recipe, saved_record
 from unbroken.agent.init_from.adopting import adopt
+from unbroken.agent.init_from.dcp.folder import is_dcp
 from unbroken.agent.init_from.mixtures import sources_of_a_fork
-from unbroken.agent.init_from.parent import Parent, Pruned, find_parent, reading, refusal, refuse_if_in_doubt
+from unbroken.agent.init_from.parent import (
+    Parent,
+    Pruned,
+    find_parent,
+    reading,
+    refusal,
+    refuse_if_beyond_the_end,
+    refuse_if_in_doubt,
+)
+from unbroken.agent.init_from.writing import job_key, write_part_shard
 from unbroken.checkpoint import catalog
-from unbroken.checkpoint.manifest import damaged, folder
+from unbroken.checkpoint.manifest import damaged
 from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records.run import read_run
 from unbroken.checkpoint.records.texts import TextPin
-from unbroken.checkpoint.shards import LayerStates, cut, encode, join, read_layer_states, write_shard
+from unbroken.checkpoint.shards import LayerStates, cut, read_layer_states
 from unbroken.checkpoint.store import Store, open_store
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.comm.messages import Shard
@@ -60,8 +70,13 @@ def copy_checkpoint(
     store = for_host(open_store(directory), deadline)
 
     def copy_once() -> Origin | None:
-        copy = _Copy(find_parent(flag, deadline), store, model, preflight)
-        return retry_until_available(copy.run, deadline, partial(print, file=sys.stderr, flush=True))
+        if is_dcp(flag):
+            from unbroken.agent.init_from.dcp.importing import DcpImport  # PyTorch's part takes long to import.
+
+            copy = DcpImport(flag, store, model, preflight).run
+        else:
+            copy = _Copy(find_parent(flag, deadline), store, model, preflight).run
+        return retry_until_available(copy, deadline, partial(print, file=sys.stderr, flush=True))
 
     for _ in range(_TRIES - 1 if flag.step is None else 0):
         with suppress(Pruned):
@@ -134,20 +149,14 @@ class _Copy:
             return
         for obstacle in recipe.other_state(parent.run.job, self.preflight.job):
             raise refusal(parent.flag, f"{obstacle} To take only the weights and begin at step 0, add --weights-only.")
-        if steps < parent.step:
-            raise refusal(
-                parent.flag,
-                f"the checkpoint is of step {parent.step}, beyond the job's {steps} steps. A fork keeps its parent's "
-                "step number, so `steps` must include the parent's.",
-            )
+        refuse_if_beyond_the_end(parent.flag, parent.step, steps)
 
     def _parts(self, built_buffers: list[str]) -> dict[str, list[str]]:
         """Each part's path, with its layer states. Only hosts with the same parent and job get the same paths."""
         preflight, manifest = self.preflight, self.parent.manifest
-        code = sorted(preflight.sources.values()), preflight.file and preflight.file.arguments, preflight.bits.layers
         rates = preflight.rates.after(manifest.step + 1)
         taken = self.parent.run.id, manifest.layer_states, self.parent.flag.weights_only, built_buffers
-        inputs = msgspec.json.encode((taken, preflight.job, code, rates))
+        inputs = msgspec.json.encode((taken, job_key(preflight), rates))
         sizes = {name: preflight.profile.state_bytes([name]) for name in manifest.layer_states}
         return {f"fork/{digest(inputs + repr(names).encode())}.json": names for names in parts.divide(sizes)}
 
@@ -170,7 +179,8 @@ class _Copy:
             hashes, groups = self._convert(saved)
             for future in earlier:
                 future.result()
-            shards = [threads.submit(self._write_shard, shard) for group in groups for shard in cut(group, 1)[0]]
+            write = partial(write_part_shard, self.store, self.parent.fork_s_first_step)
+            shards = [threads.submit(write, shard) for group in groups for shard in cut(group, 1)[0]]
             earlier = [threads.submit(self._record_part, path, hashes, shards)]
         for future in earlier:
             future.result()
@@ -185,19 +195,11 @@ class _Copy:
         """The fork's states, with their hashes. Those in one item of the list may share shards."""
         if self.parent.flag.weights_only:  # Each build reads only its own layer's shards.
             hashes = {name: self.parent.manifest.layer_states[name] for name in saved}
-            return hashes, [
-                {name: {key: tensor for key, tensor in state.items() if buffers.is_in_state_dict(key)}}
-                for name, state in saved.items()
-            ]
+            return hashes, [{name: buffers.only_state_dict(state)} for name, state in saved.items()]
         states, hashes = dict[str, State](), {}
         for name in list(saved):
             states[name], hashes[name] = self._adopt(name, saved.pop(name))
         return hashes, [states]
-
-    def _write_shard(self, shard: LayerStates) -> Shard:
-        pieces, contents = encode(shard)
-        data, prefix = join(pieces), "fork/" if self.parent.flag.weights_only else f"{folder(self.parent.step)}/0-0-"
-        return write_shard(self.store, f"{prefix}{digest(data)}.safetensors", data, contents)
 
     def _record_part(self, path: str, hashes: dict[str, Digests], shards: list[Future[Shard]]) -> None:
         parts.record_part(self.store, path, parts.Part(hashes, tuple(shard.result() for shard in shards)))

@@ -18,6 +18,11 @@ from unbroken.comm.settings import InitFrom
 from unbroken.errors import Damaged, Refused
 from unbroken.preflight.fingerprint import Definition
 
+_WHAT_TO_GIVE = (
+    "Give the --dir of a `run`, `join` or `reference`, or a folder on this machine with the file .metadata of "
+    "torch.distributed.checkpoint."
+)
+
 
 class Pruned(Refused):
     """The parent is live, and has deleted the checkpoint meanwhile."""
@@ -47,11 +52,20 @@ def refusal(flag: InitFrom, problem: str) -> Refused:
     return Refused(f"--init-from {flag}: {problem}")
 
 
+def refuse_if_beyond_the_end(flag: InitFrom, step: int, steps: int) -> None:
+    if steps < step:
+        raise refusal(
+            flag,
+            f"the checkpoint is of step {step}, beyond the job's {steps} steps. A fork keeps its parent's step number, "
+            "so `steps` must include the parent's.",
+        )
+
+
 def find_parent(flag: InitFrom, deadline: float) -> Parent:
     """Raises only `Refused`. A damaged or doubted newest checkpoint is never passed over for an older one."""
     try:
         if (run := read_run(for_host(open_store(flag.directory), deadline))) is None:
-            raise refusal(flag, "there is no run there. Give the --dir of a `run`, `join` or `reference`.")
+            raise refusal(flag, f"there is no run there. {_WHAT_TO_GIVE}")
         registered = for_host(open_registered(flag.directory, run.id), deadline)
         store = forgotten.for_reading(registered, flag.step, f"--init-from {flag.directory}@")
         step = _choose_step(flag, store)

@@ -10,11 +10,12 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from unbroken.agent.init_from import parts, recipe
+from unbroken.agent.init_from.dcp import folder as dcp
 from unbroken.agent.init_from.parent import find_parent, refusal
 from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records.model_record import read_definitions
-from unbroken.checkpoint.records.run import RunRecord, read_run
+from unbroken.checkpoint.records.run import RunRecord, read_run, stored_run
 from unbroken.checkpoint.records.verdicts import read_verdicts
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.checkpoint.store.timeouts import for_host
@@ -41,16 +42,30 @@ def expected_step(flag: InitFrom | None, store: Store, directory: str, stack: Ex
     elif read_run(store):
         return 0
     try:
-        return find_parent(flag, _LOOKUP_SECONDS).fork_s_first_step
+        return _first_step(flag)
     except Refused:
         if refuses:
             raise
     return 0
 
 
+def _first_step(flag: InitFrom) -> int:
+    if dcp.is_dcp(flag):
+        return 0 if flag.weights_only else dcp.step_of(flag)
+    return find_parent(flag, _LOOKUP_SECONDS).fork_s_first_step
+
+
+def _parent_s_id(flag: InitFrom) -> str | None:
+    if dcp.is_dcp(flag):
+        return dcp.id_of(dcp.read_metadata(flag))
+    with suppress(StoreError, Damaged):
+        return stored_run(for_host(open_store(flag.directory), _LOOKUP_SECONDS))
+    return None
+
+
 def refuse_to_go_back(flag: InitFrom, from_save: int | None) -> None:
     """For a fork that has yet to begin. It will have only its first checkpoint."""
-    if from_save is not None and from_save != find_parent(flag, _LOOKUP_SECONDS).fork_s_first_step:
+    if from_save is not None and from_save != _first_step(flag):
         named = f"--init-from {flag.directory}@{from_save}"
         raise refusal(flag, f"--from-save is for a run's own checkpoints. To fork that step, use `{named}` instead.")
 
@@ -109,10 +124,7 @@ def _refuse_another_origin(flag: InitFrom, run: RunRecord) -> None:
     remedy = "Use a new --dir for a new fork, or drop the flag to resume the run."
     if (origin := run.origin) is None:
         raise refusal(flag, f"--dir already holds a run that is not a fork. {remedy}")
-    named = None
-    with suppress(StoreError, Damaged):
-        named = read_run(for_host(open_store(flag.directory), _LOOKUP_SECONDS))
-    if flag.step not in (None, origin.step) or (named and named.id != origin.run):
+    if flag.step not in (None, origin.step) or _parent_s_id(flag) not in (None, origin.run):
         raise refusal(flag, f"--dir already holds a fork of {origin}. {remedy}")
     if (flag.skip_examples, flag.weights_only) != (origin.skipped, origin.weights_only):
         began = f"--skip-examples {origin.skipped}, and {'with' if origin.weights_only else 'without'} --weights-only"

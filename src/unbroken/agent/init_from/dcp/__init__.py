@@ -1,0 +1,6 @@
+"""`--init-from` with a folder of torch.distributed.checkpoint (DCP) in the place of a parent.
+
+folder      recognises such a folder and its step. The agent does that, so it must not import PyTorch.
+reader      reads single entries, and runs no code from the folder
+importing   writes the run's first checkpoint, one layer at a time
+"""

@@ -1,0 +1,103 @@
+"""Reads single entries of a checkpoint of torch.distributed.checkpoint, however many ranks have written it.
+
+PyTorch would unpickle the metadata and every entry that is no tensor, and so run any code that they name.
+"""
+
+import io
+import pickle
+import re
+from collections import defaultdict
+from typing import Any
+from warnings import catch_warnings
+
+import torch
+import torch.distributed.checkpoint as dcp
+
+from unbroken.agent.init_from.dcp.folder import METADATA, id_of, read_metadata
+from unbroken.agent.init_from.parent import refusal
+from unbroken.comm.settings import InitFrom
+
+_METADATA_CLASSES = re.compile(
+    r"torch\.distributed\.checkpoint\.metadata:(\w*Metadata(Index)?|StorageMeta|TensorProperties|_MEM_FORMAT_ENCODING)"
+    r"|torch\.distributed\.checkpoint\.filesystem:_StorageInfo"
+    r"|torch:Size|torch\.serialization:_get_layout|pathlib(\._local)?:\w*Path"
+)
+_OPTIMIZER = re.compile(r"(app\.)?optim(izer)?s?\.")
+_OPTIMIZER_STATE = re.compile(_OPTIMIZER.pattern + r"(\d+\.)?state\.(?P<parameter>.+)\.(?P<key>\w+)")
+_MODEL_PREFIXES = ("model.", "app.model.", "")
+"""As `get_state_dict` is usually saved, as PyTorch's tutorial saves it, and as torchtitan does."""
+_BESIDE_THE_MODEL = re.compile(_OPTIMIZER.pattern + r"|(lr_scheduler|dataloader|train_state|ema)\b")
+STEP = "train_state.step"
+
+
+class DcpReader:
+    def __init__(self, flag: InitFrom) -> None:
+        self._flag, data = flag, read_metadata(flag)
+        self.id = id_of(data)
+        try:
+            metadata = _MetadataUnpickler(io.BytesIO(data)).load()
+            self.entries: dict[str, Any] = metadata.state_dict_metadata
+        except Exception as error:  # Damaged bytes can raise anything.
+            raise refusal(flag, f"{METADATA} is not the metadata of torch.distributed.checkpoint: {error}") from None
+        self._storage = _KnownMetadata(flag.directory, metadata)
+        self.optimizer_state = defaultdict[str, dict[str, str]](dict)
+        """By a parameter's name, the entry for each key of its state."""
+        for found in filter(None, map(_OPTIMIZER_STATE.fullmatch, self.entries)):
+            self.optimizer_state[found["parameter"]][found["key"]] = found[0]
+
+    def model_entries(self, names: list[str]) -> dict[str, str]:
+        """The entry for each name in the saved model. The job's `names` show under which key that was saved."""
+        prefix = max(_MODEL_PREFIXES, key=lambda prefix: sum(prefix + name in self.entries for name in names))
+        return {
+            entry.removeprefix(prefix): entry
+            for entry in self.entries
+            if entry.startswith(prefix) and not _BESIDE_THE_MODEL.match(entry)
+        }
+
+    def shape(self, entry: str) -> list[int] | None:
+        """None if the entry is no tensor."""
+        stored = self.entries[entry]
+        return list(stored.size) if isinstance(stored, dcp.TensorStorageMetadata) else None
+
+    def read(self, entries: dict[str, str]) -> dict[str, Any]:
+        """The values of these entries, under the same keys. Tensors are whole, on the CPU, and of their saved type."""
+        values: dict[str, Any] = {}
+        for entry in entries.values():
+            shape = self.shape(entry)
+            values[entry] = None if shape is None else torch.empty(shape, dtype=self.entries[entry].properties.dtype)
+        planner = _PlainValues()
+        try:
+            with catch_warnings(action="ignore"):  # PyTorch warns that there is only one process.
+                dcp.load(values, storage_reader=self._storage, planner=planner, no_dist=True)
+        except dcp.CheckpointException as error:
+            cause = str(error.failures[0][0]).partition("\n")[0]
+            raise refusal(self._flag, f"that checkpoint is damaged or incomplete: {cause}") from None
+        values |= planner.others
+        return {key: values[entry] for key, entry in entries.items()}
+
+
+class _MetadataUnpickler(pickle.Unpickler):
+    def find_class(self, module: str, name: str) -> Any:
+        is_dtype = module == "torch" and isinstance(vars(torch).get(name), torch.dtype)
+        if not (is_dtype or _METADATA_CLASSES.fullmatch(f"{module}:{name}")):
+            raise pickle.UnpicklingError(f"it names {module}.{name}.")
+        return super().find_class(module, name)
+
+
+class _KnownMetadata(dcp.FileSystemReader):
+    def __init__(self, folder: str, metadata: dcp.Metadata) -> None:
+        super().__init__(folder)
+        self._metadata = metadata
+
+    def read_metadata(self, *args: Any, **kwargs: Any) -> dcp.Metadata:
+        return self._metadata
+
+
+class _PlainValues(dcp.DefaultLoadPlanner):
+    def __init__(self) -> None:
+        super().__init__(flatten_state_dict=False, flatten_sharded_tensors=False)
+        self.others: dict[str, Any] = {}
+        """The entries that are no tensors."""
+
+    def load_bytes(self, read_item: dcp.ReadItem, value: io.BytesIO) -> None:
+        self.others[read_item.dest_index.fqn] = torch.load(value, weights_only=True)

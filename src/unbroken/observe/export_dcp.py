@@ -1,0 +1,104 @@
+"""`unbroken export --dcp`: the weights and the optimizer's state, as torch.distributed.checkpoint saves them.
+
+The job is needed for the uncut model's names and for its optimizer's groups. One layer is held at a time.
+"""
+
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import torch
+import torch.distributed.checkpoint as dcp
+from torch import nn
+
+from unbroken.agent import older_runs
+from unbroken.agent.init_from.dcp.folder import METADATA
+from unbroken.agent.reference import load_checkpoint, preflight_in_child
+from unbroken.checkpoint.manifest import Manifest
+from unbroken.checkpoint.records.run import RunRecord
+from unbroken.checkpoint.store import Store
+from unbroken.errors import Refused
+from unbroken.numerics.job_file import JobFile
+from unbroken.numerics.model import Model
+from unbroken.numerics.plain_state import optimized, plain_keys, without_wrappers
+from unbroken.numerics.planned_optimizer import plan_of, stand_in
+from unbroken.numerics.update.building import build
+from unbroken.observe.evaluate import difference_from_run
+from unbroken.observe.export import export_with
+from unbroken.observe.export_folder import staging_folder, sync
+from unbroken.observe.history import open_run
+from unbroken.observe.replay import model_of_run
+
+_WITHOUT_DCP = "Export only the weights, without --dcp."
+_Settings = dict[str, Any]
+
+
+def export_dcp(
+    directory: str, out: str, file: JobFile, step: int | None, accept_doubt: bool, warn: Callable[[str], None]
+) -> int:
+    """Returns the exported step."""
+    if any(path.is_file() for path in Path(out).glob("*")):
+        raise Refused(f"{out} already has files. Give --dcp a new or empty folder.")
+    preflight = older_runs.guarded(preflight_in_child(file), open_run(directory)[0], directory)
+
+    def write(store: Store, run: RunRecord, manifest: Manifest) -> None:
+        if difference := difference_from_run(store, run, preflight, manifest.step, warn):
+            raise Refused(f"{file.path} is not the run's job: {difference}. Give --job and --set.")
+        _write(_pieces(model_of_run(directory, run, file, preflight), store, manifest.step), Path(out))
+
+    return export_with(write, directory, out, warn, step, accept_doubt)
+
+
+def _pieces(model: Model, store: Store, step: int) -> Iterator[dict[str, Any]]:
+    """Nested dictionaries with no entry in common, which add up to the checkpoint."""
+    written, settings, stand_ins = set[str](), dict[str, _Settings](), dict[str, nn.Parameter]()
+    for layer in range(len(model.job.layers)):
+        model.keep(())
+        model.build(layer, at_start=False)
+        load_checkpoint(model, store, step)
+        module, names = model.layers[layer], plain_keys(model.layers[layer], layer)
+        weights = {names[key]: value for key, value in module.state_dict().items() if names[key] not in written}
+        written.update(weights)
+        trained = [one for one in optimized(model, _WITHOUT_DCP) if one.name not in settings]
+        settings |= {one.name: _settings_of(one.group) for one in trained}
+        for update in filter(None, (layer_state.update for layer_state in model.layer_states.values())):
+            for name, parameter in update.own.items():
+                stand_ins[model.own_name(name)] = like = nn.Parameter(torch.empty_like(parameter, device="meta"))
+                vars(like).update(update.marks_of(parameter))
+        state = {one.name: one.optimizer.state.get(one.parameter, {}) for one in trained}
+        yield {"model": weights, "optimizer": {"state": state}}
+    stand_ins = {spec.own_name: stand_in(spec) for spec in plan_of(model.job).whole_model} or stand_ins
+    yield {"optimizer": {"param_groups": list(_groups(model, stand_ins, settings))}, "train_state": {"step": step}}
+
+
+def _groups(model: Model, stand_ins: dict[str, nn.Parameter], settings: dict[str, _Settings]) -> Iterator[_Settings]:
+    """The groups of the whole model's optimizer, each with the `settings` that its parameters have now."""
+    names = {parameter: without_wrappers(name) for name, parameter in stand_ins.items()}
+    for group in build(model.job, model.calls, "", list(stand_ins.items()), "the whole model").groups():
+        members = [names[parameter] for parameter in group["params"]]
+        now = [settings[name] for name in members if name in settings]
+        if len(set(map(repr, now))) > 1:
+            raise Refused(f"No single optimizer has the settings of {members[0]} and of its group. {_WITHOUT_DCP}")
+        yield group | (now[0] if now else {}) | {"params": members}
+
+
+def _settings_of(group: _Settings) -> _Settings:
+    return {key: group[key] for key in sorted(group) if key not in ("params", "param_names")}
+
+
+def _write(pieces: Iterator[dict[str, Any]], out: Path) -> None:
+    """Each piece is written as one rank would write it. The metadata comes last, and makes the folder a checkpoint."""
+    out.mkdir(parents=True, exist_ok=True)
+    with staging_folder(out) as (staging, _):
+        writer, planner = dcp.FileSystemWriter(staging), dcp.DefaultSavePlanner()
+        plans, results = [], []
+        for rank, piece in enumerate(pieces):
+            planner.set_up_planner(piece, is_coordinator=True)
+            writer.set_up_storage_writer(False, rank=rank, use_collectives=False)
+            plans.append(planner.create_local_plan())
+            results.append(writer.write_data(writer.prepare_local_plan(plans[-1]), planner).wait())
+        writer.set_up_storage_writer(True, rank=0, use_collectives=True)
+        writer.finish(planner.create_global_plan(plans)[1], results)
+        for draft in (*staging.glob("*.distcp"), staging / METADATA):
+            draft.rename(out / draft.name)
+    sync(out, out.absolute().parent)
