@@ -3,6 +3,7 @@
 The job is needed for the uncut model's names and for its optimizer's groups. One layer is held at a time.
 """
 
+import gc
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -54,6 +55,7 @@ def _pieces(model: Model, store: Store, step: int) -> Iterator[dict[str, Any]]:
     written, settings, stand_ins = set[str](), dict[str, _Settings](), dict[str, nn.Parameter]()
     for layer in range(len(model.job.layers)):
         model.keep(())
+        gc.collect()  # An optimizer and its scheduler refer to each other.
         model.build(layer, at_start=False)
         load_checkpoint(model, store, step)
         module, names = model.layers[layer], plain_keys(model.layers[layer], layer)
