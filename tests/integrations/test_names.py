@@ -8,8 +8,10 @@ from typing import Any
 
 import pytest
 import torch
+import torch.distributed.checkpoint as dcp
 from peft import LoraConfig, get_peft_model
 from torch import nn
+from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
 from transformers import AutoModelForCausalLM
 
 from tests.device.test_arithmetic import needs_avx2
@@ -157,3 +159,27 @@ def test_a_stored_run_whose_groups_change_is_refused_and_forks(case: str, comman
     assert f"--init-from {directory}" in refused.errors and " gives model." in refused.errors
     fork = train("reference", case, tmp_path / "fork", "--init-from", directory, job=JOB)
     assert len(hashes(fork)) == STEPS - SAVED
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_transformers_own_model_and_its_optimizer_come_and_go_by_distributed_checkpoints(tmp_path: Path) -> None:
+    def step(model: Any, optimizer: torch.optim.Optimizer) -> float:
+        (loss := model(ROWS, labels=ROWS).loss).backward()
+        optimizer.step()
+        optimizer.zero_grad()
+        return loss.item()
+
+    model = save_model("llama", tmp_path / "source", tie_word_embeddings=True).train()
+    optimizer = adamw(list(model.named_parameters()))
+    step(model, optimizer)
+    state = dict(zip(("model", "optimizer"), get_state_dict(model, optimizer), strict=True))
+    dcp.save(state, checkpoint_id=tmp_path / "in")
+    expected = [step(model, optimizer) for _ in range(6)]
+
+    job = ROOT / "tests/integrations/named_recipe.py", *sets(source=str(tmp_path / "source"))
+    run = unbroken("reference", *job, "--dir", tmp_path / "run", "--json", "--init-from", f"{tmp_path / 'in'}@1")
+    unbroken("export", tmp_path / "run", tmp_path / "out", "--dcp")
+    dcp.load(state, checkpoint_id=tmp_path / "out")
+    set_state_dict(model, optimizer, model_state_dict=state["model"], optim_state_dict=state["optimizer"])
+    losses = [event["loss"] for event in run.all("step")] + [step(model, optimizer) for _ in range(3)]
+    assert losses == pytest.approx(expected, abs=1e-5)
