@@ -1,5 +1,6 @@
 """The default all-reduce, over real sockets, among workers of which some share a host."""
 
+import gc
 import os
 import signal
 from collections.abc import Iterator
@@ -8,6 +9,7 @@ from itertools import pairwise
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+import numpy
 import psutil
 import pytest
 import torch
@@ -23,6 +25,7 @@ from unbroken.comm.sockets import Keys, Network
 from unbroken.comm.transport import Transport
 from unbroken.device.arithmetic import Arithmetic
 from unbroken.device.interface import get_device
+from unbroken.device.shared_memory import Loan
 from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.layer_state import LayerState, Trainable
@@ -53,9 +56,9 @@ def transports(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) 
             network.close()
 
 
-def filled(seed: int, dtype: torch.dtype, preserve_local_sums: bool) -> Bucket:
+def filled(seed: int, dtype: torch.dtype, preserve_local_sums: bool, shared: bool = False) -> Bucket:
     layer_state = LayerState("0", {}, dict, [Trainable("w", nn.Parameter(torch.zeros(ELEMENTS, dtype=dtype)))], None)
-    bucket = Bucket([layer_state], len(HOSTS), get_device(CPU), preserve_local_sums)
+    bucket = Bucket([layer_state], len(HOSTS), get_device(CPU), preserve_local_sums, shared)
     bucket.clear(rescale=False)
     gradient = torch.randn(ELEMENTS, generator=torch.Generator().manual_seed(seed))
     gradient[20_000:30_000] = 0
@@ -99,12 +102,14 @@ def test_all_get_the_sum_and_only_what_leaves_a_host_is_packed(
 
 @pytest.mark.parametrize("transports", [[0] * 2, [0] * 5, [0] * 13], indirect=True, ids=["2", "5", "13"])
 @pytest.mark.parametrize("dtype", [torch.float32, torch.float64])
+@pytest.mark.parametrize("sharing", [range(0), range(0, 13, 3), range(13)], ids=["copied", "mixed", "lent"])
 def test_the_workers_of_one_host_sum_many_segments_at_once(
-    transports: list[Transport], dtype: torch.dtype, monkeypatch: pytest.MonkeyPatch
+    transports: list[Transport], dtype: torch.dtype, sharing: range, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr("unbroken.comm.all_reduce.host_of", lambda _: "host")
-    monkeypatch.setattr("unbroken.plan.butterfly._NEARBY_PIECE_ELEMENTS", 3000)
-    buckets = [filled(place, dtype, preserve_local_sums=place % 2 == 0) for place in range(len(transports))]
+    monkeypatch.setattr("unbroken.plan.butterfly._NEARBY_PIECE_ELEMENTS", 700)
+    monkeypatch.setattr("unbroken.comm.all_reduce._CACHED_ELEMENTS", 1000)
+    buckets = [filled(place, dtype, place % 2 == 0, shared=place in sharing) for place in range(len(transports))]
     own, members = [bucket.elements.clone() for bucket in buckets], [transport.me for transport in transports]
     all_reduces = [AllReduce(t, 0, "0", members, bucket) for t, bucket in zip(transports, buckets, strict=True)]
     assert len(all_reduces[0]._segments) > 5
@@ -114,6 +119,62 @@ def test_the_workers_of_one_host_sum_many_segments_at_once(
         assert bucket.totals.to(bucket.total_type).equal(sum(own).to(bucket.total_type))
         assert bucket.totals is bucket.elements or bucket.elements.equal(before)
     assert sum(all_reduce.checksum() for all_reduce in all_reduces) % 2**64 == 0
+
+
+def summed(transports: list[Transport], buckets: list[Bucket]) -> int:
+    """Runs the all-reduce, and returns the sum of its checksums."""
+    members = [transport.me for transport in transports]
+    all_reduces = [AllReduce(t, 0, "0", members, bucket) for t, bucket in zip(transports, buckets, strict=True)]
+    with ThreadPoolExecutor(len(transports)) as threads:
+        list(threads.map(lambda all_reduce: list(all_reduce.run(0)), all_reduces))
+    return sum(all_reduce.checksum() for all_reduce in all_reduces) % 2**64
+
+
+@pytest.mark.parametrize("transports", [[0] * 3, HOSTS], indirect=True, ids=["one host", "many"])
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_replicas_on_one_host_copy_only_what_they_cannot_lend(
+    transports: list[Transport], is_refused: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def send(transport: Transport, generation: int, peer: str, key: tuple, *rest: object) -> None:
+        copied.extend([key] * (key[-2] == 0 and not transport.is_remote(peer)))
+        real(transport, generation, peer, key, *rest)
+
+    buckets = [filled(place, torch.float32, place % 2 == 0, shared=True) for place in range(len(transports))]
+    expected, copied, real = sum(bucket.elements for bucket in buckets).float(), [], Transport.send
+    monkeypatch.setattr(Transport, "send", send)
+    if is_refused:
+        monkeypatch.setattr("unbroken.comm.shared_buffers.Sender._post", lambda *_: False)
+    assert summed(transports, buckets) == 0
+    assert all(bucket.totals.float().equal(expected) for bucket in buckets)
+    assert bool(copied) == is_refused
+
+
+@pytest.mark.parametrize("transports", [[0] * 3], indirect=True)
+@pytest.mark.parametrize("changed", ["elements", "totals"])
+def test_a_slice_that_changes_while_it_is_lent_unbalances_the_checksums(
+    transports: list[Transport], changed: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A bit of the totals flips only for as long as the peers read them, so their owner's own proof passes."""
+
+    def read(loan: Loan, out: numpy.ndarray, skip: int = 0) -> None:
+        real(loan, out, skip)
+        if (out.dtype == numpy.int64) == (changed == "elements"):
+            out.view(numpy.uint8)[0] |= 1
+
+    buckets, real = [filled(place, torch.float32, True, shared=True) for place in range(3)], Loan.read
+    monkeypatch.setattr(Loan, "read", read)
+    assert summed(transports, buckets) != 0
+
+
+def test_a_frozen_reader_keeps_no_memory_of_a_dropped_bucket() -> None:
+    bucket = filled(0, torch.float32, True, shared=True)
+    totals, kept = bucket.totals[5:], os.dup(bucket.shared.place_of(bucket.totals).descriptor)
+    del bucket
+    gc.collect()
+    assert os.fstat(kept).st_size >= 12 * ELEMENTS and totals.fill_(1).sum() == ELEMENTS - 5
+    del totals
+    assert os.fstat(kept).st_blocks == 0
+    os.close(kept)
 
 
 @pytest.mark.parametrize("faulty", ["", "w0", "w7"])

@@ -6,22 +6,52 @@ run passes and other all-reduces meanwhile.
 
 Only one member adds up each slice, so equal totals on all members prove nothing about that work. But addition is
 linear: the gradients that the members have added must have the same checksum as the slices that they have summed.
+
+Replicas on one host send each other no data. Their buckets are in shared memory, and they lend each other the slices.
 """
 
 from collections.abc import Generator, Iterator, Sequence
 from itertools import groupby
+from typing import NamedTuple
 
 import msgspec
+import numpy
 import torch
+from numpy.typing import NDArray
 
 from unbroken.comm import packing
 from unbroken.comm.messages import host_of
 from unbroken.comm.transport import Key, Transport
+from unbroken.device.host import memory_hash
+from unbroken.device.interface import default_device
+from unbroken.device.shared_memory import Loan
 from unbroken.numerics.accumulator import Bucket
 from unbroken.plan.butterfly import Hop, Piece, hops, segments, slice_weights
 
 _HOST = torch.device("cpu")
-_AMAXES = msgspec.msgpack.Decoder(list[int])
+_CACHED_ELEMENTS = 1 << 14
+"""Lent sums are added up in blocks of this size, so that each crosses the memory bus only once."""
+
+
+class _Note(msgspec.Struct, array_like=True):
+    """Travels with each slice."""
+
+    amaxes: list[int]
+    is_int64: bool = True
+    hash: int = 0
+    """This and `is_int64` describe lent totals. A peer reads those later than their owner proves them right."""
+
+
+class _Lent(NamedTuple):
+    loan: Loan
+    note: _Note
+
+
+_NOTE = msgspec.msgpack.Decoder(_Note)
+
+
+def shares_a_host(me: str, members: Sequence[str]) -> bool:
+    return any(host_of(member) == host_of(me) for member in members if member != me)
 
 
 class AllReduce:
@@ -36,7 +66,8 @@ class AllReduce:
         self._amaxes: list[int] = []
         self._checksum = 0
         self._is_nearby = len(set(map(host_of, self.members))) == 1
-        ranges = segments(bucket.elements.numel(), len(self.members) * self._is_nearby)
+        is_lent = not default_device().runs_ahead  # All members must agree, even if one could not share its bucket.
+        ranges = segments(bucket.elements.numel(), len(self.members) * self._is_nearby, is_lent)
         self._segments = [(elements, hops(self.members, transport.me, elements)) for elements in ranges]
         """A large bucket is reduced in segments, each a range of its elements with this worker's hops for them."""
 
@@ -61,7 +92,7 @@ class AllReduce:
         return self._checksum
 
     def _sum(self, seq: int) -> Iterator[Key]:
-        """Within a host segments are small, and three are under way at once, so that members seldom have to wait."""
+        """Within a host three segments are under way at once, so that members seldom have to wait."""
         segments = [((seq, self.name, number), *segment) for number, segment in enumerate(self._segments)]
         lead = int(self._is_nearby)
         for turn in range(-lead, len(segments) + lead):
@@ -92,15 +123,21 @@ class AllReduce:
             if depth:
                 self._send((*key, "in", depth), hop.gives, sums, offset, torch.int64)
             sums, offset = sums[hop.kept.start - offset :][: len(hop.kept)], hop.kept.start
+            out, loans = sums if is_copy or not hop.takes else torch.empty_like(sums), []
             for piece in hop.takes:
                 received = yield from self._receive((*key, "in", depth, piece.peer))
-                out = sums if is_copy else torch.empty_like(sums)
+                if isinstance(received, _Lent):
+                    loans.append(received.loan)
+                    continue
                 if received.dtype == torch.uint8:
                     packing.unpack(received, out, addend=sums)
                 else:
                     torch.add(sums, received.to(sums.device), out=out)
-                sums, is_copy = out, True
+                sums = out
                 del received  # Frees its room in shared memory.
+            if loans:
+                _add_loans(sums.numpy(), loans, out.numpy())
+            sums, is_copy = out, True
         (totals := bucket.totals[offset : offset + len(sums)]).copy_(sums)
         # All-gather, along the same hops in reverse.
         for depth, hop in reversed(list(enumerate(route))):
@@ -113,7 +150,19 @@ class AllReduce:
         """Stores the totals of the slices that this worker gave away in one hop."""
         for piece in route[depth].gives if route else ():
             received = yield from self._receive((*key, "out", depth, piece.peer))
-            self._store(received, self.bucket.totals[piece.start : piece.stop])
+            totals = self.bucket.totals[piece.start : piece.stop]
+            if isinstance(received, _Lent):
+                self._store_lent(received, totals)
+            else:
+                self._store(received, totals)
+
+    def _store_lent(self, lent: _Lent, totals: torch.Tensor) -> None:
+        dtype = torch.int64 if lent.note.is_int64 else torch.float32
+        read = totals if totals.dtype == dtype else torch.empty_like(totals, dtype=dtype)
+        lent.loan.read(read.numpy())
+        self._checksum += memory_hash(read, 0) != lent.note.hash
+        if read is not totals:
+            totals.copy_(read)
 
     def _store(self, received: torch.Tensor, totals: torch.Tensor) -> None:
         if received.dtype != torch.uint8:
@@ -126,20 +175,38 @@ class AllReduce:
 
     def _send(self, key: Key, pieces: Sequence[Piece], source: torch.Tensor, offset: int, dtype: torch.dtype) -> None:
         """Slices for other hosts are bit-packed. In the all-gather all peers get one slice, which is packed once."""
-        transport, amaxes = self._transport, msgspec.msgpack.encode(self._amaxes)
+        transport, shared, key = self._transport, self.bucket.shared, (*key, self._transport.me)
         for (start, stop, remote), alike in groupby(pieces, lambda one: (*one[1:], transport.is_remote(one.peer))):
-            values = source[start - offset : stop - offset].to(dtype)
-            packed = packing.pack(values) if remote else None
-            for piece in alike:
-                payload = values if packed is None else packed
-                transport.send(self._generation, piece.peer, (*key, transport.me), (payload,), amaxes, brief=True)
+            values, peers = source[start - offset : stop - offset], [piece.peer for piece in alike]
+            if not remote and shared and (place := shared.place_of(values)):
+                hashed = memory_hash(values, 0) if "out" in key else 0
+                note = msgspec.msgpack.encode(_Note(self._amaxes, values.dtype == torch.int64, hashed))
+                peers = [peer for peer in peers if not transport.lend(self._generation, peer, key, place, note)]
+            if peers:
+                values, note = values.to(dtype), msgspec.msgpack.encode(_Note(self._amaxes))
+                packed = packing.pack(values) if remote else None
+                for peer in peers:
+                    transport.send(self._generation, peer, key, (values if packed is None else packed,), note, True)
 
-    def _receive(self, key: Key) -> Generator[Key, None, torch.Tensor]:
+    def _receive(self, key: Key) -> Generator[Key, None, torch.Tensor | _Lent]:
         """Waits for a slice, and returns it in host memory. It is bit-packed if its type is uint8."""
         if key not in self._transport:
             yield key
         message = self._transport.take(self._generation, key, _HOST)
-        if (amaxes := _AMAXES.decode(message.note)) != self._amaxes:
-            self._amaxes = list(map(max, zip(self._amaxes, amaxes, strict=True)))
+        if (note := _NOTE.decode(message.note)).amaxes != self._amaxes:
+            self._amaxes = list(map(max, zip(self._amaxes, note.amaxes, strict=True)))
+        if message.loan:
+            return _Lent(message.loan, note)
         assert message.tensors[0] is not None
         return message.tensors[0]
+
+
+def _add_loans(sums: NDArray[numpy.int64], loans: Sequence[Loan], out: NDArray[numpy.int64]) -> None:
+    """Writes `sums` plus the lent slices to `out`, which may be `sums` itself."""
+    room = numpy.empty(_CACHED_ELEMENTS, numpy.int64)
+    for start in range(0, len(sums), _CACHED_ELEMENTS):
+        block, target = sums[start : start + _CACHED_ELEMENTS], out[start : start + _CACHED_ELEMENTS]
+        lent = room[: len(block)]
+        for loan in loans:
+            loan.read(lent, skip=start * lent.itemsize)
+            block = numpy.add(block, lent, out=target)

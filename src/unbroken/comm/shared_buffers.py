@@ -4,6 +4,8 @@ Each sender has its own buffer for each receiver. It copies a message's data the
 Unix socket. The receiver copies the data out, or uses it in place if the sender has lent it, and notes in the buffer
 how many messages it is done with. Neither ever waits for the other or takes a lock, so a frozen or dead peer can at
 worst fill its own buffer. A message that does not fit is refused, and the caller sends it through a socket.
+
+Data that lies in shared memory already is not copied at all: its file's descriptor travels with the header.
 """
 
 import mmap
@@ -12,20 +14,25 @@ import socket
 import struct
 import weakref
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, suppress
 from operator import attrgetter
 from typing import Any
 
 import numpy
 
+from unbroken.device.shared_memory import Loan, Place
 from unbroken.memory_files import create_memory_file
 
 _BUFFER_BYTES = 4 << 20
 """Only the pages that have been used take memory. A sender starts at the front whenever there is room."""
-_LARGEST_HEADER = 1 << 15
+_LARGEST_MESSAGE = 1 << 15
 _PLACE = struct.Struct("<qq?")
 """Precedes each header: the offset of the message's data, its length or -1 if it has none, and whether it is lent."""
+_ELSEWHERE = -2
+"""In place of a length: the offset is within the file whose descriptor comes with the header."""
+_DESCRIPTOR = struct.Struct("i")
+_RIGHTS_BYTES = socket.CMSG_LEN(_DESCRIPTOR.size)
 _START = 64
 """Where data begins. The buffer's first word is the number of messages that the receiver is done with."""
 
@@ -78,16 +85,16 @@ class Sender:
 
         `touched` grows by at most `growth` bytes. To `lend` saves a copy, if the receiver soon drops the data.
         """
+        if isinstance(data, Place):
+            return self._post(_PLACE.pack(data.offset, _ELSEWHERE, False) + header, [data.descriptor])
         length = -1 if data is None else len(data)
         place = self._find_room(max(length, 1))
-        if not place or place.stop > self.touched + growth or len(header) > _LARGEST_HEADER:
+        if not place or place.stop > self.touched + growth:
             return False
         self.touched = max(self.touched, place.stop)
         if data is not None:
             self._buffer.bytes.data[place.start : place.start + length] = data
-        try:
-            self._socket.send(_PLACE.pack(place.start, length, lend) + header, socket.MSG_NOSIGNAL)
-        except OSError:
+        if not self._post(_PLACE.pack(place.start, length, lend) + header):
             return False
         self._sent += 1
         self._unread.append(place)
@@ -96,6 +103,14 @@ class Sender:
     def close(self) -> None:
         """What has been sent can still be read."""
         self._socket.close()
+
+    def _post(self, message: bytes, descriptors: Sequence[int] = ()) -> bool:
+        rights = [(socket.SOL_SOCKET, socket.SCM_RIGHTS, _DESCRIPTOR.pack(one)) for one in descriptors]
+        with suppress(OSError):
+            return len(message) <= _LARGEST_MESSAGE and bool(
+                self._socket.sendmsg([message], rights, socket.MSG_NOSIGNAL)
+            )
+        return False
 
     def _find_room(self, size: int) -> range | None:
         """The first gap of this size between the unread messages. Each place starts a cache line."""
@@ -167,5 +182,10 @@ class Receiver:
             with open(socket.recv_fds(connection, _START, 1)[1][0], "rb") as file:
                 self._buffers[descriptor] = _Buffer(file.fileno())
         buffer = self._buffers[descriptor]
-        while message := connection.recv(_PLACE.size + _LARGEST_HEADER):
-            yield message[_PLACE.size :], buffer.take(*_PLACE.unpack_from(message))
+        while (received := connection.recvmsg(_LARGEST_MESSAGE, _RIGHTS_BYTES, socket.MSG_CMSG_CLOEXEC))[0]:
+            message, rights = received[:2]
+            start, length, lent = _PLACE.unpack_from(message)
+            if length == _ELSEWHERE:
+                yield message[_PLACE.size :], [Loan(Place(_DESCRIPTOR.unpack(rights[0][2])[0], start))]
+            else:
+                yield message[_PLACE.size :], buffer.take(start, length, lent)

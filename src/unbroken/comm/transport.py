@@ -31,6 +31,7 @@ from unbroken.comm.links import Record
 from unbroken.comm.shared_buffers import Receiver
 from unbroken.comm.sockets import Codec, Network, encode
 from unbroken.comm.system import REAL_SYSTEM
+from unbroken.device.shared_memory import Loan, Place
 from unbroken.numerics.tensors import Tensors
 
 T = TypeVar("T")
@@ -103,6 +104,8 @@ class Message:
     tensors: Tensors
     note: bytes
     """Any further data, encoded by the sender."""
+    loan: Loan | None = None
+    """In place of tensors, if the message is from `Transport.lend`."""
 
 
 class Transport:
@@ -248,6 +251,17 @@ class Transport:
             if brief and self._shared:
                 self._shared.release()
         return None
+
+    def lend(self, generation: int, peer: str, key: Key, place: Place, note: bytes) -> bool:
+        """Lets a peer on this host read bytes where they lie. False if it cannot, and then nothing has been sent."""
+        with self._lock:
+            self.check(generation)
+            self._connect(peer, self.addresses[peer])
+            if self._connections.share(peer, self._next_piece(peer, key, place, (), note), lend=True):
+                self._last_sent[peer] = self._now
+                return True
+            self._sent[peer] -= 1
+            return False
 
     def __contains__(self, key: object) -> bool:
         return key in self._messages
@@ -420,6 +434,8 @@ class Transport:
             return  # An old ping, from a connection that has since been replaced.
         if head.sent != self._received[sender]:
             self.lost_from = sender
+        elif isinstance(head, _Piece) and data and isinstance(loan := data[0], Loan):
+            self._deliver(head.generation, head.key, lambda _: Message((), head.note, loan))
         elif isinstance(head, _Piece):
             self._pieces.setdefault(sender, []).extend(filter(len, data))
             if (forms := head.forms) is not None:

@@ -17,6 +17,8 @@ _SEGMENT_ELEMENTS = 1 << 21
 """Fewer than twice this many accumulator elements are reduced at a time, which bounds the memory for messages."""
 _NEARBY_PIECE_ELEMENTS = 96 << 10
 """Within a host a slice has about this many, so that it fits into shared memory and is added up in the cache."""
+_LENT_FACTOR = 4
+"""A slice that is lent instead of copied is so many times as long."""
 _NEARBY_PIECES = 8
 """A segment has no more elements than this many such slices, or a worker's shared memory would overflow."""
 _MAX_SINGLE_ROW = 20
@@ -89,11 +91,11 @@ def slice_weights(members: Sequence[str], quotas: Sequence[int]) -> dict[str, in
     return {m: min(max(weight, average // 10 + 1), 2 * average) for m, weight in zip(members, weights, strict=True)}
 
 
-def segments(elements: int, nearby: int = 0) -> list[range]:
+def segments(elements: int, nearby: int = 0, lent: bool = False) -> list[range]:
     """Divides a bucket into equal ranges, which are all-reduced in turn. `nearby` members are all on one host."""
     if nearby > 1:
         slices = min(nearby // _rows(nearby), _NEARBY_PIECES)
-        count = max(math.ceil(elements / (slices * _NEARBY_PIECE_ELEMENTS)), 1)
+        count = max(math.ceil(elements / (slices * _NEARBY_PIECE_ELEMENTS * (_LENT_FACTOR if lent else 1))), 1)
     else:
         count = max(elements // _SEGMENT_ELEMENTS, 1)
     return [range(elements * number // count, elements * (number + 1) // count) for number in range(count)]
