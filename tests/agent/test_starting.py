@@ -50,7 +50,7 @@ def test_only_like_layers_share_a_process_and_workers_inherit_the_compiler(tmp_p
 
 
 _WATCHED_JOB = """
-import os, pathlib, torch, unbroken
+import os, pathlib, torch, unbroken, neighbour
 
 class Layer(torch.nn.Linear):
     def forward(self, x):
@@ -80,7 +80,9 @@ def test_a_later_host_only_surveys_the_layers_unless_something_has_changed_that_
         return unbroken("run", job, "--dir", tmp_path / "run", "--workers", 1, status=status, env=new_host).errors
 
     (job := tmp_path / "watched.py").write_text(_WATCHED_JOB)
+    (tmp_path / "neighbour.py").touch()
     assert start(0).count("a pass in ub-preflight") > 10
+    (tmp_path / "host.log").touch()  # Unbroken lists the job's folder, but the job does not.
     assert start(0).count("a pass in ub-preflight") == 4  # One of them follows the variable that the layer reads.
     (verdict,) = (tmp_path / "run" / "fingerprints" / "verdicts").iterdir()
     verdict.write_bytes(verdict.read_bytes()[:-1])

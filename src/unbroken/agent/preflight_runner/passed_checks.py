@@ -11,6 +11,7 @@ import inspect
 import os
 import posix
 import stat
+import sys
 import time
 import traceback
 import zlib
@@ -38,6 +39,8 @@ from unbroken.preflight.profile import CallTimes
 from unbroken.preflight.texts.collect import Collected, LateTexts
 
 _NOT_FILES = ("/proc/", "/sys/", "/dev/null")
+_BOOKKEEPERS = ("unbroken.preflight.texts.", "unbroken.data.modules")
+"""They search for the job's texts. No check of a layer depends on that search, and every host repeats it."""
 _LARGEST = 256 << 20
 
 
@@ -105,8 +108,9 @@ class PassedChecks:
         if (found := path_in(event, arguments)) and not found[1]:
             self._note_path(found[0])
         elif event in (STAT, *LISTINGS) and not isinstance(arguments[0], int):
-            path = os.path.abspath(os.fsdecode(arguments[0] or "."))
-            self._note_path(path if event == STAT or _is_importing() else f"{path}/")
+            path, looker = os.path.abspath(os.fsdecode(arguments[0] or ".")), _who_looks()
+            if not looker.startswith(_BOOKKEEPERS):
+                self._note_path(path if event == STAT or "importlib" in looker else f"{path}/")
 
     def _note_path(self, path: str) -> None:
         with suppress(ValueError):  # An import may open only the compiled file.
@@ -130,10 +134,19 @@ def _own_version() -> str:
     return digest(b"".join(path.read_bytes() for path in sorted(Path(unbroken.__file__).parent.rglob("*.py"))))
 
 
-def _is_importing() -> bool:
-    """Imports list the job's folder, in which logs and runs come and go."""
-    modules = (str(frame.f_globals.get("__name__")) for frame, _ in traceback.walk_stack(inspect.currentframe()))
-    return "importlib" in next((module for module in modules if not module.startswith("unbroken.")), "")
+def _who_looks() -> str:
+    """The module that has caused the current audit event, perhaps through Python's own modules.
+
+    Imports and the `_BOOKKEEPERS` list the job's folder and the current one, in which logs and runs come and go.
+    """
+    for frame, _ in traceback.walk_stack(inspect.currentframe()):
+        module = str(frame.f_globals.get("__name__"))
+        is_go_between = (
+            module in (__name__, listening.__module__) or module.partition(".")[0] in sys.stdlib_module_names
+        )
+        if "importlib" in module or not is_go_between:
+            return module
+    return ""
 
 
 def _contents(path: bytes) -> str:

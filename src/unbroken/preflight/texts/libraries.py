@@ -7,6 +7,7 @@ import importlib.util
 import sys
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import cache
 from itertools import islice
 from pathlib import Path
 
@@ -24,10 +25,16 @@ def library_texts(names: set[str]) -> dict[str, Text]:
         if isinstance(version := getattr(sys.modules.get(name), "__version__", None), str):
             texts[f"the version of {name}"] = Text("library", str(version), str(version), shown=str(version))
         with suppress(ImportError, ValueError, OSError):
-            if 0 < len(files := sorted(islice(_python_files(name), _MOST_FILES + 1))) <= _MOST_FILES:
+            if not _is_large(name) and (files := sorted(_python_files(name))):
                 hashed = digest(b"".join(file.read_bytes() for file in files))
                 texts[f"the library {name}"] = Text("module", hashed, hashed)
     return texts
+
+
+@cache
+def _is_large(name: str) -> bool:
+    """Cached, since the survey asks for each layer."""
+    return any(islice(_python_files(name), _MOST_FILES, None))
 
 
 def _python_files(name: str) -> Iterator[Path]:
