@@ -28,6 +28,8 @@ class Agent:
         self.step = 0
         self.times: dict[int, float] = {}
         """When each step was first reported, by the coordinator's clock."""
+        self.joined: float | None = None
+        """When this host had first checked the job and joined the run, by its own clock."""
         self.over = False
         self.sockets = 0
         """The most sockets that a worker had open."""
@@ -97,6 +99,8 @@ class Agent:
             with suppress(ValueError):  # A kill may cut a line short.
                 event = json.loads(line)
                 self.layout = event if event["event"] == "layout" else self.layout
+                if event["event"] == "started":
+                    self.joined = self.joined or event["time"]
                 if event["event"] == "step":
                     self.times.setdefault(event["step"], event["time"])
                     self.step = event["step"]

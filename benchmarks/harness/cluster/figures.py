@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
 from pathlib import Path
-from statistics import fmean, median
+from statistics import median
 from typing import Any
 
 import msgspec
@@ -83,7 +83,6 @@ def _figures(own: dict[str, list[Record]], history: Sequence[events.Event], work
         "faults": [[s.kind, since(s.time), since(s.until), s.hosts] for s in faults],
         "lost": [[x.kind, since(x.time), round(x.seconds, 2)] for x in timeline.time_lost(join_times(history))],
         "resumed": [[s.kind, _resumed(s.until, history)] for s in faults if s.kind in ("stage", "power") and s.until],
-        "breakdown_ms": _breakdown(record["traces"]),
     }
 
 
@@ -130,11 +129,3 @@ def _injected_faults(own: dict[str, list[Record]], workers: int) -> list[Injecte
         until = max((line["time"] for line in ended), default=None)
         faults.append(InjectedFault(min(line["time"] for line in began), began[0]["kind"], hosts, until))
     return faults
-
-
-def _breakdown(traces: dict[str, str]) -> dict[str, int]:
-    """The mean milliseconds of each activity, from the output of `unbroken trace`."""
-    times = defaultdict(list)
-    for activity, milliseconds, *_ in (line.split() for text in traces.values() for line in text.splitlines()):
-        times[activity].append(float(milliseconds))
-    return {activity: round(fmean(values)) for activity, values in times.items()}

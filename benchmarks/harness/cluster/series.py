@@ -8,18 +8,22 @@ import subprocess
 import sys
 import time
 from argparse import Namespace
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from dataclasses import replace
+from functools import partial
+from multiprocessing import get_context
 from pathlib import Path
 from statistics import fmean
 from typing import Any
 
 import msgspec
 
+from harness.breakdown.traces import copy_step, traced_steps
 from harness.cluster import peer
 from harness.cluster.agent import Agent, inject
 from harness.cluster.plan import Run, comparison, end_of, faults_of, read_plan
+from harness.cluster.sampler import sampling
 from harness.ideal import measure_ideal
 from harness.machine import UNBROKEN, chosen_gemm, commit, processor
 from harness.results import summary
@@ -60,7 +64,8 @@ class Host:
     def follow(self, plan: list[Run]) -> None:
         self._log("", "host", name=socket.gethostname(), processor=processor(), works=self._works)
         outcomes: list[tuple[str, Run, Future[Outcome | None]]] = []
-        with ThreadPoolExecutor(1) as recorder:
+        samples = self._folder / f"samples-{self._index}.jsonl"
+        with sampling(samples, self._addresses[self._index]), ThreadPoolExecutor(1) as recorder:
             for number, run in enumerate(plan):
                 label = f"{number:02}-{run.name}"
                 self._barrier(label)
@@ -156,7 +161,7 @@ class Host:
             for _ in range(60):
                 time.sleep(0.1 * agent.running)
             usage = {"sockets": agent.sockets, "peak": agent.peak, "coordinator": agent.coordinator_load}
-            self._log(label, "end", status=agent.status, **usage)
+            self._log(label, "end", status=agent.status, joined=agent.joined, **usage)
         return self._check_in(label, "left")
 
     def _await_end(self, label: str) -> None:
@@ -206,18 +211,16 @@ class Host:
     def _record(self, label: str, run: Run) -> Outcome | None:
         """Logs a run's history, traces and `verify`. Returns None if the run does not count."""
 
-        def ask(command: str, *argv: str) -> subprocess.CompletedProcess[str]:
-            line = [*UNBROKEN, command, f"{self._flags.dir}/{label}", *argv]
+        def ask(command: str) -> subprocess.CompletedProcess[str]:
+            line = [*UNBROKEN, command, f"{self._flags.dir}/{label}"]
             return subprocess.run(line, env=self._variables(run), capture_output=True, text=True, check=False)
 
         (self._folder / f"{label}.history").write_text(history := ask("history").stdout)
-        traces = {}
-        for step in next((f.partition("=")[2].split(",") for f in run.flags if f.startswith("--trace=")), ()):
-            path = self._folder / f"{label}-{step}.trace"
-            traces[step] = ask("trace", "--step", step, "--out", str(path)).stdout
-            subprocess.run(["gzip", "-f", path], check=False)
+        copy = partial(copy_step, f"{self._flags.dir}/{label}", self._folder / f"{label}.traces")
+        with ProcessPoolExecutor(mp_context=get_context("spawn")) as copiers:
+            list(copiers.map(copy, traced_steps([*self._flags.flag, *run.flags])))
         verify = ask("verify")
-        fields = {"verified": verify.returncode == 0, "verdict": verify.stdout + verify.stderr, "traces": traces}
+        fields = {"verified": verify.returncode == 0, "verdict": verify.stdout + verify.stderr}
         self._log(label, "record", plan=msgspec.to_builtins(run), commit=commit(_tree(run)), **fields)
         events = [json.loads(line) for line in history.splitlines()]
         if verify.returncode or len(steps := first_reports(events)) <= run.warm_up:
