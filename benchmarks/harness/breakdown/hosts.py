@@ -24,7 +24,9 @@ class Samples:
         for line in lines:
             states = dict(zip(_STATES, line["cpu"], strict=True))
             unused = {"idle": states["idle"], "waiting for the disk": states["iowait"], "stolen": states["steal"]}
-            self._rows.append(line["by"] | unused | dict(zip(_TRAFFIC, line["net"], strict=True)))
+            unnamed = sum(line["cpu"]) - sum(unused.values()) - sum(line["by"].values())
+            processes = line["by"] | {"processes that ended between two samples": unnamed}
+            self._rows.append(processes | unused | dict(zip(_TRAFFIC, line["net"], strict=True)))
 
     def between(self, start: float, end: float) -> Counter[str]:
         spent = Counter[str]()

@@ -1,9 +1,8 @@
-"""Where the time of a step goes, by the workers' traces. Hosts' clocks must agree to within a few milliseconds."""
+"""Where the time of a step goes, by the workers' traces. An error in a host's clock shifts its times."""
 
-from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from statistics import fmean, median
 
 import numpy
@@ -11,8 +10,8 @@ import numpy
 from harness.breakdown.text import QUANTILES, quantiles, table
 from unbroken.checkpoint.records.traces import Interval, StepTrace
 
-_WAITED = 0.001
-"""A worker that waited longer than this many seconds before a pass was waiting for that pass's input."""
+_WAITED = 0.005
+"""Seconds. A shorter gap between two passes is the event loop's, or the network's use of the core."""
 
 
 @dataclass(frozen=True)
@@ -34,7 +33,6 @@ class WorkerStep:
         self.intervals = [one for one in trace.intervals if one.start >= self.began and one.activity != "sum"]
         passes = (one for one in self.intervals if one.activity == "compute" and one.name != "evaluation")
         self.passes = sorted((_pass(trace.worker, one) for one in passes), key=lambda one: one.start)
-        self.waits = [one for one in self.intervals if one.name == "wait" and one.activity != "commit"]
         self.busy = sum(one.end - one.start for one in self.passes)
 
     def phases(self) -> dict[str, float]:
@@ -95,23 +93,20 @@ class Step:
         return sum(self._usual[one.kind, one.chunk] for one in passes)
 
     def critical_path(self) -> list[tuple[Pass, float]]:
-        """From the last pass back to the first: each pass that the next waited for, and the seconds between them."""
+        """From the last pass back to the first: each pass that the next had to wait for, and the gap between them."""
         passes = {(p.kind, p.chunk, p.micro_batch): p for worker in self.workers.values() for p in worker.passes}
         current, path = max(passes.values(), key=lambda one: one.end), []
-        gap, seen = 0.0, set()
-        while current not in seen:
-            path.append((current, gap))
+        needed_at, seen = current.end, set()
+        while current and current not in seen:
             seen.add(current)
-            worker = self.workers[current.worker]
-            place = worker.passes.index(current)
-            before = worker.passes[place - 1] if place else None
-            wait = bisect_right(worker.waits, current.start, key=lambda one: one.start)
-            has_waited = not before or (wait > 0 and worker.waits[wait - 1].seconds > _WAITED)
+            # A pass may go on after it has sent its output. The rest of it holds nobody up.
+            path.append((replace(current, end=min(current.end, needed_at)), max(needed_at - current.end, 0)))
+            own = self.workers[current.worker].passes
+            before = own[place - 1] if (place := own.index(current)) else None
             source = {"forward": current.chunk - 1, "backward": current.chunk + 1}.get(current.kind)
-            sender = passes.get((current.kind, source, current.micro_batch)) if has_waited else None
-            if not (cause := sender or before):
-                break
-            gap, current = current.start - cause.end, cause
+            sender = passes.get((current.kind, source, current.micro_batch))
+            has_waited = not before or (sender and min(sender.end, current.start) > before.end + _WAITED)
+            needed_at, current = current.start, sender if has_waited else before
         return path
 
 
