@@ -62,7 +62,7 @@ def test_workers_spot_checks_and_replay_keep_a_gradient_sparse_too(tmp_path: Pat
 def test_the_plain_loop_does_not_share_a_mistake_in_loading_a_batch(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(batches, "_copy", lambda tensor, device: tensor.detach().clone())
     job, layers = load("subtle", case="a batch that requires a gradient"), range(3)
-    ((plain, inputs),) = run_plain_loop(empty_model(job), [layers], Variant())
+    inputs, plain = run_plain_loop(empty_model(job), [layers], Variant())
     with pytest.raises(Refused, match="got another gradient"):
         compare(job, plain, run_isolated(empty_model(job), layers, inputs), ())
 
@@ -72,7 +72,7 @@ def test_the_plain_loop_does_not_share_a_mistake_in_building_a_layer(monkeypatch
     monkeypatch.setattr(Model, "new_module", lambda model, index: build(model, index).eval())
     job, layers = load("subtle", case="sparse rows"), range(2)
     job = dataclasses.replace(job, layers=[job.layers[0], nn.Dropout])
-    ((plain, inputs),) = run_plain_loop(empty_model(job), [layers], Variant())
+    inputs, plain = run_plain_loop(empty_model(job), [layers], Variant())
     with pytest.raises(Refused, match="gave other results"):
         compare(job, plain, run_isolated(empty_model(job), layers, inputs), ())
 

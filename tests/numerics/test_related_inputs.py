@@ -56,8 +56,9 @@ def built(case: str, guarded: bool, one_window: bool = True) -> Model:
     model, layers = empty_model(job), range(len(job.layers))
     if guarded:
         windows = [layers] if one_window else [[index] for index in layers]
-        chains = zip(windows, run_plain_loop(empty_model(job), windows, Variant()), strict=True)
-        records = [with_reads(one, run_isolated(empty_model(job), window, inputs)) for window, (one, inputs) in chains]
+        items = run_plain_loop(empty_model(job), windows, Variant())
+        chains = zip(windows, items, items, strict=True)
+        records = [with_reads(one, run_isolated(empty_model(job), window, inputs)) for window, inputs, one in chains]
         model.allowed_uses = allowed_uses(probe(job), records)
     reference.build_whole(model)
     return model

@@ -4,6 +4,7 @@ runner             `preflight` profiles a job; `open_profiled` loads it in a wor
 layer_checks       makes all checks of the layers, unless passed_checks has an earlier host's verdict
 layer_probes       surveys the layers in order, and probes them side by side
 plain_loop_check   compares the layers run in isolation with a plain PyTorch loop
+host_hashes        hashes the kernels' results and samples of the data set
 estimate           profiles a large model for `unbroken plan`, with few checks
 footprint          predicts the memory of a worker without layers
 data_check         compares this host's data with the run's pins, reading with batch_reader

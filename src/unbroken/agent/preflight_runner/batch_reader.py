@@ -2,7 +2,6 @@
 
 import math
 import signal
-import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from functools import partial
@@ -17,7 +16,7 @@ from unbroken.numerics.batches import Batch, held_out, load_batch, load_held_out
 from unbroken.numerics.digests import keyed
 from unbroken.numerics.model import empty_model
 from unbroken.numerics.step_result import data_hash
-from unbroken.preflight.checks.dataset import first_batch_hashes
+from unbroken.preflight.checks.dataset import first_batch_hashes, unqueued_seconds
 
 _TRIAL_BATCHES, _TRIAL_SECONDS = 8, 0.25
 """How many micro-batches are loaded to look for files and for padding, and for how long at most."""
@@ -60,8 +59,7 @@ class BatchReader:
         return -(-(within_epoch * order.shuffle + order.size) // self._smallest_batch)
 
     def now(self) -> float:
-        """A clock that stands while this thread waits for a core, so that a busy host checks what an idle one does."""
-        return time.monotonic() - self.model.device.preempted_seconds()
+        return unqueued_seconds(self.model)
 
     def first_batch(self) -> dict[str, int]:
         return first_batch_hashes(self.model)

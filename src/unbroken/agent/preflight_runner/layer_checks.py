@@ -1,6 +1,5 @@
 """Makes all checks of a job's layers. They run side by side, but their verdicts are taken in a fixed order."""
 
-import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing
 from dataclasses import replace
@@ -16,7 +15,7 @@ from unbroken.agent.preflight_runner.layer_probes import LayerProbes, Probed, un
 from unbroken.agent.preflight_runner.passed_checks import CheckedLayers
 from unbroken.agent.preflight_runner.plain_loop_check import PlainLoopCheck
 from unbroken.agent.preflight_runner.side_by_side import Piece, SideBySide
-from unbroken.agent.preflight_runner.subprocesses import CallLog, Limits, NoAnswer, Subprocess, in_child, report_skipped
+from unbroken.agent.preflight_runner.subprocesses import CallLog, Limits, NoAnswer, in_child, report_skipped, supervisor
 from unbroken.errors import JobFailed, Refused
 from unbroken.job import Job
 from unbroken.numerics.batches import held_out
@@ -61,12 +60,13 @@ def check_layers(
         compared = {index for group in groups for index in group}
         if held := held_out(job):
             held_out_check = _supervise(pool, partial(_try_held_out, job, held, compared, limits), Any, largest)
+        loop_check = replace(loop_check, has_room_for_both=pool.has_room_for_two(largest))
         plain_loop = _supervise(pool, partial(loop_check.compare, groups), list[GroupResult], 2 * largest)
     try:
         found.extend(layers.results())  # They are kept up to any error.
     except JobFailed as error:
         if found and not isinstance(error, NoAnswer):  # The layer may depend on an earlier one.
-            pool.close()
+            pool.abandon()
             *others, final = layer_groups(job, layers.surveys[: len(found)], room) or [[]]
             if final:
                 loop_check.compare([*others, [*final, len(found)]])
@@ -77,7 +77,7 @@ def check_layers(
     has_other_optimizers = (plan.changes_settings and plan != plan_of(job)) or plan.own_names != plan_of(job).own_names
     has_sparse_tie = not before and not sparse_dims(probes).keys().isdisjoint(tie_names(job).values())
     if has_other_optimizers or has_sparse_tie:  # The probes did not know of these.
-        pool.close()
+        pool.abandon()
         log.close()
         job = with_plan(job, plan) if has_other_optimizers else job
         return check_layers(job, limits, saved_step, pool, () if has_other_optimizers else probes)
@@ -115,9 +115,7 @@ def confirmed(job: Job, limits: Limits, pool: SideBySide, checked: CheckedLayers
 
 
 def _supervise(pool: SideBySide, check: Callable[[], object], kind: Any, memory: int) -> Piece:
-    """Starts a check that runs and times child processes of its own."""
-    process = Subprocess(lambda _: "a check of the layers", lambda: [check()], kind, 1, math.inf)
-    return pool.add(process, memory, is_urgent=True)
+    return pool.add(supervisor("a check of the layers", check, kind), memory, is_urgent=True)
 
 
 def _plan_optimizers(job: Job, probes: list[LayerProbe], saved_step: int, limits: Limits) -> OptimizerPlan:

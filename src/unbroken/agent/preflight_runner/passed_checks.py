@@ -71,11 +71,15 @@ class PassedChecks:
         self._verdicts, self._key, self._loaded = verdicts, "", set[bytes]()
         self._log = create_memory_file("unbroken-paths")
         fcntl.fcntl(self._log, fcntl.F_SETFL, os.O_APPEND)
-        self._began = time.time_ns()
+        self._began, self._is_watching = time.time_ns(), True
 
     def watching(self) -> AbstractContextManager[None]:
         """Goes around the loading and the checks, to learn which paths this process and its forks look at."""
         return listening(self._on_audit_event)
+
+    def stop_watching(self) -> None:
+        """For a fork whose work has no part in the verdict."""
+        self._is_watching = False
 
     def recall(self, job: Job, file: JobFile, texts: Collected) -> CheckedLayers | None:
         """Call it once the job has been loaded."""
@@ -115,7 +119,7 @@ class PassedChecks:
     def _note_path(self, path: str) -> None:
         with suppress(ValueError):  # An import may open only the compiled file.
             path = importlib.util.source_from_cache(path) if path.endswith(".pyc") else path
-        if not path.startswith(_NOT_FILES):
+        if self._is_watching and not path.startswith(_NOT_FILES):
             with suppress(OSError):
                 os.write(self._log, os.fsencode(path) + b"\0")
 

@@ -42,6 +42,7 @@ class SideBySide:
         self._processes, self._memory, self._layers = processes, memory, layers
         self._began = self._reported = time.monotonic()
         self._waiting, self._running = deque[Piece](), list[Piece]()
+        self._aside: Piece | None = None
 
     def add(self, process: Subprocess, memory: int = 0, is_urgent: bool = False) -> Piece:
         """A piece that `is_urgent` starts before all that are still waiting. At most `_MOST_URGENT` may be."""
@@ -51,8 +52,21 @@ class SideBySide:
         self._start_more()
         return piece
 
+    def add_aside(self, process: Subprocess) -> Piece:
+        """For the one piece that `abandon` spares. It starts once a core is left over, or its result is asked for.
+
+        It also lets another piece give a result first, so that only one process has to fill the data set's caches.
+        """
+        self._aside = Piece(process, 0)
+        return self._aside
+
+    def has_room_for_two(self, memory: int) -> bool:
+        return self._processes > 1 and 2 * memory <= self._memory
+
     def results(self, piece: Piece) -> Iterator[Any]:
         """Yields its items as they arrive, and then raises its error, if any. The other pieces go on meanwhile."""
+        if piece is self._aside:
+            self._start_aside()
         while piece.items or not piece.has_ended:
             if piece.items:
                 yield piece.items.popleft()
@@ -61,12 +75,21 @@ class SideBySide:
         if piece.error:
             raise piece.error
 
-    def close(self) -> None:
-        """Abandons all pieces."""
-        for piece in self._running:
-            piece.process.end()
+    def abandon(self) -> None:
+        """Ends all pieces but the one aside."""
         self._waiting.clear()
-        self._running.clear()
+        for piece in [piece for piece in self._running if piece is not self._aside]:
+            piece.process.end()
+            self._running.remove(piece)
+
+    def close(self) -> None:
+        self._aside = None
+        self.abandon()
+
+    def _start_aside(self) -> None:
+        if self._aside and not (self._aside.has_ended or self._aside in self._running):
+            self._aside.process.start()
+            self._running.append(self._aside)
 
     def _start_more(self) -> None:
         while self._waiting and len(self._running) < self._processes:
@@ -88,6 +111,8 @@ class SideBySide:
                 piece.process.end()
                 self._running.remove(piece)
         self._start_more()
+        if ready and self._processes > _MOST_URGENT and not self._waiting and len(self._running) < self._processes:
+            self._start_aside()
         self._report_progress()
 
     def _report_progress(self) -> None:

@@ -22,7 +22,7 @@ _RELOADS = 16
 
 def sample_examples(model: Model) -> Iterator[tuple[int, str]]:
     """Yields the items of `BitsIdentity.examples`. An example that raises is left for its step to report."""
-    size, end = len(model.job.dataset), time.monotonic() + SAMPLING_SECONDS
+    size, end = len(model.job.dataset), unqueued_seconds(model) + SAMPLING_SECONDS
     shuffled = DataOrder(size, global_batch=1, micro_batch=1, seed=0, shuffle=True)
     for position in range(min(_SAMPLES, size)):
         keys = [shuffled.example(position)]
@@ -31,8 +31,13 @@ def sample_examples(model: Model) -> Iterator[tuple[int, str]]:
         for key in keys:
             with suppress(JobFailed, BadWeights):
                 yield key, _hash_example(model, key)
-        if time.monotonic() > end:
+        if unqueued_seconds(model) > end:
             return
+
+
+def unqueued_seconds(model: Model) -> float:
+    """A clock that stands while this thread waits for a core, so that a busy host checks what an idle one does."""
+    return time.monotonic() - model.device.preempted_seconds()
 
 
 def first_batch_hashes(model: Model) -> dict[str, int]:
@@ -67,7 +72,7 @@ def inexact_layer(model: Model, index: int, reason: str) -> Refused:
 
 def check_examples(model: Model, examples: Mapping[int, str]) -> None:
     """Reads sampled examples again, in a process that has read none: backwards, and first under another seed."""
-    end = time.monotonic() + SAMPLING_SECONDS / 2
+    end = unqueued_seconds(model) + SAMPLING_SECONDS / 2
     for key in reversed(list(examples)):
         index, name = example_of(key)
         with suppress(JobFailed):
@@ -79,7 +84,7 @@ def check_examples(model: Model, examples: Mapping[int, str]) -> None:
                     "differs between workers. Cache an example before its random augmentation and not after, do not "
                     "change stored examples in place, and draw from the global generators of torch, numpy or random."
                 )
-        if time.monotonic() > end:
+        if unqueued_seconds(model) > end:
             return
 
 

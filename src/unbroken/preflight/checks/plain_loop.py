@@ -90,10 +90,11 @@ class Variant(msgspec.Struct, frozen=True):
     """If not 0, a seed with which the weights and the loss are perturbed, to measure the effect of rounding."""
 
 
-def run_plain_loop(
-    model: Model, groups: Sequence[LayerGroup], variant: Variant
-) -> Iterator[tuple[GroupResult, Inputs]]:
-    """Takes an empty model. Only the autograd graph ends with a group: the tensors and the process carry on."""
+def run_plain_loop(model: Model, groups: Sequence[LayerGroup], variant: Variant) -> Iterator[Inputs | GroupResult]:
+    """Takes an empty model. Only the autograd graph ends with a group: the tensors and the process carry on.
+
+    For each group it yields the layers' inputs as soon as it has them all, and then its result.
+    """
     watcher = StorageWatcher(model.job)
     model = PlainModel(watcher.watched_job, model.calls, model.device)
     activations: list[Tensors] = [(), ()]
@@ -105,15 +106,18 @@ def run_plain_loop(
         gc.collect()
         model.build_together(group)
         loop = _PlainLoop(model, group, variant, earlier)
-        activations[0] = loop.run(0, activations[0])
+        activations[0] = loop.forward(0, activations[0])
+        loop.backward(0)
         _check_nothing_is_left_for_updates(model)
         with _updated(model, watcher.aliases(model)):
-            activations[1] = loop.run(1, activations[1])
-        result, inputs = loop.finish(), loop.inputs
+            activations[1] = loop.forward(1, activations[1])
+            yield loop.inputs
+            loop.backward(1)
+        result = loop.finish()
         del loop
         if not variant.rounding:
             check_hooks(model)
-        yield result, inputs
+        yield result
 
 
 def _check_nothing_is_left_for_updates(model: Model) -> None:
@@ -148,14 +152,16 @@ class _PlainLoop:
             self.result.optimizers |= _tie_optimizers(model, index)
         self._model, self._group, self._variant = model, group, variant
         self._earlier = earlier
-        self._loss_scale = 1.0
+        self._loss_scale, self._has_loss = 1.0, group[-1] == len(model.job.layers) - 1
+        self._roots: Tensors = ()
+        """The outputs of a forward pass that still awaits its backward pass."""
         self._relations = UNRELATED
         """Among the next layer's inputs."""
 
-    def run(self, iteration: int, tensors: Tensors) -> Tensors:
-        """Runs one micro-batch forward and backward. Returns the group's outputs, without their graph."""
+    def forward(self, iteration: int, tensors: Tensors) -> Tensors:
+        """Returns the group's outputs, without their graph."""
         model, group, rounding = self._model, self._group, self._variant.rounding
-        micro_batch, has_loss = _micro_batch(model, iteration), group[-1] == len(model.job.layers) - 1
+        micro_batch, has_loss = _micro_batch(model, iteration), self._has_loss
         for parameter in _trained(model).values() if rounding else ():
             single_graph.perturb_last_bits(parameter.data, rounding + iteration)
         needs_batch = group[0] == 0 or has_loss
@@ -174,13 +180,17 @@ class _PlainLoop:
         outputs = _detached(tensors, new_graph=False)
         if rounding and iteration == 0:
             self._loss_scale = single_graph.perturbed_loss_scale(rounding, single_graph.coarsest_precision(tensors))
+        self._roots = tensors
+        return outputs
+
+    def backward(self, iteration: int) -> None:
+        roots, self._roots, micro_batch = self._roots, (), _micro_batch(self._model, iteration)
         try:
-            single_graph.backward_in_graph(model, tensors, has_loss, self._loss_scale, 1, micro_batch)
+            single_graph.backward_in_graph(self._model, roots, self._has_loss, self._loss_scale, 1, micro_batch)
         except JobFailed as error:
             if not self._variant.copy_inputs:
                 raise
-            self.result.failure = group[-1], str(error)
-        return outputs
+            self.result.failure = self._group[-1], str(error)
 
     def finish(self) -> GroupResult:
         if self.result.failure is None:
