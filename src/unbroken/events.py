@@ -295,6 +295,10 @@ def describe_unconfirmed(step: int, workers: tuple[str, ...]) -> str:
     )
 
 
+def describe_undone(step: int) -> str:
+    return f"Step {step} is computed again, since a replica was lost before it had confirmed the update."
+
+
 def describe_doubt(first: int, last: int) -> str:
     """The start of the message of a `Failed` event that has steps in doubt."""
     return f"A spot check failed, so steps {first} to {last} are in doubt: "

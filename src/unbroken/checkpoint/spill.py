@@ -36,12 +36,15 @@ class Spiller:
         """Returns a file, or the bytes if the disk is full or hangs: exceeding --memory beats losing a checkpoint."""
         return (sum(map(len, parts)) >= MIN_BYTES and self.try_to_spill(parts)) or join(parts)
 
-    def try_to_spill(self, parts: Iterable[Any]) -> IO[bytes] | None:
-        """None if the disk is full or hangs. Another thread takes the `parts`, which may raise `OSError` to give up."""
+    def try_to_spill(self, parts: Iterable[Any], into: IO[bytes] | None = None) -> IO[bytes] | None:
+        """None if the disk is full or hangs. Another thread takes the `parts`, which may raise `OSError` to give up.
+
+        They overwrite the file `into`, or else go to a new one.
+        """
         if self._hung and self._hung.is_alive():
             return None
         news = queue.SimpleQueue[IO[bytes] | bool]()
-        writing = REAL_SYSTEM.start("spill", partial(_write_and_report, parts, news))
+        writing = REAL_SYSTEM.start("spill", partial(_write_and_report, parts, into, news))
         with suppress(queue.Empty):
             while (latest := news.get(timeout=self._timeout)) is True:
                 pass
@@ -113,16 +116,19 @@ def _close(files: Sequence[IO[bytes]]) -> None:
             file.close()
 
 
-def _write_and_report(parts: Iterable[Any], news: "queue.SimpleQueue[IO[bytes] | bool]") -> None:
+def _write_and_report(
+    parts: Iterable[Any], into: IO[bytes] | None, news: "queue.SimpleQueue[IO[bytes] | bool]"
+) -> None:
     """Reports True after each piece, and at the end the file, or False."""
     try:
-        news.put(_write(parts, lambda: news.put(True)))
+        news.put(_write(parts, lambda: news.put(True), into))
     except OSError:
         news.put(False)
 
 
-def _write(parts: Iterable[Any], after_piece: Callable[[], None]) -> IO[bytes]:
-    file = tempfile.TemporaryFile(buffering=0)  # noqa: SIM115
+def _write(parts: Iterable[Any], after_piece: Callable[[], None], into: IO[bytes] | None = None) -> IO[bytes]:
+    file = into or tempfile.TemporaryFile(buffering=0)  # noqa: SIM115
+    file.seek(0)
     for piece in (piece for part in parts for piece in in_pieces(memoryview(part))):
         if file.write(piece) != len(piece):
             raise OSError("The disk is full.")

@@ -130,6 +130,8 @@ class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     """For `Stepped.alone`."""
     tally: Tally = Tally()
     """A worker applies `result` only if it follows from this."""
+    keeps_earlier: bool = False
+    """Whether all workers copy their state before this update. One stage's copies alone would be no whole step."""
 
     def event(self, digests: dict[str, Digests], time: float) -> Stepped:
         """The step's event, without its examples. `digests` are of the whole state after the update."""
@@ -286,6 +288,8 @@ class Quiesce(_Message, frozen=True, omit_defaults=True):
     writers: dict[str, tuple[str, ...]] = {}
     """Starts a checkpoint that needs no layout. By layer state, who shares its writing."""
     blame: BlameRecord = BlameRecord()
+    undo: int = 0
+    """If not 0, a worker that has made this step's update goes back to its copy of the state before."""
 
 
 class Transfer(msgspec.Struct, frozen=True, array_like=True):
@@ -618,6 +622,8 @@ class Inventory(_Message, frozen=True, omit_defaults=True):
     """Whether the ledger may hold something against this worker: see coordinator/evidence.py."""
     absent: dict[str, int] = {}
     """`Assign.absent` of that `layout`."""
+    can_undo: bool = False
+    """Whether it has a copy of its state from before the last update."""
 
 
 Link = tuple[int, int]
@@ -664,6 +670,8 @@ class Vote(_Message, frozen=True, omit_defaults=True):
     held_out_metrics: tuple[MetricSums, ...] = ()
     stats_checksum: int = 0
     """For the decision's tally."""
+    needs_earlier: bool = False
+    """For `Decision.keeps_earlier`: see worker/earlier_state.py."""
 
 
 class Done(_Message, frozen=True):

@@ -14,7 +14,8 @@ A commit is not a durable write. The workers' state is the record, and a step ha
 
     decided     Any worker that heard the decision passes it on to the next coordinator.
     agreed      The replicas' hashes match, and the `step` event is emitted. If they differ, the minority drops
-                its state. Without a majority, or if only one of two machines reports, the run restores a checkpoint.
+                its state. Without a majority, the run restores a checkpoint. If only one of two machines reports,
+                all workers undo the update, from their copies of the state before.
     recorded    The event is in the store's history, and a later recomputation must reproduce it.
     saved       A checkpoint has the state, which now survives the loss of every worker.
 
@@ -281,6 +282,7 @@ class CommitProtocol:
             pins=inputs.added_pins(votes, self.log.pins),
             alone=alone,
             tally=self.counter.tally(votes),
+            keeps_earlier=any(vote.needs_earlier for vote in votes.values()),
         )
 
     def _layout_should_change(self) -> bool:
@@ -362,8 +364,8 @@ class CommitProtocol:
 
     # Quiesce: stop, and find the state to continue from.
 
-    def quiesce(self, writers: dict[str, tuple[str, ...]] | None = None) -> None:
-        """Starts the next generation. `Quiesce` describes `writers`."""
+    def quiesce(self, writers: dict[str, tuple[str, ...]] | None = None, undo: int = 0) -> None:
+        """Starts the next generation. `Quiesce` describes the arguments."""
         self.round.members |= self.admission.admit(self.round.members, self.state.step)
         command = m.Quiesce(
             self.round.next_generation(),
@@ -374,6 +376,7 @@ class CommitProtocol:
             finding=self.ending.finding,
             writers=writers or {},
             blame=self.recovery.blame.record(self.out.wall),
+            undo=undo,
         )
         self.round.start(command, Phase.QUIESCING)
 
@@ -409,6 +412,9 @@ class CommitProtocol:
             self.quiesce()
         elif held and unconfirmed:
             self._give_up(held, unconfirmed)
+        elif held is None and (step := self.referee.half_undone(self.state)):
+            self.referee.undo(step)
+            self.quiesce(undo=step)
         else:
             if held:
                 self._publish(held)
@@ -416,14 +422,18 @@ class CommitProtocol:
                 self._take(next_action(self._situation(held)), held)
 
     def _give_up(self, state: m.StateHashes, unconfirmed: tuple[str, ...]) -> None:
-        """Drops a state that lacks its witness, unless the witness may yet return or the history may confirm it."""
+        """Gives up an update that lacks its witness, unless the witness may yet return or the history may confirm it."""
         if self._recall_holders():
             return
         if not self.recovery.restore.has_answered:  # The restore would have to wait for the store anyway.
             self.recovery.restore.request(needed=True)
             return
-        self.referee.drop_unconfirmed(unconfirmed, state.step)
-        self.quiesce()
+        if self.referee.can_undo(state.step):
+            self.referee.undo(state.step, unconfirmed)
+            self.quiesce(undo=state.step)
+        else:
+            self.referee.drop_unconfirmed(unconfirmed, state.step)
+            self.quiesce()
 
     def _member_missed_a_decision(self) -> bool:
         """An earlier coordinator's decision may have reached only some workers.

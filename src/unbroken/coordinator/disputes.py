@@ -97,6 +97,26 @@ class Referee:
             return False
         return held is None or held.step <= max(agreed.step, self.log.saved) or self._is_settled(held, agreed)
 
+    def can_undo(self, step: int) -> bool:
+        """Whether the members would hold all of the state before `step`, if those with a copy went back to it."""
+        inventories, names = self.round.inventories(), set[str]()
+        for worker, own in self.round.state_hashes().items():
+            if own.step == step - 1 or (own.step == step and inventories[worker].can_undo):
+                names.update(own.digests)
+        return step > self.log.saved and names.issuperset(self.profile.layer_states())
+
+    def half_undone(self, agreed: m.StateHashes) -> int:
+        """The members hold no whole state. The step that an earlier quiesce had only some of them undo, or else 0."""
+        hashes = self.round.state_hashes()
+        step = max((hashes[worker].step for worker, one in self.round.inventories().items() if one.can_undo), default=0)
+        return step if step > agreed.step and not self.log.recorded_step(step) and self.can_undo(step) else 0
+
+    def undo(self, step: int, unconfirmed: tuple[str, ...] = ()) -> None:
+        """The next quiesce must carry the order. As in `drop_unconfirmed`, nobody is blamed."""
+        inventories = self.round.inventories()
+        self._drop(worker for worker in unconfirmed if not inventories[worker].can_undo)
+        self.out.emit(events.Warned(self.out.wall, events.describe_undone(step), rejected=step))
+
     def drop_unconfirmed(self, workers: tuple[str, ...], step: int) -> None:
         """Nothing suggests that these workers were wrong, so they get neither blame nor an `evicted` event."""
         self._drop(workers)

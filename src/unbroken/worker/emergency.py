@@ -32,7 +32,7 @@ from unbroken.comm.timings import timeout_scale
 from unbroken.errors import UnbrokenError
 from unbroken.numerics.digests import state_hash
 from unbroken.numerics.names import describe_state
-from unbroken.worker.earlier_state import Copy
+from unbroken.worker.earlier_state import LONG_UPDATE, Copy
 from unbroken.worker.emergency_files import File, HeldShard, as_files, batches, copy_of, cut_copy, cut_state, hash_of
 from unbroken.worker.protocol import HeldState, WorkerProtocol
 from unbroken.worker.state_access import StateAccess
@@ -46,7 +46,7 @@ _SILENCE = 0.25
 """For so long a leaving worker waits for a silent coordinator, or for half a deadline if that is shorter."""
 _PEERS, _RESERVES = 0.02, 0.2
 """How long a writer waits before it takes over its peers' shares, and how long each further set of writers waits."""
-_LONG_UPDATE = 0.05
+_LONG_UPDATE = LONG_UPDATE
 """A shorter update is awaited, since it leaves a later state."""
 _DISPUTE = 0.1
 """For so long, further replicas may decide a dispute about the live state."""

@@ -27,6 +27,13 @@ class Apply(Task):
 
 
 @dataclass(frozen=True, eq=False)
+class Undo(Task):
+    """Go back to the state from before the update of `step`, if that was the last and the worker has a copy."""
+
+    step: int
+
+
+@dataclass(frozen=True, eq=False)
 class Stop(Task):
     """Leave the layout and verify the state's hashes. With `discard`, drop the state instead."""
 
@@ -99,6 +106,7 @@ class Outcome:
     progress: m.Progress | None = None
     logged_updates: tuple[tuple[int, str], ...] = ()
     """The entries of the update log."""
+    can_undo: bool = False
 
 
 @dataclass(frozen=True)
@@ -187,6 +195,8 @@ class WorkerProtocol:
         """Records a task's outcome. After a command's last task, the answer to that command is ready."""
         if self.emergency and not self.emergency.is_committed and outcome.state_hashes != self._state_hashes:
             self.emergency = None
+        if isinstance(task, Undo) and outcome.state_hashes.step < task.step:
+            self._unconfirmed = None  # No step is decided before the replicas agree on the one before.
         self._state_hashes = outcome.state_hashes
         if not outcome.state_hashes.digests:
             self._prepared, self._is_vetted = None, False
@@ -292,6 +302,7 @@ class WorkerProtocol:
             unconfirmed_in=self._unconfirmed.generation if self._unconfirmed else 0,
             witnesses=self._witnesses if self._unconfirmed else {},
             unvetted=not self._is_vetted,
+            can_undo=outcome.can_undo,
         )
 
     def _with_head_start(self, command: m.Command, tasks: list[Task]) -> list[Task]:
@@ -321,7 +332,8 @@ class WorkerProtocol:
                 saved = wrote and seq.generation == previous.generation + 1 and self._saved == self._state_hashes.step
                 own = {name: workers for name, workers in command.writers.items() if self._peer.id in workers}
                 snapshot = [SnapshotWithoutLayout(seq, (), own)] if own and not discard else []
-                return [*self._apply(command.decisions), *snapshot, Stop(seq, discard, saved)]
+                undo = [Undo(seq, command.undo)] if command.undo and not discard else []
+                return [*self._apply(command.decisions), *undo, *snapshot, Stop(seq, discard, saved)]
             case m.Assign():
                 self._prepared, self.layout, self._departed = None, command.layout, ()
                 self._absent = command.absent

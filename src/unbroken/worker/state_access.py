@@ -8,7 +8,7 @@ import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from unbroken.worker.protocol import Apply, CatchUp, Task
+from unbroken.worker.protocol import Apply, CatchUp, Task, Undo
 
 
 class TaskSpoilt(BaseException):
@@ -39,7 +39,7 @@ class StateAccess:
     def running(self, task: Task) -> Iterator[None]:
         """Wraps each task of the training thread."""
         with self._lock:
-            self.is_updating, self._is_reseeded = isinstance(task, Apply | CatchUp), False
+            self.is_updating, self._is_reseeded = isinstance(task, Apply | CatchUp | Undo), False
         yield
         self.is_updating = False
 

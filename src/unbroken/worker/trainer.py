@@ -1,13 +1,17 @@
 """The training thread: it runs the tasks that protocol.py derives from the coordinator's commands, one at a time."""
 
+import time
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from unbroken.checkpoint.held_shards import groups_of
 from unbroken.checkpoint.records.traces import StepTrace
 from unbroken.checkpoint.store import StoreError
+from unbroken.checkpoint.store.base import Unreadable
 from unbroken.checkpoint.writer import Writer
 from unbroken.comm import messages as m
 from unbroken.comm.backend import Backend, ZeroMQBackend
@@ -20,7 +24,7 @@ from unbroken.errors import CallRaised, Damaged, UnbrokenError
 from unbroken.numerics.step_result import StepStats
 from unbroken.worker.attempt import for_vote
 from unbroken.worker.catch_up import StateTransfer, advance_learner, become_learner
-from unbroken.worker.earlier_state import EarlierState
+from unbroken.worker.earlier_state import LONG_UPDATE, EarlierState, is_needed
 from unbroken.worker.loading import CheckpointReader, LayoutLoader
 from unbroken.worker.pipeline import StageRuntime
 from unbroken.worker.protocol import (
@@ -35,12 +39,14 @@ from unbroken.worker.protocol import (
     SnapshotWithoutLayout,
     Stop,
     Task,
+    Undo,
 )
 from unbroken.worker.replica import Corrupt, Replica
 from unbroken.worker.spot_checks import SpotChecks
 from unbroken.worker.state_access import TaskSpoilt
 from unbroken.worker.trace import Trace
 from unbroken.worker.train_step import train_step
+from unbroken.worker.updates import UpdateLog
 
 
 class LoadGivenUp(BaseException):
@@ -73,6 +79,8 @@ class Trainer:
         """For traces. It outlives `stage`, since a decision can arrive after the worker has stopped."""
         self._learner_generation = -1
         """The last generation in which spare memory went to learners, and so was not free for a checkpoint."""
+        self._update_seconds = 0.0
+        """Of the last update."""
         self._expedited: deque[SendSnapshots] = deque()
 
     def expedite(self, tasks: Iterable[Task]) -> None:
@@ -114,7 +122,8 @@ class Trainer:
                     "raised", str(error), generation, error.status, retried_step, error.call, error.summary
                 )
         progress = replica.attempt.progress() if replica.attempt and isinstance(task, Stop) else None
-        return Outcome(replica.state_hashes, vote, problem, progress, tuple(replica.update_log.updates))
+        logged, can_undo = tuple(replica.update_log.updates), self.earlier_state.precedes(replica.state_hashes)
+        return Outcome(replica.state_hashes, vote, problem, progress, logged, can_undo)
 
     def _dispatch(self, task: Task) -> m.Vote | None:
         if isinstance(task, Compute) and task.disputed:  # For good, since padding that differed once will do so again.
@@ -126,6 +135,8 @@ class Trainer:
                 return self._evaluate_only(self.stage, task)
             case Apply():
                 self._apply(task.decision)
+            case Undo() if task.step == self.replica.state_hashes.step:
+                self._undo()
             case SnapshotWithoutLayout():
                 self._snapshot_without_layout(task)
                 self.replica.verify()
@@ -164,7 +175,8 @@ class Trainer:
         finally:
             self.spot_checks.withdraw_early_samples()
         self._prepared = step
-        return vote
+        is_slow = self._update_seconds > LONG_UPDATE * self.settings.stop_timeout
+        return replace(vote, needs_earlier=is_slow or is_needed(replica, stage.layout.replica_groups[stage.index]))
 
     def _apply(self, decision: m.Decision) -> None:
         """Runs the rest of `train_step`, unless the state was dropped after the vote."""
@@ -173,17 +185,24 @@ class Trainer:
             return
         with self.trace("save") if self.writer.reads_the_state else nullcontext():
             self.writer.stop_copying()
-        with self._with_earlier_state(), suppress(StopIteration):
-            step.send(decision)
+        with self._with_earlier_state(decision.keeps_earlier):
+            began = time.monotonic()
+            with suppress(StopIteration):
+                step.send(decision)
+            self._update_seconds = time.monotonic() - began
         number, intervals = decision.result.step, self.trace.take()
         if number in self.settings.trace:
             self.writer.record_trace(StepTrace(number, self.transport.me, self._stage_index, intervals))
 
     @contextmanager
-    def _with_earlier_state(self) -> Iterator[None]:
+    def _with_earlier_state(self, is_wanted: bool) -> Iterator[None]:
         """Copies the state. The update's log and its spot check get only the spare memory that the copy leaves."""
         stage, spare = self.stage, self.stage.spare_memory if self.stage else 0
-        self.earlier_state.renew(self.replica, spare - self.replica.update_log.size)
+        if is_wanted:
+            with self.trace("update", "copy"):
+                self.earlier_state.renew(self.replica, spare - self.replica.update_log.size)
+        else:
+            self.earlier_state.drop()
         if stage:
             stage.spare_memory = spare - self.earlier_state.memory
         try:
@@ -191,6 +210,19 @@ class Trainer:
         finally:
             if stage:
                 stage.spare_memory = spare
+
+    def _undo(self) -> None:
+        """The last update does not count, since no replica is left to confirm it."""
+        if not self.earlier_state.precedes(self.replica.state_hashes):
+            return
+        self._forget_the_last_update()
+        try:
+            self.earlier_state.load_into(self.replica)
+        except Unreadable:
+            self.replica.clear()
+        finally:
+            self.replica.model.keep(self.replica.state_hashes.digests)
+            self.earlier_state.drop()
 
     def _evaluate_only(self, stage: StageRuntime, task: Compute) -> m.Vote:
         """The evaluation after the last step. Earlier ones are part of the following step."""
@@ -314,10 +346,14 @@ class Trainer:
             self.stage.close()
         self.stage = self.replica.last_step = None
 
-    def _drop_state(self) -> None:
+    def _forget_the_last_update(self) -> None:
         self.writer.stop_copying()
         self.spot_checks.settle_updates(kept=False)
         self._leave_stage()
-        self._prepared = None
+        self._prepared = self.replica.attempt = None
+        self.replica.update_log = UpdateLog()
+
+    def _drop_state(self) -> None:
+        self._forget_the_last_update()
         self.earlier_state.drop()
         self.replica.clear()
