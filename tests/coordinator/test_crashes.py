@@ -18,6 +18,7 @@ from tests.support.fault_trial import (
     oldest,
     pids,
     settled,
+    undone,
 )
 from tests.support.harness import Command, Event
 
@@ -109,7 +110,7 @@ def test_a_new_coordinator_does_not_put_off_a_timed_checkpoint(tmp_path: Path) -
 
 @pytest.mark.parametrize("workers", [4, 6])
 def test_the_coordinator_and_a_worker_killed_between_a_decision_and_its_update(tmp_path: Path, workers: int) -> None:
-    """The others' update counts if two of them can compare it."""
+    """The others' update counts if two of them can compare it, and is undone otherwise."""
     with Trial(tmp_path, *TWO_STAGES) as trial:
         run = trial.run(workers)
         layout = settled(run, workers)
@@ -120,7 +121,18 @@ def test_the_coordinator_and_a_worker_killed_between_a_decision_and_its_update(t
         replaced(run, layout, {boss(layout), victim}, since)
         assert evictions(run).keys() == {victim}
         trial.finish(run)
-        assert len(run.all("restored")) == (len(replicas) == 1)
+        assert len(undone(run)) == (len(replicas) == 1) and not run.all("restored")
+
+
+def test_one_of_a_stage_s_two_machines_killed_in_an_update(tmp_path: Path) -> None:
+    with Trial(tmp_path, *TWO_STAGES, "--save-every", "1h") as trial:
+        hosts = [run := trial.run(1, "--machine", "m0")]
+        hosts += [trial.join(run.wait_for("started")["etcd"], 1, "--machine", f"m{number}") for number in (1, 2, 3)]
+        layout = settled(run, 4)
+        since, dead = len(run.events), trial.arm("applying", "kill").fired().pid
+        replaced(run, layout, {dead}, since)
+        trial.finish(*hosts)
+        assert len(undone(run)) == 1 and not run.all("restored")
 
 
 @pytest.mark.parametrize("save_every", ["5", "1h"])

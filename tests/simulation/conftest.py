@@ -1,5 +1,9 @@
+from collections.abc import Callable
+
 import pytest
 
+from tests.simulation.script import Script
+from unbroken import events
 from unbroken.plan.costs import Costs
 
 
@@ -13,3 +17,18 @@ def no_room_for_witnesses(monkeypatch: pytest.MonkeyPatch) -> None:
 def with_and_without_witnesses(request: pytest.FixtureRequest) -> None:
     if not request.param:
         request.getfixturevalue("no_room_for_witnesses")
+
+
+@pytest.fixture(params=["undo", "restore"])
+def given_up(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> Callable[[Script], int]:
+    """Counts the unconfirmed updates that a run gave up: by an undo, or by a restore if no copy had room."""
+    if request.param == "restore":
+        monkeypatch.setattr("unbroken.worker.earlier_state.EarlierState._store", lambda *_: None)
+
+    def count(script: Script) -> int:
+        counts = {"undo": len(script.undone()), "restore": len(script.events(events.Restored))}
+        own = counts.pop(request.param)
+        assert not any(counts.values())
+        return own
+
+    return count

@@ -88,6 +88,10 @@ class Script:
         sent = (e.message for e in self.effects if isinstance(e, Send) and isinstance(e.message, kind))
         return list({command.seq: command for command in sent}.values())
 
+    def undone(self) -> list[int]:
+        """The steps whose update the workers were told to undo."""
+        return [command.undo for command in self.commands(m.Quiesce) if command.undo]
+
     def evicted(self) -> set[str]:
         return {event.worker for event in self.events(events.Evicted)}
 

@@ -1,6 +1,7 @@
 """Every rule that counts holders or votes counts parties: machines, or hosts on one machine, or workers of one host."""
 
 import dataclasses
+from collections.abc import Callable
 
 import pytest
 
@@ -60,12 +61,14 @@ def test_one_machine_neither_outvotes_another_nor_outwaits_its_hiccup(
 
 
 @two_of_one_machine
-def test_the_witness_that_is_waited_for_is_still_evicted_in_time(bad: tuple[int, ...]) -> None:
+def test_the_witness_that_is_waited_for_is_still_evicted_in_time(
+    bad: tuple[int, ...], given_up: Callable[[Script], int]
+) -> None:
     until_step_9_is_decided(script := beside_a_bad_machine(bad))
     script.run.workers["h1-0-0"].freeze()
     script.until(script.evicted, within=DEADLINE)
     script.finish()
-    assert script.evicted() == {"h1-0-0"} and len(script.events(events.Restored)) == 1
+    assert script.evicted() == {"h1-0-0"} and given_up(script) == 1
 
 
 @pytest.mark.parametrize("bad", [(1,), (2,)])
@@ -90,7 +93,7 @@ def test_a_hash_counts_although_its_worker_dies_before_the_others_report(
 @two_of_one_machine
 @pytest.mark.parametrize("seed", JITTERS)
 def test_a_condemned_state_is_not_adopted_because_two_workers_of_one_machine_hold_it(
-    bad: tuple[int, ...], seed: int, monkeypatch: pytest.MonkeyPatch
+    bad: tuple[int, ...], seed: int, given_up: Callable[[Script], int], monkeypatch: pytest.MonkeyPatch
 ) -> None:
     script = beside_a_bad_machine(bad, seed=seed)
     go_wrong_in_step_9("bad", monkeypatch)
@@ -109,7 +112,7 @@ def test_a_condemned_state_is_not_adopted_because_two_workers_of_one_machine_hol
     script.wait(4 * DEADLINE)
     store_returns()
     script.finish()
-    assert script.events(events.Restored)
+    assert given_up(script)
 
 
 @pytest.mark.parametrize("seed", JITTERS)

@@ -55,7 +55,7 @@ def lose_witnesses(script: Script) -> None:
 @pytest.mark.parametrize("recorded", [False, True])
 @pytest.mark.parametrize("failovers", [1, 2])
 def test_a_tie_counts_although_all_who_knew_of_it_died_with_the_store_away(
-    seed: int, recorded: bool, failovers: int
+    seed: int, recorded: bool, failovers: int, given_up: Callable[[Script], int]
 ) -> None:
     script = pair(seed)
     if recorded:
@@ -70,7 +70,7 @@ def test_a_tie_counts_although_all_who_knew_of_it_died_with_the_store_away(
     script.wait(4 * DEADLINE)
     store_returns()
     script.finish()
-    assert script.events(events.Restored)
+    assert given_up(script)
 
 
 @pytest.mark.parametrize("seed", JITTERS)
@@ -85,13 +85,15 @@ def test_so_it_does_if_only_the_dead_coordinator_lacked_the_store(seed: int, out
 
 
 @pytest.mark.parametrize("seed", JITTERS)
-def test_a_wrong_update_is_not_kept_although_its_witness_freezes_with_the_coordinator(seed: int) -> None:
+def test_a_wrong_update_is_not_kept_although_its_witness_freezes_with_the_coordinator(
+    seed: int, given_up: Callable[[Script], int]
+) -> None:
     (script := pair(seed)).declare("freeze_worker", "freeze_coordinator", "miscompute")
     faulty, witness, leader = script.run.workers["h1-0-0"], script.run.workers["h2-0-0"], script.leader
     faulty.trainer.miscomputes = True
     faulty.trainer.on_miscompute = lambda: (witness.freeze(), leader.freeze())
     script.wait(3 * DEADLINE)
-    assert script.events(events.Restored)
+    assert given_up(script)
 
 
 @pytest.mark.parametrize("seed", JITTERS)
@@ -116,23 +118,23 @@ def test_a_survivor_whose_update_was_confirmed_trains_on_without_the_store(seed:
         script.until_event(events.Stepped)
     store_returns()
     script.finish()
-    assert not script.events(events.Restored)
+    assert not (script.events(events.Restored) or script.undone())
 
 
 @pytest.mark.parametrize("seed", JITTERS)
 @pytest.mark.parametrize("failover", [False, True])
 @pytest.mark.parametrize("is_wrong", [False, True])
 def test_an_update_whose_witness_dies_is_computed_again_and_nobody_is_blamed(
-    seed: int, failover: bool, is_wrong: bool
+    seed: int, failover: bool, is_wrong: bool, given_up: Callable[[Script], int]
 ) -> None:
     """Nothing tells a wrong update from a sound one then."""
     script = pair(seed)
     script.until_command(m.Work)
     script.until(lambda: script.run.workers["h1-0-0"].protocol._unconfirmed)
-    script.run.faults.mistake = lambda _, of, __: is_wrong and of == "update" and not script.events(events.Restored)
+    script.run.faults.mistake = lambda _, of, __: is_wrong and of == "update" and not given_up(script)
     lose_witnesses(script) if failover else script.run.hosts[2].kill()
     script.finish()
-    assert len(script.events(events.Restored)) == 1 and script.evicted() == {"h2-0-0"}
+    assert given_up(script) == 1 and script.evicted() == {"h2-0-0"}
     assert not script.leader.machine.recovery.blame.faults
 
 
@@ -151,7 +153,7 @@ def test_a_witness_that_is_only_late_is_waited_for(seed: int, fault: str) -> Non
         script.wait(DEADLINE / 2)
         witness.thaw()
     script.finish()
-    assert not script.events(events.Restored)
+    assert not (script.events(events.Restored) or script.undone())
 
 
 @pytest.mark.parametrize("seed", JITTERS)
@@ -191,13 +193,13 @@ def test_a_newcomer_gets_no_stage_to_itself_from_a_coordinator_that_has_yet_to_r
     assert script.events(events.Stepped)[-1].step == last
     store_returns()
     script.finish()
-    assert not script.events(events.Restored)
+    assert not (script.events(events.Restored) or script.undone())
 
 
 @pytest.mark.parametrize("seed", JITTERS)
 @pytest.mark.parametrize("tied", [False, True])
 def test_a_history_that_takes_long_to_read_is_waited_for(
-    seed: int, tied: bool, monkeypatch: pytest.MonkeyPatch
+    seed: int, tied: bool, given_up: Callable[[Script], int], monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """It takes a request for each coordinator that the run has had. Only a tie gets the survivor evicted."""
 
@@ -211,7 +213,7 @@ def test_a_history_that_takes_long_to_read_is_waited_for(
     monkeypatch.setattr("tests.simulation.storage_thread.read_recorded_results", read_slowly)
     lose_witnesses(script)
     script.finish()
-    assert len(script.events(events.Restored)) == 1 and ("h1-0-0" in script.evicted()) == tied
+    assert given_up(script) == 1 and ("h1-0-0" in script.evicted()) == tied
 
 
 def test_the_real_threads_pass_on_what_the_simulation_hands_over_directly() -> None:

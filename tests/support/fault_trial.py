@@ -94,6 +94,10 @@ def evictions(host: Command, since: int = 0) -> dict[int, Event]:
     return {known[event["worker"]]: event for event in reversed(found)}
 
 
+def undone(host: Command) -> list[Event]:
+    return [event for event in host.all("warning") if "before it had confirmed the update" in event["message"]]
+
+
 def evicted_in_time(host: Command, pid: int, injected_at: float, since: int = 0) -> Event:
     event = eventually(lambda: evictions(host, since).get(pid), f"the eviction of {pid}")
     print(f"evicted after {event['time'] - injected_at:.3f} s: {event['reason']}")

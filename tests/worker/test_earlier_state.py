@@ -1,16 +1,25 @@
 """The copy that a worker makes before each update gives the very shards that its live state gave then."""
 
 from types import SimpleNamespace
+from typing import Any
 
 import pytest
 import torch
 from torch import nn
+from torch.utils.data import TensorDataset
 
+from unbroken import Job
 from unbroken.checkpoint import spill
+from unbroken.checkpoint.store.base import Data
 from unbroken.comm.messages import StateHashes
+from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.layer_state import LayerState, Trainable
+from unbroken.numerics.model import empty_model
+from unbroken.numerics.step import Step
+from unbroken.numerics.step_result import combine_step_stats
 from unbroken.worker.earlier_state import EarlierState
 from unbroken.worker.emergency_files import HeldShard, cut_copy, cut_state
+from unbroken.worker.replica import Numerics, Replica
 
 
 def _files(shards: list[HeldShard]) -> list[tuple[object, ...]]:
@@ -53,3 +62,56 @@ def test_the_last_copy_does_not_count_against_the_room_for_the_next(monkeypatch:
         earlier.renew(SimpleNamespace(state_hashes=StateHashes(step, digests), model=model), spare_memory=0)
         assert earlier.copy
         files.append(earlier.copy.data)
+
+
+class _LateStarter(torch.optim.SGD):
+    """Its third update changes an attribute that no earlier one has changed."""
+
+    factor = 1.0
+
+    def step(self) -> None:
+        self.calls = getattr(self, "calls", 0) + 1
+        if self.calls == 3:
+            self.factor /= 2
+        for parameter in (one for group in self.param_groups for one in group["params"]):
+            parameter.data -= self.factor * parameter.grad
+
+
+def _layer() -> nn.Module:
+    layer = nn.Linear(400, 400)
+    layer.frozen = nn.Parameter(torch.randn(3), requires_grad=False)
+    return layer
+
+
+@pytest.mark.parametrize("undone", [1, 3])
+@pytest.mark.parametrize("optimizer", [torch.optim.AdamW, _LateStarter])
+def test_an_update_that_is_undone_and_made_again_gives_the_same_bits(optimizer: Any, undone: int) -> None:
+    job = Job(
+        layers=[_layer] * 2,
+        dataset=TensorDataset(torch.randn(8, 400), torch.randn(8, 400)),
+        loss=lambda output, target: ((output - target).square().mean(), 1),
+        optimizer=lambda named: optimizer([p for _, p in named], lr=0.01),
+        lr_scheduler=lambda one: torch.optim.lr_scheduler.ExponentialLR(one, 0.5),
+        tied=[[(0, "bias"), (1, "bias")]],
+        global_batch=2,
+        micro_batch=2,
+        steps=4,
+    )
+    model, earlier = empty_model(job), EarlierState(1200)
+    for index in range(2):
+        model.build(index, at_start=True)
+    replica = Replica(model, SimpleNamespace(layer_states=lambda layers: [str(*layers), "0.bias"]), Numerics())
+    replica.state_hashes = StateHashes(0, model.digests())
+
+    def train() -> StateHashes:
+        step = Step(model, [Bucket(list(model.layer_states.values()), 1, model.device)], replica.state_hashes.step + 1)
+        step.backward(range(2), 0, step.forward(range(2), 0))
+        step.buckets[0].settle(step.buckets[0].local_amaxes())
+        earlier.renew(replica, spare_memory=0)
+        replica.apply(step, combine_step_stats(step.number, [step.stats()], None))
+        return replica.state_hashes
+
+    states = [replica.state_hashes, *(train() for _ in range(undone))]
+    assert earlier.precedes(states[-1]) and not isinstance(earlier.copy.data, Data)
+    earlier.load_into(replica)
+    assert replica.state_hashes == states[-2] != states[-1] == train()

@@ -422,7 +422,7 @@ class CommitProtocol:
                 self._take(next_action(self._situation(held)), held)
 
     def _give_up(self, state: m.StateHashes, unconfirmed: tuple[str, ...]) -> None:
-        """Gives up an update that lacks its witness, unless the witness may yet return or the history may confirm it."""
+        """Gives up an update that lacks its witness, unless that may yet return or the history may confirm it."""
         if self._recall_holders():
             return
         if not self.recovery.restore.has_answered:  # The restore would have to wait for the store anyway.

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 from tests.simulation.arithmetic import reference
 from tests.simulation.checks.capacity import CapacityCheck
 from tests.simulation.checks.evictions import has_reason
+from tests.simulation.checks.losses import LossCheck
 from tests.simulation.checks.promise import PromiseCheck
 from tests.simulation.checks.timelines import TimelineCheck
 from tests.simulation.checks.unreported import UnreportedCheck
@@ -58,6 +59,7 @@ class Checks:
         """The workers of each generation's layout."""
         self.capacity, self.unreported = CapacityCheck(run), UnreportedCheck(run)
         self.timelines, self.promise = TimelineCheck(run), PromiseCheck(run)
+        self._losses = LossCheck(run)
         self._run, self._paths, self._files = run, run.world.paths, run.storage.files
         self._reference = reference(run.scenario.shape)
         self._furthest = 0
@@ -136,6 +138,7 @@ class Checks:
         if generation in self._commands:
             return
         self._commands[generation], self.placed[generation] = command, set(layout.workers)
+        self._losses.assigned(layout)
         paths[f"layout: {layout.schedule}"] += 1
         paths["layout with quotas by speed"] += any(max(quotas) - min(quotas) > 1 for quotas in layout.quotas)
         takers = {move.receiver for move in command.transfers}
@@ -224,6 +227,7 @@ class Checks:
             raise Violation("exact", f"step {event.step} is not that of an undisturbed run")
         self._paths["step reported again" if event.step <= self._furthest else "step"] += 1
         self._furthest = max(self._furthest, event.step)
+        self._losses.stepped()
 
     def _evaluated(self, event: events.Evaluated) -> None:
         if (event.loss, event.count) != (self._reference[event.step].held_out_loss, self._run.profile.held_out.size):
@@ -236,6 +240,7 @@ class Checks:
             raise Violation("checkpoints", f"step {step} was restored, but step {floor} had been reported as saved")
         if step < self._furthest and self._run.faults.were_graceful():
             raise Violation("hand-over", f"hosts only left, yet step {self._furthest} was lost")
+        self._losses.restored()
         self._paths["restored" if step >= self.saved else "restored while a rival saved"] += 1
 
     # The store.

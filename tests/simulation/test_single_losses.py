@@ -1,0 +1,114 @@
+"""One host of a stage's two machines is lost at each moment of a step. checks/losses.py forbids a restore."""
+
+import pytest
+
+from tests.simulation.arithmetic import Shape
+from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.world import DEADLINE, Violation
+from unbroken import events
+from unbroken.comm import messages as m
+from unbroken.comm.settings import Cadence
+from unbroken.coordinator.disputes import Referee
+from unbroken.coordinator.effects import Send
+from unbroken.plan.layout import LayoutConfig
+
+_AFTER_THE_DECISION = (0.0, 0.005, 0.01, 0.02, 0.03, 0.05, 0.3, 0.9)
+"""Seconds. An update takes about 0.02, and a step 1."""
+
+
+def _deciding_step_5(hosts: tuple[int, ...], stages: int, seed: int) -> Script:
+    layout = LayoutConfig(stages, stages, "1f1b")
+    script = Script(scenario(hosts, Shape(4, True, 6), layout, cadence=Cadence(1000), steps=8), seed)
+    script.until_event(events.Stepped, step=4)
+    script.declare("kill_host", "freeze_host", "kill_coordinator")
+    script.until_effect(lambda e: isinstance(e, Send) and isinstance(e.message, m.Work) and e.message.decision)
+    return script
+
+
+def _lose(script: Script, index: int, how: str) -> None:
+    host = script.run.hosts[index]
+    if how == "kill":
+        host.kill()
+    else:
+        for process in (host, *host.workers, *host.leaders):
+            process.freeze()
+
+
+@pytest.mark.parametrize("how", ["kill", "freeze"])
+@pytest.mark.parametrize("victim", [0, 1], ids=["the coordinator's host", "another"])
+@pytest.mark.parametrize("hosts", [(1, 1, 1, 1), (1, 1, 1), (2, 2)], ids=str)
+def test_no_moment_of_a_step_costs_a_restore(hosts: tuple[int, ...], victim: int, how: str) -> None:
+    undone = []
+    for seed, seconds in enumerate(_AFTER_THE_DECISION):
+        script = _deciding_step_5(hosts, 2, seed)
+        script.wait(seconds)
+        _lose(script, victim, how)
+        script.until_event(events.Stepped, step=7)
+        assert not script.events(events.Restored)
+        undone += script.undone()
+    assert set(undone) == {5}
+
+
+def test_the_check_notices_a_restore(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Referee, "can_undo", lambda *_: False)
+    _lose(script := _deciding_step_5((1, 1, 1, 1), 2, 0), 1, "kill")
+    with pytest.raises(Violation, match="only"):
+        script.finish()
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_a_successor_completes_an_undo_that_reached_only_some_workers(seed: int) -> None:
+    _lose(script := _deciding_step_5((0, 1, 1, 1, 1), 2, seed), 1, "kill")
+    script.until(script.undone)
+    deaf = next(group for group in script.dp_groups() if all(worker.alive for worker in group))
+    for worker in deaf:
+        worker.misses_commands = True
+    script.wait(DEADLINE / 20)
+    assert sorted(w.trainer.replica.state_hashes.step for w in script.run.workers.values() if w.alive) == [4, 5, 5]
+    script.leader.kill()
+    for worker in deaf:
+        worker.misses_commands = False
+    script.finish()
+    assert script.undone() == [5, 5] and not script.events(events.Restored)
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_a_copy_with_a_flipped_bit_is_not_trained_on(seed: int) -> None:
+    _lose(script := _deciding_step_5((0, 1, 1), 1, seed), 1, "kill")
+    script.declare("flip_bit")
+    earlier = script.run.workers["h2-0-0"].trainer.earlier_state
+    script.until(lambda: earlier.copy.state.step == 4)
+    data = bytes(earlier.copy.data)
+    earlier.copy = earlier.copy._replace(data=bytes([data[0] ^ 1]) + data[1:])
+    script.finish()
+    assert script.undone() == [5] and script.events(events.Restored)
+
+
+@pytest.mark.parametrize(
+    ("hosts", "stages", "copies"),
+    [((1, 1, 1), 1, False), ((6,), 2, False), ((2, 2), 1, True), ((5,), 2, True)],
+    ids=str,
+)
+def test_all_stages_copy_their_state_only_if_one_has_fewer_than_three_parties(
+    hosts: tuple[int, ...], stages: int, copies: bool
+) -> None:
+    script = _deciding_step_5(hosts, stages, 0)
+    assert {worker.trainer.earlier_state.copy is not None for worker in script.run.workers.values()} == {copies}
+
+
+@pytest.mark.parametrize("reason", ["the job's code", "a slow update"])
+def test_three_parties_save_the_step_before_an_update_that_hangs_on_all(
+    reason: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    if reason == "a slow update":
+        monkeypatch.setattr("unbroken.worker.trainer.LONG_UPDATE", 0.0)
+    else:
+        monkeypatch.setattr("tests.simulation.arithmetic.Model.updates_run_job_code", lambda _: True)
+    script = _deciding_step_5((0, 1, 1, 1), 1, 0)
+    script.declare("leave")
+    for worker in (workers := list(script.run.workers.values())):
+        worker.trainer.after_update = lambda: script.run.world.sleep(3600)
+    script.until(lambda: all(worker._access.is_updating for worker in workers))
+    for worker in workers:
+        worker.leave()
+    script.until_event(events.Saved, step=4)
