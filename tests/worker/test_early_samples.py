@@ -76,7 +76,7 @@ def layers_in(requests: list[tuple[SpotCheck, int]]) -> list[int]:
 
 def test_each_layer_is_sent_once_before_the_state_is_verified_and_gets_this_step_s_pins(worker: Worker) -> None:
     early = []
-    worker.real.replica.verify = lambda: early.extend(worker.requests())
+    worker.real.replica.verify = lambda **_: early.extend(worker.requests())
     assert worker.compute().vote
     assert layers_in(early) == [0, 1] and not worker.requests()
     recomputer = Recomputer(empty_model(JOB), worker.real.replica.profile, 1 << 20)
@@ -104,7 +104,7 @@ def test_a_repair_sends_the_samples_of_an_interrupted_attempt_again(worker: Work
 
 @pytest.mark.parametrize("checked", [False, True])
 def test_a_sample_that_could_not_be_checked_early_is_sent_again(worker: Worker, checked: bool) -> None:
-    def answer() -> None:
+    def answer(**_: object) -> None:
         for request, _ in worker.requests():
             worker.real.spot_checks.take_answer(SpotCheckResult(request.id, checked=checked))
 

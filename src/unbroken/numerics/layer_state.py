@@ -3,14 +3,14 @@
 Layer states are the same in every layout, so no optimizer can tell how the model was cut into stages.
 """
 
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Container, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
 import torch
-from torch import nn
+from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from unbroken.device.host import overwrite
@@ -27,6 +27,15 @@ from unbroken.numerics.update.sealed import SealedUpdate
 _SCALES = "grids"
 """The key of the scales in a checkpoint. It is part of the state hash, so it cannot be renamed."""
 _SWITCHED, _STRIDES = ".@requires_grad", ".@strides"
+LARGE_BYTES = 256 << 10
+"""A smaller tensor is not worth sparing a sweep of its memory."""
+
+Place = tuple[int, int]
+"""The address and the size of a contiguous tensor."""
+
+
+def place_of(tensor: Tensor) -> Place:
+    return tensor.data_ptr(), tensor.nbytes
 
 
 @dataclass(eq=False)
@@ -67,6 +76,8 @@ class LayerState:
     device: Device = field(default_factory=default_device)
     optimizer_hooks: set[int] = field(default_factory=set)
     """For a tied weight: the `hook_numbers` of the hooks that the job's `optimizer` has registered on it."""
+    hashes: dict[Place, str] = field(init=False, default_factory=dict)
+    """Of its large tensors, when they were last hashed."""
     _switched: dict[int, bool] = field(init=False, default_factory=dict)
     """By place, the `requires_grad` of each trainable that updates have frozen or thawed."""
     _built_strides: dict[int, Sequence[int]] = field(init=False, default_factory=dict)
@@ -84,12 +95,18 @@ class LayerState:
         """Whether an update runs other code than PyTorch's optimizers and schedulers, and functions of the step."""
         return self.update is not None and self.update.graph is not None
 
-    def apply(self, step: int, rate: float | None, without_gradient: Collection[str]) -> None:
-        """Makes the update of a step. Call it once the gradients are set."""
+    def apply(
+        self,
+        step: int,
+        rate: float | None,
+        without_gradient: Collection[str],
+        sweeps: Sequence[Callable[[], None]] = (),
+    ) -> None:
+        """Makes the update of a step. Call it once the gradients are set, except those that `sweeps` stand for."""
         if self.update:
             self._as_loaded = {}
             with self._making_state(), self.switching():
-                self.update.step(step, rate, without_gradient)
+                self.update.step(step, rate, without_gradient, sweeps)
 
     def skip(self, step: int) -> None:
         """Advances the schedulers past a step that has no update."""
@@ -219,6 +236,20 @@ class LayerState:
             elif update:
                 update.restore(record, state, with_schedulers=not for_fork)
 
+    def frozen_places(self) -> set[Place]:
+        """The large parameters that no optimizer gets."""
+        if not self.hashes:
+            return set()
+        frozen = self.parameters.keys() - {trainable.name for trainable in self.trainables}
+        return {place_of(weight) for name in frozen if _is_large(weight := self.parameters[name].detach())}
+
+    def hidden_from_passes(self) -> set[Place]:
+        """The large tensors that only an update reads: those of PyTorch's own optimizers."""
+        if not (self.hashes and self.update) or self.has_own_optimizer:
+            return set()
+        states = [state for optimizer in self.update.optimizers for state in optimizer.state.values()]
+        return {place_of(value) for state in states for value in state.values() if _is_large(value)}
+
     def digests(self) -> Digests:
         return hash_states([self], self.device)[0]
 
@@ -241,12 +272,28 @@ def ties_as_built(layer_states: Collection[LayerState]) -> Iterator[None]:
         yield
 
 
-def hash_states(layer_states: Collection[LayerState], device: Device) -> list[Digests]:
-    """Hashes all of their tensors in one call of the device."""
+def _is_large(value: object) -> bool:
+    if type(value) is not Tensor or value.layout is not torch.strided:
+        return False
+    return value.nbytes >= LARGE_BYTES and value.is_contiguous()
+
+
+def hash_states(layer_states: Collection[LayerState], device: Device, trusted: Container[Place] = ()) -> list[Digests]:
+    """Hashes all of their tensors in one call of the device. The `trusted` ones keep their last `hashes`."""
     states = [layer_state.state() for layer_state in layer_states]
+    places = [{name: place_of(tensor) for name, tensor in state.items() if _is_large(tensor)} for state in states]
+    hashes = [
+        {name: layer_state.hashes[at] for name, at in own.items() if at in trusted and at in layer_state.hashes}
+        for layer_state, own in zip(layer_states, places, strict=True)
+    ]
+    due = [
+        (own, name, state[name]) for own, state in zip(hashes, states, strict=True) for name in state if name not in own
+    ]
     with hashing(states):
-        flat = iter(device.hash_tensors([tensor for state in states for tensor in state.values()]))
-    hashes = [{name: next(flat) for name in state} for state in states]
+        for (own, name, _), hashed in zip(due, device.hash_tensors([tensor for _, _, tensor in due]), strict=True):
+            own[name] = hashed
+    for layer_state, large, own in zip(layer_states, places, hashes, strict=True):
+        layer_state.hashes = {at: own[name] for name, at in large.items()}
     return [
         Digests(weights=combine({name: own[name] for name in layer_state.parameters}), state=state_hash(own))
         for layer_state, own in zip(layer_states, hashes, strict=True)

@@ -10,7 +10,7 @@ import torch
 from torch import Tensor, nn
 
 from unbroken.device import gradient_sum
-from unbroken.device.gradient_sum import MAX_SHIFT, GradientSum, Rows
+from unbroken.device.gradient_sum import MAX_SHIFT, GradientReader, GradientSum, Rows
 
 try:
     from unbroken.device.cpu import _fused as kernel
@@ -80,6 +80,16 @@ class FusedSum(GradientSum):
         gradient = torch.empty_like(self.parameter)
         kernel.scale_totals(gradient.data_ptr(), self.total_values.data_ptr(), self.size, self._wide, factor)
         return gradient
+
+    def gradient_reader(self, factor: float) -> GradientReader | None:
+        if not self._is_float32 or self._all_were_sparse():
+            return None
+        address, width = self.total_values.data_ptr(), self.total_values.itemsize
+
+        def read(block: Tensor, start: int) -> None:
+            kernel.scale_totals(block.data_ptr(), address + width * start, block.numel(), self._wide, factor)
+
+        return read
 
     def _add_flat(self, values: Tensor) -> float | Tensor:
         if not self._has_kernel or abs(self.shift) > MAX_SHIFT:

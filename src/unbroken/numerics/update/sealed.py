@@ -2,7 +2,7 @@
 
 import inspect
 import math
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from itertools import count
@@ -99,8 +99,17 @@ class SealedUpdate:
         """The attributes that its builder gave it."""
         return self._as_given[parameter][0]
 
-    def step(self, number: int, rate: float | None, without_gradient: Collection[str]) -> None:
-        """The update of one step. Call it once the own gradients are set. `without_gradient` is for the whole model."""
+    def step(
+        self,
+        number: int,
+        rate: float | None,
+        without_gradient: Collection[str],
+        sweeps: Iterable[Callable[[], None]] = (),
+    ) -> None:
+        """The update of one step. Call it once the own gradients are set. `without_gradient` is for the whole model.
+
+        Each of the `sweeps` does the optimizer's work for a parameter whose gradient is not set.
+        """
         with self.naming(f"at step {number}, "), self._surroundings.unchanged():
             self.check_frozen()
             hooks = self._hook_numbers()
@@ -109,6 +118,8 @@ class SealedUpdate:
             with self._calls(f"the update of {self._described}", f"at step {number}", "update", number, self.name):
                 if rate is not None:
                     self._set_rate(rate)
+                for sweep in sweeps:
+                    sweep()
                 self._step_optimizers()
             self.step_schedulers(number)
             if self.runs_job_code:
