@@ -1734,3 +1734,14 @@ Two tests changed after that review, and no independent reader has checked them:
 
 - `test_a_later_host_only_surveys_the_layers…` counts four passes where it counted three. A layer that reads a variable now gets one more, which shows whether the variable goes only into logs.
 - `test_a_count_that_acts_indirectly_is_refused` runs the command, since the restored trials need processes of their own. It was an expected failure.
+
+## An undo in place of a restore
+
+No independent reader has checked these yet. See [earlier-state.md](earlier-state.md).
+
+| test | change |
+|---|---|
+| Four tests of `test_ties.py`, and two of `test_parties.py`, that demanded a restore after an update had lost its witness | Each now runs twice, through the fixture `given_up`. Without room for a copy it demands the restore, as before. With room it demands an undo, and no restore. |
+| Three tests of `test_ties.py` that forbade a restore | They forbid an undo too. |
+| `test_the_coordinator_and_a_worker_killed_between_a_decision_and_its_update` | It demands one undo where it demanded one restore, and forbids a restore. |
+| `tests/simulation/checks/losses.py` | A new check of every seed: one lost host costs no restore while each stage has a holder on another. |

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.simulation.arithmetic import Shape
+from tests.simulation.scenario import HostKind
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
@@ -16,9 +17,9 @@ _AFTER_THE_DECISION = (0.0, 0.005, 0.01, 0.02, 0.03, 0.05, 0.3, 0.9)
 """Seconds. An update takes about 0.02, and a step 1."""
 
 
-def _deciding_step_5(hosts: tuple[int, ...], stages: int, seed: int) -> Script:
+def _deciding_step_5(hosts: tuple[int, ...], stages: int, seed: int, **changes: object) -> Script:
     layout = LayoutConfig(stages, stages, "1f1b")
-    script = Script(scenario(hosts, Shape(4, True, 6), layout, cadence=Cadence(1000), steps=8), seed)
+    script = Script(scenario(hosts, Shape(4, True, 6), layout, cadence=Cadence(1000), steps=8, **changes), seed)
     script.until_event(events.Stepped, step=4)
     script.declare("kill_host", "freeze_host", "kill_coordinator")
     script.until_effect(lambda e: isinstance(e, Send) and isinstance(e.message, m.Work) and e.message.decision)
@@ -112,3 +113,12 @@ def test_three_parties_save_the_step_before_an_update_that_hangs_on_all(
     for worker in workers:
         worker.leave()
     script.until_event(events.Saved, step=4)
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_a_rack_with_two_of_three_holders_is_lost_in_an_update(seed: int) -> None:
+    pool = tuple(HostKind(1 << 30, rack=rack) for rack in "baa")
+    _lose(script := _deciding_step_5((1, 1, 1), 1, seed, pool=pool), 1, "kill")
+    _lose(script, 2, "kill")
+    script.finish()
+    assert script.undone() == [5] and not script.events(events.Restored)

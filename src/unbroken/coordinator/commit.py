@@ -282,8 +282,17 @@ class CommitProtocol:
             pins=inputs.added_pins(votes, self.log.pins),
             alone=alone,
             tally=self.counter.tally(votes),
-            keeps_earlier=any(vote.needs_earlier for vote in votes.values()),
+            keeps_earlier=any(vote.needs_earlier for vote in votes.values()) or self._relies_on_one_rack(),
         )
+
+    def _relies_on_one_rack(self) -> bool:
+        """Whether the loss of a rack could leave some stage's update with the word of only one machine."""
+        assert self.balancer.layout is not None
+        for group in self.balancer.layout.replica_groups:
+            machines = {m.machine_of(worker): self.membership.live[worker].peer.rack for worker in group}
+            if any(rack and size == len(machines) - 1 for rack, size in Counter(machines.values()).items()):
+                return True
+        return False
 
     def _layout_should_change(self) -> bool:
         members, rival_is_ahead = self.round.members, self.log.saved > self.state.step + 1
