@@ -17,9 +17,9 @@ from unbroken.observe.export_folder import EXTRA_STATE, INDEX, SINGLE
 
 
 def load_export(model: nn.Module, folder: str | os.PathLike[str]) -> None:
-    """Loads what `unbroken export` wrote into `nn.Sequential(*layers)`. Refuses a missing or spare weight.
+    """Loads what `unbroken export` wrote into the job's `model`, or into `nn.Sequential(*layers)`.
 
-    An export has the weights as they were trained, so no module gets to convert them as it loads.
+    It refuses a missing or spare weight. No module gets to convert its weights, since an export has them as trained.
     Sparse buffers, and extra state that a checkpoint cannot hold, are constants. They stay as their builders made them.
     """
     tensors = _read(Path(folder))
@@ -54,7 +54,7 @@ def load_export(model: nn.Module, folder: str | os.PathLike[str]) -> None:
     ]:
         raise Refused(
             f"The export in {folder} does not fit this model: it {problems[0]}. "
-            "Pass an nn.Sequential of the job's layers, or of your module's parts in that order."
+            "Pass what the job's `model` builds, or an nn.Sequential of its `layers`."
         )
     for name, tensor in trained.items():
         held[name].detach().copy_(tensor)

@@ -38,10 +38,16 @@ class Job:
     A job file defines a function `job()` that returns a `Job`. Its arguments are set with `--set NAME=VALUE`.
     All fields are keyword-only. Those without a default are required.
 
-    layers: list of `() -> nn.Module`
-        Functions that each build one new layer, so that no process has to hold the entire model. A layer returns a
-        tensor or a tuple of tensors, which the next takes as positional arguments. Layers may run in different
-        processes, so they can share nothing else, apart from `tied` weights.
+    model: `() -> nn.Module`, default None
+        Builds an ordinary module, whose `forward` gets the input, or a mapping's entries by name. It is cut between
+        the children of its longest list of blocks, and no process holds more than its stage. Give this or `layers`.
+        Example: `partial(GPT, config)`
+    blocks: path, or list of paths, default None
+        Names other lists of `model` to cut.
+        Example: `"transformer.h"`
+    layers: list of `() -> nn.Module`, default ()
+        A model that you have cut yourself. Each function builds one new layer. A layer returns a tensor or a tuple of
+        tensors, which the next takes as positional arguments. Layers can share nothing else, apart from `tied` weights.
         Example: `[partial(Embed, width), *[partial(Block, width)] * 16, partial(Head, width)]`
     dataset: map-style data set
         Has `len(dataset)`, and `dataset[i]` returns `(input, target)`, which must not depend on earlier reads.
@@ -52,8 +58,8 @@ class Job:
         `metrics` is `{name: (sum, count)}`. Steps and evaluations report each name's total sum over its total count.
         Example: `lambda output, target: (cross_entropy(output, target, reduction="sum"), len(target))`
     optimizer: `(list of (name, parameter)) -> Optimizer`, or a list of optimizers
-        Written as for the whole model, with the trainable parameters named as in `nn.Sequential(*layers)`, or for a
-        `CausalLM` as in transformers. It is called for each layer and each tied weight, and cannot read the values of
+        Written as for the whole model, with the trainable parameters named as in `model`, in a `CausalLM` or in
+        `nn.Sequential(*layers)`. It is called for each layer and each tied weight, and cannot read the values of
         the others' parameters. A parameter that got no gradient is skipped, as in PyTorch.
         Example: `lambda named: torch.optim.AdamW([p for _, p in named], lr=1e-3)`
     global_batch: int, or `(step) -> int`
@@ -86,7 +92,7 @@ class Job:
         What a step does whose loss or gradient is not finite. "stop" saves the step before it, and ends the run. With
         "skip" it uses up its examples and advances the schedules, but changes no parameter and no optimizer state.
     tied: list of lists of `(layer index, parameter name)`, default ()
-        Groups of parameters that are one shared weight. The first of each group gives the initial value.
+        Groups of parameters of `layers` that are one weight. The first of each group gives the initial value.
         Example: `[[(0, "tokens.weight"), (-1, "logits.weight")]]`
     seed: int, default 0
         Seeds the initial weights, the shuffle, and the random numbers that layers and the data set draw.
@@ -127,7 +133,9 @@ class Job:
         `random`, stays eager and warns.
     """
 
-    layers: Sequence[Callable[[], nn.Module]]
+    model: Callable[[], nn.Module] | None = None
+    blocks: str | Sequence[str] | None = None
+    layers: Sequence[Callable[[], nn.Module]] = ()
     dataset: Any
     loss: Callable[[Any, Any], LossResult]
     optimizer: Callable[[list[tuple[str, nn.Parameter]]], Optimizer | list[Optimizer]]
@@ -167,6 +175,7 @@ class Job:
         self._check_numbers()
         self._check_choices()
         self._check_functions()
+        self._check_model()
         _ = self.batch_sizes  # So that a function's errors are those of loading the job.
         self._check_ties()
         self._check_paths()
@@ -230,12 +239,20 @@ class Job:
                 raise _invalid(f"{name} must be a function, not {value!r}")
         if self.learning_rate is not None and self.lr_scheduler is not None:
             raise _invalid("learning_rate and lr_scheduler would both set the rates. Keep one of them")
-        if not isinstance(self.layers, Sequence) or not self.layers:
-            raise _invalid("layers must be a list of one builder or more")
-        for index, builder in enumerate(self.layers):
+
+    def _check_model(self) -> None:
+        if self.model is not None and (self.layers or self.tied):
+            raise _invalid("model takes the place of layers and tied. Its parameters that are one object are tied")
+        if self.model is None and (not isinstance(self.layers, Sequence) or not self.layers):
+            raise _invalid("give a model, or layers, which must be a list of one builder or more")
+        paths = self.blocks if isinstance(self.blocks, list | tuple) and self.blocks else [self.blocks]
+        if self.blocks is not None and (self.model is None or not all(isinstance(path, str) for path in paths)):
+            raise _invalid('blocks must be the path of a list within `model`, such as "transformer.h"')
+        builders = {f"layer {index}": builder for index, builder in enumerate(self.layers or ())}
+        for name, builder in (builders or {"model": self.model}).items():
             if not callable(builder) or (hasattr(builder, "state_dict") and not isinstance(builder, type)):
                 expected = "a function that builds a module, such as partial(Block, width)"
-                raise _invalid(f"layer {index} must be {expected}, not a {type(builder).__name__}")
+                raise _invalid(f"{name} must be {expected}, not a {type(builder).__name__}")
 
     def _check_paths(self) -> None:
         for name in ("data_files", "unpinned_files"):

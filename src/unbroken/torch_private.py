@@ -10,14 +10,16 @@ import os
 import sys
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from datetime import timedelta
 from functools import cache, partial
 from operator import attrgetter
+from types import SimpleNamespace
 from typing import Any
 
 import numpy
 import torch
+import torch.utils.checkpoint
 from torch import Tensor, nn
 from torch.autograd.function import BackwardCFunction
 from torch.nn.modules import batchnorm
@@ -182,6 +184,59 @@ def memory_id(tensor: Tensor) -> int:
 
 def operator_name(operator: Any) -> str:
     return str(operator._schema.name).removeprefix("aten::")
+
+
+@contextmanager
+def without_modes() -> Iterator[None]:
+    with torch._C.DisableTorchFunction(), _python_dispatch._disable_current_modes():
+        yield
+
+
+def without_top_mode(mode: object) -> AbstractContextManager[object]:
+    """Takes this `TorchFunctionMode` off for a while, unless another has been put on top of it."""
+    is_on_top = torch.overrides._get_current_function_mode() is mode  # type: ignore[no-untyped-call]
+    return torch.overrides._pop_mode_temporarily() if is_on_top else nullcontext()
+
+
+@contextmanager
+def wrapping_truncated_normal(wrapper: Callable[..., Tensor]) -> Iterator[None]:
+    """`nn.init.trunc_normal_` calls `wrapper`, with the usual function before its arguments."""
+    usual = nn.init._no_grad_trunc_normal_
+    nn.init._no_grad_trunc_normal_ = partial(wrapper, usual)
+    try:
+        yield
+    finally:
+        nn.init._no_grad_trunc_normal_ = usual
+
+
+CALL_OVERRIDE = "_compiled_call_impl"
+"""If a module has this attribute, a call of the module calls that instead, and runs none of the module's hooks."""
+
+
+@contextmanager
+def replacing_checkpoints(replacement: Callable[[], AbstractContextManager[None] | None]) -> Iterator[None]:
+    """`torch.utils.checkpoint` only calls its function, within what `replacement` returns, unless that is None."""
+    module: Any = torch.utils.checkpoint
+    usual = module.CheckpointFunction, module._checkpoint_without_reentrant_generator
+
+    def reentrant(function: Callable[..., Any], preserve: bool, *arguments: Any) -> Any:
+        if (context := replacement()) is None:
+            return usual[0].apply(function, preserve, *arguments)
+        with context:
+            return function(*arguments)
+
+    def around(context: AbstractContextManager[None]) -> Iterator[None]:
+        with context:
+            yield
+
+    def other(*arguments: Any, **named: Any) -> Any:
+        return usual[1](*arguments, **named) if (context := replacement()) is None else around(context)
+
+    module.CheckpointFunction, module._checkpoint_without_reentrant_generator = SimpleNamespace(apply=reentrant), other
+    try:
+        yield
+    finally:
+        module.CheckpointFunction, module._checkpoint_without_reentrant_generator = usual
 
 
 @contextmanager

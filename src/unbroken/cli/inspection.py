@@ -47,7 +47,7 @@ def register(add_command: AddCommand) -> None:
     parser = add("verify", _verify, "Check a run's history and checkpoints. Exit 1 if a promise was broken.")
     parser.option("--against DIR", location, "another run; compare every step that both have")
 
-    parser = add("export", _export, "Write a checkpoint as safetensors for nn.Sequential(*layers).")
+    parser = add("export", _export, "Write a checkpoint as safetensors, for the model or nn.Sequential(*layers).")
     parser.add_argument("out", type=local_path, metavar="OUT", help="a folder on this machine")
     about = "write for from_pretrained or peft; a MODEL must have the run's configuration (default: off)"
     parser.add_argument("--huggingface", nargs="?", const="", metavar="MODEL", help=about)

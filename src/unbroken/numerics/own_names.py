@@ -5,7 +5,7 @@ is written for the uncut model, so `optimizer`, `after_update` and messages get 
 `model.embed_tokens.weight`. Whatever cuts a model says so by giving each piece an `OwnNames`.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -13,14 +13,23 @@ from torch import nn
 
 OWN_NAMES = "_own_names"
 """The attribute in which a module keeps its `OwnNames`. The job's builder may wrap that module in others."""
+AROUND = "_around"
+"""The attribute in which a piece keeps, by path, the modules whose code it runs although they are not its children."""
 
 
 @dataclass(frozen=True)
 class OwnNames:
     paths: Mapping[str, str]
-    """For each attribute of the module that holds parameters, its path in the uncut model."""
+    """For each attribute of the module that holds weights, its path in the uncut model."""
     first_uses: Mapping[str, str]
     """For each later use of a shared parameter in the uncut model, the name that `named_parameters` gives it."""
+    exported: Mapping[str, Sequence[str]] | None = None
+    """If a plain export has the uncut model's names too: all paths of each of its tensors, by any one of them."""
+
+    def path_of(self, name: str) -> str:
+        """The path in the uncut model of what has this `name` in the module."""
+        attribute, dot, rest = name.partition(".")
+        return self.paths[attribute] + dot + rest
 
 
 def first_uses(model: nn.Module) -> dict[str, str]:
@@ -51,9 +60,8 @@ def _paths(layer: nn.Module) -> Iterator[tuple[nn.Parameter, str, OwnNames]]:
     for module in layer.modules():
         own = vars(module).get(OWN_NAMES)
         for name, parameter in module.named_parameters() if own else ():
-            attribute, dot, rest = name.partition(".")
-            if own and attribute in own.paths:
-                yield parameter, own.paths[attribute] + dot + rest, own
+            if own and name.partition(".")[0] in own.paths:
+                yield parameter, own.path_of(name), own
 
 
 def renamed(value: Any, names: Mapping[str, str]) -> Any:

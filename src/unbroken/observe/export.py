@@ -50,7 +50,7 @@ _ANCESTOR_SECONDS = 5.0  # The deadline for the store of a fork's ancestor.
 
 
 class Form:
-    """What an export holds. This one is for `nn.Sequential(*layers)`."""
+    """What an export holds. This one is for the job's `model`, or for `nn.Sequential(*layers)`."""
 
     def begin(self, manifest: Manifest) -> None:
         """Called before anything else, and again if the export turns to another checkpoint."""
@@ -161,7 +161,9 @@ def _write(store: Store, run: RunRecord, manifest: Manifest, out: Path, form: Fo
             small_files[EXTRA_STATE] |= {name: weights.pop(name) for name in apart & weights.keys()}
             drafts.add_weights(form.weights(weights))
             small_files[ADAPTERS] |= form.adapters(weights)
-            small_files[EXTRA_STATE] |= {name: t for name, t in tensors.items() if name.startswith(flattened)}
+            extra = {name: tensor for name, tensor in tensors.items() if name.startswith(flattened)}
+            extra |= {alias: extra[name].clone() for alias, name in manifest.aliases.items() if name in extra}
+            small_files[EXTRA_STATE] |= extra
             del tensors, weights
         files = drafts.finish_weights(even_if_empty=not small_files[ADAPTERS])
         files |= {name: drafts.save(tensors) for name, tensors in small_files.items() if tensors}

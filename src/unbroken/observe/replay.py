@@ -16,6 +16,7 @@ from unbroken.checkpoint.records.logs import Evidence, read_evidence
 from unbroken.checkpoint.records.run import RunRecord, read_bits
 from unbroken.checkpoint.records.texts import TextPin
 from unbroken.checkpoint.store import Store
+from unbroken.cutting.finding import with_layers
 from unbroken.errors import Damaged, Refused
 from unbroken.events import Saved, Stepped
 from unbroken.numerics.calls import open_job
@@ -112,7 +113,8 @@ def model_at(
     step: int, directory: str, store: Store, run: RunRecord, file: JobFile, preflight: PreflightResult, last: int = 0
 ) -> Model:
     """The whole model, with the state of that checkpoint. With `last`, its job ends at that step."""
-    job = with_plan(open_job(file, older_run=preflight.older_run), preflight.optimizers)
+    job = with_layers(open_job(file, older_run=preflight.older_run), preflight.outline)
+    job = with_plan(job, preflight.optimizers)
     job = dataclasses.replace(job, steps=last or job.steps)
     model = empty_model(as_forked(job, for_run(preflight, run, directory)))
     model.sparse_dims = preflight.profile.sparse_dims

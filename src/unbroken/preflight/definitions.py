@@ -29,6 +29,7 @@ from unbroken.device.host import tensor_digest
 from unbroken.job import Job
 from unbroken.numerics.digests import digest
 from unbroken.numerics.model import Model
+from unbroken.numerics.own_names import AROUND
 from unbroken.numerics.planned_optimizer import optimizer_function
 from unbroken.numerics.update.code_names import names_in
 from unbroken.numerics.update.contents import attributes_of, by_class, is_value
@@ -95,7 +96,8 @@ def describe_layer(layer: nn.Module, with_patches: bool = True) -> dict[str, str
 
     Patches are functions of the job that it has put into a library's class or module.
     """
-    return {path: _ModuleText(module, with_patches).hash() for path, module in layer.named_modules()}
+    modules = dict(layer.named_modules()) | {f"model.{path}": one for path, one in vars(layer).get(AROUND, {}).items()}
+    return {path: _ModuleText(module, with_patches).hash() for path, module in modules.items()}
 
 
 def exact_constants(layer: nn.Module) -> list[str]:
@@ -226,7 +228,7 @@ class _IndirectText(_FunctionText):
     def __init__(self, holder: object, is_deeper: bool = True) -> None:
         """Only a hash that `is_deeper` looks into a library's containers."""
         super().__init__(holder)
-        self._is_deeper = is_deeper
+        self._is_deeper, self._around = is_deeper, list[nn.Module]()
 
     def _text(self, value: Any, depth: int) -> str:
         if not isinstance(value, nn.Module):
@@ -240,7 +242,9 @@ class _IndirectText(_FunctionText):
         marks = [mark for parameter in parameters for name, mark in vars(parameter).items() if name in self._names]
         public = {name: one for name, one in vars(value).items() if name not in _module_internals()}
         own = self._text((type(value), *hooks, *marks), depth) + self._fields(value, public, depth)
-        return own + "".join(self._text(child, depth) for child in value.children())
+        children = () if any(value is one for one in self._around) else value.children()
+        self._around += (around := list(vars(value).get(AROUND, {}).values()))
+        return own + "".join(self._text(child, depth) for child in (*children, *around))
 
     def _parts(self, value: Any) -> Iterator[Any]:
         yield from super()._parts(value)

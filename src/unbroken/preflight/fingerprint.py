@@ -9,6 +9,7 @@ from typing import TypeVar
 
 import msgspec
 
+from unbroken.cutting.outline import Outline
 from unbroken.data.pins import DataPlan
 from unbroken.device.arithmetic import Arithmetic, OlderRun
 from unbroken.numerics.data_order import DataOrder, HeldOut, first_step_of_another_size
@@ -137,6 +138,8 @@ class PreflightResult(msgspec.Struct, frozen=True):
     """The agent adds it, once it has compared the data with the run's."""
     optimizers: OptimizerPlan = OptimizerPlan()
     """Whoever trains the job must first pass it to `with_plan`."""
+    outline: Outline | None = None
+    """Likewise for `with_layers`. None unless the job has a `model`."""
     older_run: OlderRun | None = None
     """See agent/older_runs.py."""
     initial_weights: InitialWeights | None = None

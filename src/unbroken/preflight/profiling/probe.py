@@ -11,13 +11,15 @@ from unbroken.device.host import tensor_digest
 from unbroken.errors import JobFailed
 from unbroken.numerics.accumulator import UnexpectedlySparse
 from unbroken.numerics.digests import combine
+from unbroken.numerics.extra_state import KEY
 from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.miniatures import corner_values
 from unbroken.numerics.model import Model
 from unbroken.numerics.optimizer_plan import ParameterSpec
+from unbroken.numerics.own_names import OWN_NAMES, OwnNames
 from unbroken.numerics.planned_optimizer import plan_of
 from unbroken.numerics.process_settings import process_settings
-from unbroken.numerics.state import CONVERTED
+from unbroken.numerics.state import CONVERTED, EXTRA
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight import definitions, model_library
 from unbroken.preflight.checks import counters
@@ -335,6 +337,22 @@ def _aliases(model: Model, index: int) -> dict[str, str]:
         moved = set(renamed.values())
         aliases |= {name: "" for name, t in named.items() if name not in keys and t in moved}
         aliases |= {CONVERTED + name: "" for name, t in named.items() if _is_converted(t, keys.get(name, t))}
+    if (own := vars(layer).get(OWN_NAMES)) and own.exported is not None:
+        extra_state = model.layer_states[str(index)].extra_state
+        extra = [name for name in extra_state.state() if name.endswith(KEY)] if extra_state else []
+        return _with_own_names(own, {name: saved_as[t] for name, t in named.items()} | {n: n for n in extra}, aliases)
+    return aliases
+
+
+def _with_own_names(own: OwnNames, stored: dict[str, str], usual: dict[str, str]) -> dict[str, str]:
+    """Aliases by which an export has only the uncut model's names. `stored` is by the names within the layer."""
+    aliases = {name: "" for name in stored.values() if not name.startswith(EXTRA)}
+    for name, stored_name in stored.items():
+        path, prefix = own.path_of(name.partition(".")[2]), EXTRA * name.startswith(EXTRA)
+        for use in (own.exported or {}).get(path, [path]):
+            aliases[prefix + use] = stored_name
+            if CONVERTED + name in usual:
+                aliases[CONVERTED + use] = ""
     return aliases
 
 

@@ -1,0 +1,293 @@
+"""Runs a model's builder without the memory for its weights, and computes those of one layer afterwards.
+
+The builder gets ordinary tensors, but the storage of a large one is empty, and the operations that would fill it go on
+a tape. To compute a weight is to replay the operations that it depends on. Each random operation has a seed of its own,
+so a weight is the same whichever others are computed beside it.
+"""
+
+import weakref
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+import torch
+from torch import Tensor, UntypedStorage
+from torch.overrides import TorchFunctionMode
+
+from unbroken.errors import Refused
+from unbroken.numerics.digests import digest
+from unbroken.torch_private import (
+    TorchDispatchMode,
+    operator_name,
+    tree_leaves,
+    tree_map_only,
+    version_of,
+    without_modes,
+    wrapping_truncated_normal,
+    written_arguments,
+)
+
+_SMALL_BYTES = 16 << 10
+"""A smaller tensor is computed at once, unless it depends on one that is not."""
+_READ_MEMORY = {"numpy", "tolist", "data_ptr", "untyped_storage", "storage", "apply_", "map_", "share_memory_"}
+_READ_MEMORY |= {f"__{name}__" for name in ("array", "deepcopy", "dlpack", "format", "reduce_ex", "repr")}
+"""The methods of a tensor that reach its memory without an operation."""
+_CHANGE_MEMORY = ("resize_", "resize_as_", "set_")
+
+Advances = dict[str, Tensor]
+"""The state of a generator after a draw, by the hash of the draw and the state before it."""
+
+
+@dataclass(eq=False)
+class Memory:
+    """Stands for a storage that is empty."""
+
+    size: int
+
+
+@dataclass(frozen=True)
+class Deferred:
+    """Stands for a tensor in such a storage."""
+
+    memory: Memory
+    dtype: torch.dtype
+    shape: tuple[int, ...]
+    strides: tuple[int, ...]
+    offset: int
+
+    def within(self, storage: UntypedStorage) -> Tensor:
+        return torch.empty(0, dtype=self.dtype).set_(storage, self.offset, self.shape, self.strides)
+
+
+@dataclass
+class _Operation:
+    function: Callable[..., Any]
+    arguments: tuple[tuple[Any, ...], dict[str, Any]]
+    reads: set[Memory]
+    writes: set[Memory]
+    results: Sequence[Deferred]
+    seed: int | Tensor | None
+    """Or the state of a generator. None if it draws nothing."""
+    versions: list[tuple[Tensor, int]]
+    """Of the large tensors that it reads, and that have their values."""
+
+
+class Tape(TorchDispatchMode):
+    def __init__(self, advances: Advances, on_write: Callable[[], None]) -> None:
+        """`advances` may be shared among tapes. `on_write` is called for each operation that works in place."""
+        super().__init__()
+        self._advances, self._on_write = advances, on_write
+        self._seed = torch.initial_seed()
+        self._operations: list[_Operation] = []
+        self._empty = weakref.WeakKeyDictionary[UntypedStorage, Memory]()
+
+    @contextmanager
+    def recording(self) -> Iterator[None]:
+        """Afterwards, no tensor with an empty storage may be used. Replace its `data`, or call `fill_the_rest`."""
+        with wrapping_truncated_normal(self._truncated_normal), _DirectReads(self._fill), self:
+            yield
+
+    def source_of(self, tensor: Tensor) -> Deferred | Tensor:
+        """The tensor itself, if it has its values."""
+        if (memory := self._memory_of(tensor)) is None:
+            return tensor
+        return Deferred(memory, tensor.dtype, tuple(tensor.shape), tensor.stride(), int(tensor.storage_offset()))
+
+    def compute(self, sources: Any) -> Any:
+        """`sources` with a new tensor in the place of each `Deferred`."""
+        storages = self._replay(_memories_in(sources))
+        return tree_map_only(Deferred, lambda one: one.within(storages[one.memory]), sources)
+
+    def fill_the_rest(self) -> set[Memory]:
+        """Gives their values to the empty storages that are still in use, and returns those."""
+        left = dict(self._empty)
+        self._fill_storages(left)
+        return set(left.values())
+
+    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        kwargs = kwargs or {}
+        tensors = _tensors_in((args, kwargs))
+        given = [args[place] if place < len(args) else kwargs.get(name) for place, name in written_arguments(func)]
+        if operator_name(func) in _CHANGE_MEMORY or "out" in kwargs:
+            self._fill(tensors)
+        if func.is_view or torch.Tag.inplace_view in func.tags:
+            with self._with_addresses(tensors):
+                return func(*args, **kwargs)
+        is_random = torch.Tag.nondeterministic_seeded in func.tags
+        if written := _tensors_in(given):
+            self._on_write()
+            return self._write(func, args, kwargs, written, is_random)
+        return self._make(func, args, kwargs, is_random)
+
+    def _write(self, func: Any, args: Any, kwargs: Any, written: list[Tensor], is_random: bool) -> Any:
+        is_usual = len(written) == 1 and written[0] is args[0]
+        if is_usual and self._memory_of(args[0]):
+            self._record(func, args, kwargs, written, (), is_random)
+            return args[0]
+        self._fill(written)
+        return self._at_once(func, args, kwargs)
+
+    def _make(self, func: Any, args: Any, kwargs: Any, is_random: bool) -> Any:
+        tensors = _tensors_in((args, kwargs))
+        has_values = not any(map(self._memory_of, tensors))
+        if has_values and tensors and all(tensor.numel() <= _SMALL_BYTES // 64 for tensor in tensors):
+            if not operator_name(func).startswith(("new_", "repeat")):  # A shortcut, since meta kernels are slow.
+                return func(*args, **kwargs)
+        shapes = _on_meta(func, args, kwargs)
+        if shapes is None or (has_values and sum(one.nbytes for one in tree_leaves(shapes)) < _SMALL_BYTES):
+            return self._at_once(func, args, kwargs)
+        results = tree_map_only(Tensor, self._new_empty, shapes)
+        self._record(func, args, kwargs, (), _tensors_in(results), is_random)
+        return results
+
+    def _truncated_normal(self, function: Any, tensor: Tensor, *settings: Any, generator: Any = None) -> Any:
+        """It draws until all values are within bounds, so it goes on the tape as a whole."""
+        with without_modes():
+            self._on_write()
+            return self._write(function, (tensor, *settings), {"generator": generator}, [tensor], is_random=True)
+
+    def _at_once(self, func: Any, args: Any, kwargs: Any) -> Any:
+        args, kwargs = self.compute(tree_map_only(Tensor, self.source_of, (args, kwargs)))
+        return func(*args, **kwargs)
+
+    def _record(
+        self, func: Any, args: Any, kwargs: Any, written: Sequence[Tensor], results: Sequence[Tensor], is_random: bool
+    ) -> None:
+        def kept(tensor: Tensor) -> Deferred | Tensor:
+            source = self.source_of(tensor)
+            if isinstance(source, Tensor) and source.nbytes <= _SMALL_BYTES:
+                return source.detach().clone()
+            return source
+
+        arguments = tree_map_only(Tensor, kept, (args, kwargs))
+        versions = [(tensor, version_of(tensor)) for tensor in _tensors_in(arguments)]
+        made: list[Any] = [self.source_of(tensor) for tensor in results]
+        writes = _memories_in([*made, *map(self.source_of, written)])
+        seed = self._draw_seed(func, arguments) if is_random else None
+        self._operations.append(_Operation(func, arguments, _memories_in(arguments), writes, made, seed, versions))
+
+    def _draw_seed(self, func: Any, arguments: Any) -> int | Tensor:
+        """A builder that seeds a generator itself gets exactly that generator's draws, which takes their time."""
+        generator = arguments[1].get("generator") or torch.default_generator
+        if generator.initial_seed() == self._seed and generator is torch.default_generator:
+            return int(torch.randint(1 << 62, ()))
+        state = generator.get_state()
+        shapes = [one.shape for one in tree_leaves(arguments) if isinstance(one, Tensor)]
+        settings = [one for one in tree_leaves(arguments) if not isinstance(one, Tensor | torch.Generator)]
+        key = digest(state.numpy().tobytes() + repr((func, shapes, settings)).encode())
+        if key not in self._advances:
+            args, kwargs = self.compute(arguments)
+            func(*args, **kwargs)
+            self._advances[key] = generator.get_state()
+        generator.set_state(self._advances[key])
+        return state
+
+    def _replay(self, wanted: set[Memory]) -> dict[Memory, UntypedStorage]:
+        needed, steps = set(wanted), list[tuple[_Operation, set[Memory]]]()
+        for operation in reversed(self._operations) if wanted else ():
+            if not needed.isdisjoint(operation.writes):
+                steps.append((operation, (operation.reads | operation.writes) - needed))
+                needed |= operation.reads | operation.writes
+        storages: dict[Memory, UntypedStorage] = {}
+        with torch.no_grad():
+            for operation, last_used in reversed(steps):
+                _run(operation, storages)
+                for memory in last_used:
+                    del storages[memory]
+        return storages
+
+    def _memory_of(self, tensor: Tensor) -> Memory | None:
+        is_plain = type(tensor) in (Tensor, torch.nn.Parameter) and tensor.layout == torch.strided
+        return self._empty.get(tensor.untyped_storage()) if is_plain else None
+
+    def _new_empty(self, like: Tensor) -> Tensor:
+        tensor = torch.empty_strided(like.shape, like.stride(), dtype=like.dtype)
+        storage = tensor.untyped_storage()
+        self._empty[storage] = Memory(storage.nbytes())
+        storage.resize_(0)
+        return tensor
+
+    @contextmanager
+    def _with_addresses(self, tensors: Iterable[Tensor]) -> Iterator[None]:
+        """PyTorch makes a view only within a storage's size. No page of it is touched."""
+        with ExitStack() as stack:
+            for tensor in tensors:
+                if memory := self._memory_of(tensor):
+                    tensor.untyped_storage().resize_(memory.size)
+                    stack.callback(tensor.untyped_storage().resize_, 0)
+            yield
+
+    def _fill(self, tensors: Iterable[Tensor]) -> None:
+        with without_modes():
+            self._fill_storages({t.untyped_storage(): memory for t in tensors if (memory := self._memory_of(t))})
+
+    def _fill_storages(self, empty: dict[UntypedStorage, Memory]) -> None:
+        computed = self._replay(set(empty.values()))
+        for storage, memory in empty.items():
+            storage.resize_(memory.size)
+            storage.copy_(computed.pop(memory))
+            del self._empty[storage]
+
+
+class _DirectReads(TorchFunctionMode):
+    def __init__(self, fill: Callable[[Iterable[Tensor]], None]) -> None:
+        super().__init__()
+        self._fill = fill
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if getattr(func, "__name__", "") in _READ_MEMORY:
+            self._fill(_tensors_in(args))
+        return func(*args, **kwargs or {})
+
+
+def _run(operation: _Operation, storages: dict[Memory, UntypedStorage]) -> None:
+    if any(version_of(tensor) != version for tensor, version in operation.versions):
+        raise Refused("The builder of `model` changes a tensor after it has computed a weight from it. Change a clone.")
+    args, kwargs = tree_map_only(Deferred, lambda one: one.within(storages[one.memory]), operation.arguments)
+    call = partial(operation.function, *args, **{name: kwargs[name] for name in kwargs.keys() - {"generator"}})
+    if operation.seed is None:
+        results = call()
+    else:
+        with torch.random.fork_rng(devices=[]):
+            if isinstance(operation.seed, int):
+                torch.default_generator.manual_seed(operation.seed)
+            else:
+                torch.default_generator.set_state(operation.seed)
+            results = call(generator=None) if "generator" in kwargs else call()
+    for expected, result in zip(operation.results, _tensors_in(results), strict=False):
+        storage = result.untyped_storage()
+        if (result.stride(), storage.nbytes()) != (expected.strides, expected.memory.size):
+            storage = UntypedStorage(expected.memory.size)
+            expected.within(storage).copy_(result)
+        storages[expected.memory] = storage
+
+
+def _on_meta(func: Any, args: Any, kwargs: dict[str, Any]) -> Any:
+    """The results without values. None if their shapes need values, or if they are not plain tensors on the CPU."""
+    tensors = _tensors_in((args, kwargs))
+    devices = [torch.device(kwargs.get("device") or "cpu"), *(tensor.device for tensor in tensors)]
+    if any(device.type != "cpu" for device in devices) or any(one.layout != torch.strided for one in tensors):
+        return None
+
+    def on_meta(tensor: Tensor) -> Tensor:
+        return torch.empty_strided(tensor.shape, tensor.stride(), dtype=tensor.dtype, device="meta")
+
+    args, kwargs = tree_map_only(Tensor, on_meta, (args, kwargs))
+    kwargs |= {name: value for name, value in (("device", "meta"), ("generator", None)) if name in kwargs}
+    try:
+        results = func(*args, **kwargs) if tensors or "device" in kwargs else None
+    except Exception:
+        return None
+    leaves = tree_leaves(results)
+    are_plain = all(type(one) is Tensor and one.is_meta and one.layout == torch.strided for one in leaves)
+    return results if are_plain and not any(one.is_conj() or one.is_neg() for one in leaves) else None
+
+
+def _tensors_in(value: Any) -> list[Tensor]:
+    return [leaf for leaf in tree_leaves(value) if isinstance(leaf, Tensor)]
+
+
+def _memories_in(value: Any) -> set[Memory]:
+    return {leaf.memory for leaf in tree_leaves(value) if isinstance(leaf, Deferred)}

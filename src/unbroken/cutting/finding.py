@@ -1,0 +1,224 @@
+"""Finds where a job's `model` can be cut, and refuses it unless the layers compute the bits of the whole model."""
+
+import copy
+import gc
+import traceback
+from collections import Counter
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any
+
+from msgspec.structs import replace
+from torch import Tensor, nn
+
+from unbroken.cutting.deferred import Advances
+from unbroken.cutting.hollow import Hollow
+from unbroken.cutting.outline import Outline
+from unbroken.cutting.piece import Piece, attributes_of
+from unbroken.cutting.shell import Anatomy, ancestors, cannot_cut, line_in
+from unbroken.cutting.trial import Trial, hashes_of
+from unbroken.errors import Refused, UnbrokenError
+from unbroken.job import Job
+from unbroken.numerics.batches import load_batch
+from unbroken.numerics.evaluation import eval_mode
+from unbroken.numerics.model import Model
+from unbroken.numerics.names import BUILDING
+from unbroken.numerics.state import read_json
+from unbroken.step_number import at_step
+from unbroken.torch_private import tree_map_only
+
+_LISTS = (nn.ModuleList, nn.ModuleDict, nn.Sequential)
+_HIDDEN = (
+    "Its modules can give each other only their arguments and results, or a tensor in an attribute of their own. "
+    "And a value must not leave PyTorch between them, as for NumPy or TorchScript"
+)
+
+
+class Pieces:
+    """Builds the layers of one model."""
+
+    def __init__(self, job: Job) -> None:
+        assert job.model is not None
+        self._builder, self._seed, self._advances = job.model, job.seed, Advances()
+
+    def hollow(self) -> Hollow:
+        return Hollow(self._builder, self._seed, self._advances)
+
+    def build(self, outline: Outline, index: int) -> Piece:
+        hollow = self.hollow()
+        hollow.fill(outline.layers[index].tensors & hollow.tensors.keys())
+        return named_piece(Anatomy(hollow.model, outline.blocks), outline, index)
+
+
+def named_piece(anatomy: Anatomy, outline: Outline, index: int) -> Piece:
+    """Messages name a layer by its class."""
+    block = outline.layers[index].block
+    name = block if block else f"the {'end' if index else 'start'} of {type(anatomy.model).__name__}"
+    return type(name, (Piece,), {"__module__": Piece.__module__})(anatomy, outline, index)  # type: ignore[no-any-return]
+
+
+def with_layers(job: Job, outline: Outline | None) -> Job:
+    """The job with `layers` and `tied` in the place of `model`. The outline is the preflight's, if the job needs one."""
+    if outline is None:
+        return job
+    cut, pieces = copy.copy(job), Pieces(job)  # `dataclasses.replace` would check the job again.
+    layers = [partial(pieces.build, outline, index) for index in range(len(outline.layers))]
+    vars(cut).update(model=None, blocks=None, layers=layers, tied=list(map(list, outline.tied)))
+    return cut
+
+
+@at_step(1)
+def find_outline(model: Model) -> Outline:
+    """Takes an empty model, whose job has no layers yet."""
+    job, pieces = model.job, Pieces(model.job)
+    with model.calls(f"{BUILDING} the model", "at set-up"):
+        hollow = pieces.hollow()
+    blocks = _find_blocks(hollow.model, job.blocks)
+    anatomy = Anatomy(hollow.model, blocks)
+
+    def run_trial() -> Trial:
+        trial, inputs = Trial(hollow, anatomy, blocks, partial(_seed, model)), _first_inputs(model)
+        with model.calls(f"the forward pass of {type(hollow.model).__name__}", "at step 1"):
+            model.in_precision(trial.run)(inputs)
+        return trial
+
+    in_eval_mode = [module for module in hollow.model.modules() if hollow.model.training and not module.training]
+    hollow.model.train()
+    for module in in_eval_mode:
+        module.training = False
+    trial = run_trial()
+    outline = trial.with_values(trial.with_values(trial.outline(), "passes_on"), "passes_on_in_eval")
+    if job.eval_dataset is not None:
+        with eval_mode(hollow.model):
+            outline = run_trial().with_values(outline, "passes_on_in_eval")
+    outline = replace(outline, tied=_ties(anatomy, outline))
+    return _Comparison(model, pieces, trial, outline).run()
+
+
+def _first_inputs(model: Model) -> Sequence[Any]:
+    return load_batch(model, model.order, 1, 0).inputs
+
+
+def _seed(model: Model, number: int) -> None:
+    with model.calls("the model's `forward`", "at step 1", "cut", number):  # This also shows that it has not hung.
+        pass
+
+
+def _find_blocks(model: nn.Module, named: str | Sequence[str] | None) -> list[str]:
+    """The paths of the children, as far as they have parameters, of the `named` lists or else of the longest."""
+    lists = {path: one for path, one in model.named_modules() if isinstance(one, _LISTS) and _blocks_of(one)}
+    if named is None:
+        candidates = [path for path in lists if not _is_within_a_block(model, path)]
+        if not candidates:
+            raise cannot_cut(model, "it keeps no blocks in an nn.ModuleList, nn.ModuleDict or nn.Sequential")
+        named = max(candidates, key=lambda path: _length(lists[path]))
+    modules, blocks = dict(model.named_modules(remove_duplicate=False)), list[str]()
+    for path in [named] if isinstance(named, str) else named:
+        if path not in modules or not _blocks_of(modules[path]):
+            choices = ", ".join(repr(path) for path in lists if not _is_within_a_block(model, path)) or "none"
+            raise Refused(f"{type(model).__name__} has no list of blocks named {path!r}. Its lists are: {choices}.")
+        blocks += [f"{path}.{name}".removeprefix(".") for name in _blocks_of(modules[path])]
+    return blocks
+
+
+def _blocks_of(module: nn.Module) -> dict[str, nn.Module]:
+    return {name: child for name, child in module.named_children() if list(child.parameters())}
+
+
+def _length(blocks: nn.Module) -> tuple[int, int, int]:
+    """Blocks that are made of modules count first, and among them those of one class."""
+    children = _blocks_of(blocks).values()
+    is_named = isinstance(blocks, nn.ModuleDict)  # It may hold a whole model, with its list of blocks.
+    kinds = Counter(type(one) for one in children if _blocks_of(one) and not (is_named and isinstance(one, _LISTS)))
+    return max(kinds.values(), default=0), len(children), sum(p.numel() for p in blocks.parameters())
+
+
+def _is_within_a_block(model: nn.Module, path: str) -> bool:
+    """As a list of experts is."""
+    outer = [*ancestors(model, path).values(), model.get_submodule(path)] if path else []
+    for parent, child in zip(outer, outer[1:], strict=False):
+        is_repeated = isinstance(parent, _LISTS) and sum(type(one) is type(child) for one in parent.children()) > 1
+        if is_repeated and not (isinstance(parent, nn.ModuleDict) and isinstance(child, _LISTS)):
+            return True
+    return False
+
+
+def _ties(anatomy: Anatomy, outline: Outline) -> tuple[tuple[tuple[int, str], ...], ...]:
+    """The parameters that several layers hold."""
+    uses: dict[Tensor, dict[int, str]] = {}
+    for index in range(len(outline.layers)):
+        for attribute, path in attributes_of(anatomy, outline, index).items():
+            held = [(attribute, anatomy.tensors[path])] if path in anatomy.tensors else []
+            for name, weight in held or anatomy.model.get_submodule(path).named_parameters(attribute):
+                if isinstance(weight, nn.Parameter):
+                    uses.setdefault(weight, {}).setdefault(index, name)
+    return tuple(tuple(by_layer.items()) for by_layer in uses.values() if len(by_layer) > 1)
+
+
+class _Comparison:
+    """Runs the layers one by one, each in a model of its own. Every call must give the bits that it gave in the trial."""
+
+    def __init__(self, model: Model, pieces: Pieces, trial: Trial, outline: Outline) -> None:
+        self._model, self._pieces, self._outline = model, pieces, outline
+        self._whole, self._calls = trial.anatomy.model, trial.calls
+        self._numbers = {key: number for number, (_, key) in enumerate(trial.keys(outline))}
+        self._number = 0
+        """Of the call that is due."""
+
+    def run(self) -> Outline:
+        """Returns the outline with what only the layers can tell."""
+        layers, log = list(self._outline.layers), ()
+        inputs: Sequence[Any] = ()
+        for index, layer in enumerate(layers):
+            first = self._number
+            try:
+                inputs = self._run_twice(self._outline, index, inputs, first)
+            except Refused:
+                layers[index] = replace(layer, may_skip_replay=False)
+                inputs = self._run_twice(replace(self._outline, layers=tuple(layers)), index, inputs, first)
+            if index < len(layers) - 1:
+                log, names = read_json(inputs[-1])
+                layers[index] = replace(layers[index], usual=(len(log), tuple(names)))
+        return replace(self._outline, layers=tuple(layers), usual_log=tuple(log))
+
+    def _run_twice(self, outline: Outline, index: int, inputs: Sequence[Any], first: int) -> Any:
+        """The second pass meets what the first has left behind."""
+        gc.collect()
+        with self._model.calls(f"{BUILDING} layer {index}", "at set-up"):
+            piece = self._pieces.build(outline, index)
+        vars(piece)["_around_call"] = self._make
+        for _ in range(2):
+            self._number = first
+            given = tree_map_only(Tensor, _in_new_graph, inputs) if index else _first_inputs(self._model)
+            outputs = self._forward(self._model.in_precision(piece), given)
+            is_last = index == len(outline.layers) - 1
+            if is_last and (self._number != len(self._calls) - 1 or hashes_of(outputs) != self._calls[-1].results):
+                raise self._differs()
+        return () if is_last else tree_map_only(Tensor, lambda t: t.detach().requires_grad_(t.requires_grad), outputs)
+
+    def _forward(self, piece: Callable[..., Any], inputs: Sequence[Any]) -> Any:
+        try:
+            return piece(*inputs)
+        except (UnbrokenError, MemoryError):
+            raise
+        except Exception as error:
+            reason = f"without the other layers' modules, it raises {type(error).__name__} ({error}). {_HIDDEN}"
+            raise cannot_cut(self._whole, reason, line_in(traceback.extract_tb(error.__traceback__))) from None
+
+    def _make(self, key: str, call: Callable[[], Any]) -> Any:
+        if self._numbers.get(key) != self._number:
+            raise self._differs()
+        _seed(self._model, self._number)
+        result = call()
+        if hashes_of(result) != self._calls[self._number].results:
+            raise self._differs()
+        self._number += 1
+        return result
+
+    def _differs(self) -> Refused:
+        reason = f"a layer by itself computes something else than the whole model. {_HIDDEN}"
+        return cannot_cut(self._whole, reason, self._calls[min(self._number, len(self._calls) - 1)].line)
+
+
+def _in_new_graph(tensor: Tensor) -> Tensor:
+    return tensor.clone()

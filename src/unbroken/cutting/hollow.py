@@ -1,0 +1,154 @@
+"""Builds a model whose weights take no memory, and gives them their initial values on request."""
+
+import inspect
+import math
+import traceback
+from collections.abc import Callable, Collection, Iterator
+from types import CodeType
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+from unbroken.cutting.deferred import Advances, Deferred, Tape
+from unbroken.device.interface import default_device
+from unbroken.errors import Refused
+from unbroken.numerics.digests import keyed
+from unbroken.numerics.overlap import overlapping_within
+
+Place = tuple[nn.Module, str]
+"""A module and the name of one of its attributes."""
+_LOADING = ("load_state_dict", "from_pretrained")
+
+
+def stand_in(shape: Any, dtype: torch.dtype, device: torch.device | str) -> Tensor:
+    """A tensor whose elements are all the same NaN in memory. So what is computed from it by mistake is NaN."""
+    value = math.nan if dtype.is_floating_point or dtype.is_complex else 0
+    return torch.full((), value, dtype=dtype, device=device).expand(shape).detach()
+
+
+def places_of_tensors(model: nn.Module) -> Iterator[tuple[str, Place, Tensor]]:
+    """Each use of a parameter, a buffer or a tensor that is a plain attribute, with its path."""
+    for prefix, module in model.named_modules(remove_duplicate=False):
+        registered = (module.named_parameters, module.named_buffers)
+        found = [item for named in registered for item in named(recurse=False, remove_duplicate=False)]
+        for name, value in (*found, *vars(module).items()):
+            if isinstance(value, Tensor):
+                yield f"{prefix}.{name}".removeprefix("."), (module, name), value
+
+
+class Hollow:
+    """The whole model, in which each tensor holds a `stand_in` until it is filled. It is the same in every process."""
+
+    def __init__(self, builder: Callable[[], nn.Module], seed: int, advances: Advances) -> None:
+        default_device().seed(keyed(seed, "model"))
+        self._writers: set[CodeType] = set()
+        """The functions within which the builder has changed a tensor in place."""
+        self._has_own_writes = False
+        """Whether it has done so outside any constructor."""
+        self._tape = Tape(advances, self._note_write)
+        with torch.device("cpu"), self._tape.recording():
+            self.model = self._build(builder)
+        self.tensors: dict[str, Tensor] = {}
+        """Each by its first path."""
+        self._sources: dict[str, Deferred | Tensor] = {}
+        with torch.device("cpu"):
+            self._take_values_out()
+
+    def fill(self, paths: Collection[str]) -> None:
+        with torch.device("cpu"):
+            values = self._tape.compute({path: self._sources[path] for path in paths})
+        for path, value in values.items():
+            self._set(path, value)
+
+    def empty(self, paths: Collection[str]) -> None:
+        for path in paths:
+            self._set(path, stand_in(self.tensors[path].shape, self.tensors[path].dtype, self._device_of(path)))
+
+    def _set(self, path: str, value: Tensor) -> None:
+        self.tensors[path].data = value.to(self._device_of(path))
+
+    def _device_of(self, path: str) -> torch.device:
+        """As after `model.to(device)`, which leaves plain attributes where they are."""
+        owner, _, name = path.rpartition(".")
+        return torch.device("cpu") if name in vars(self.model.get_submodule(owner)) else default_device().torch_device
+
+    def _build(self, builder: Callable[[], nn.Module]) -> nn.Module:
+        model = builder()
+        if not isinstance(model, nn.Module):
+            raise Refused(f"The builder of `model` returned {type(model).__name__}, not an nn.Module.")
+        if any(map(nn.parameter.is_lazy, (*model.parameters(), *model.buffers()))):
+            raise Refused(f"{type(model).__name__} has weights with no value yet. Give a lazy module its sizes.")
+        if any(parameter.is_meta for parameter in model.parameters()):
+            raise Refused(
+                f"The builder of `model` leaves {type(model).__name__} on the meta device. Build it as for one "
+                "process: its weights take no memory until a worker needs them."
+            )
+        if initialize := self._pending_initializer(model):
+            with torch.no_grad():
+                initialize()
+        return model
+
+    def _pending_initializer(self, model: nn.Module) -> Callable[[], object] | None:
+        """torchtitan's models leave it to the trainer to call `init_weights`. A builder's own values must stay."""
+        method = getattr(model, "init_weights", None)
+        if not inspect.ismethod(method) or self._has_own_writes:
+            return None
+        own = inspect.unwrap(method.__func__).__code__
+        if any(code is own or code.co_name in _LOADING for code in self._writers):
+            return None
+        try:
+            inspect.signature(method).bind()
+        except TypeError:  # It is meant for `apply`.
+            return None
+        return method
+
+    def _note_write(self) -> None:
+        stack = [frame.f_code for frame, _ in traceback.walk_stack(inspect.currentframe())]
+        within = stack[: stack.index(Hollow._build.__code__)]
+        self._writers.update(within)
+        self._has_own_writes |= not any(code.co_name in ("__init__", "__deepcopy__") for code in within)
+
+    def _take_values_out(self) -> None:
+        """Leaves each object in its place, so that ties, hooks and a parameter's attributes stay as they were built."""
+        own: dict[Tensor, Tensor] = {}
+        for path, (module, name), tensor in list(places_of_tensors(self.model)):
+            if type(tensor) not in (Tensor, nn.Parameter) or tensor.layout != torch.strided or tensor.is_meta:
+                continue
+            if isinstance(tensor, nn.Parameter) and tensor.numel() > 1 and not any(tensor.stride()):  # A stand-in.
+                raise Refused(f"The builder of `model` returns {path} from an earlier call. It must make a new model.")
+            if tensor not in own:
+                source = self._tape.source_of(tensor)
+                may_outlive = isinstance(source, Tensor) and not isinstance(tensor, nn.Parameter)  # As a global may.
+                self.tensors[path] = own[tensor] = tensor.detach() if may_outlive else tensor
+                self._sources[path] = source.data if isinstance(source, Tensor) else source
+            if own[tensor] is not tensor:
+                setattr(module, name, own[tensor])
+        self._refuse_shared_memory()
+        self.empty(self.tensors)
+        for memory in self._tape.fill_the_rest():
+            for path, source in self._sources.items():
+                if isinstance(source, Deferred) and source.memory is memory and self._is_trained(path):
+                    raise _shares_memory(path, "a tensor that the builder has kept")
+
+    def _is_trained(self, path: str) -> bool:
+        return isinstance(self.tensors[path], nn.Parameter) and self.tensors[path].requires_grad
+
+    def _refuse_shared_memory(self) -> None:
+        by_memory: dict[object, list[str]] = {}
+        for path, source in self._sources.items():
+            key = source.memory if isinstance(source, Deferred) else source.untyped_storage()
+            by_memory.setdefault(key, []).append(path)
+        for paths in (paths for paths in by_memory.values() if len(paths) > 1):
+            values = self._tape.compute([self._sources[path] for path in paths])
+            for one, other in sorted(overlapping_within(dict(enumerate(values)))):
+                if self._is_trained(paths[one]):
+                    raise _shares_memory(paths[one], paths[other])
+
+
+def _shares_memory(path: str, other: str) -> Refused:
+    return Refused(
+        f"The model cannot be made exact: its parameter {path} shares memory with {other}, but each parameter is "
+        "updated and saved by itself. To tie two weights, make them one object, as in `head.weight = embed.weight`. "
+        "If they should only start out equal, clone the value."
+    )

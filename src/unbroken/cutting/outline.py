@@ -1,0 +1,40 @@
+"""Where a model is cut. The preflight finds that out, and gives it to every process of its host."""
+
+from collections.abc import Set
+
+import msgspec
+
+
+class Layer(msgspec.Struct, frozen=True):
+    block: str | None
+    """The path of the block with whose first use it begins. None before the first block, and after the last."""
+    modules: tuple[str, ...] = ()
+    """The paths of the modules that it holds whole."""
+    tensors: frozenset[str] = frozenset()
+    """The paths of all parameters, buffers and constant tensors that it holds."""
+    passes_on: frozenset[str] = frozenset()
+    """The names of the values that later layers need in training."""
+    passes_on_in_eval: frozenset[str] = frozenset()
+    may_skip_replay: bool = True
+    """False if the model's `forward` prepares the call of the block by more than its arguments."""
+    usual: tuple[int, tuple[str, ...]] | None = None
+    """For the first micro-batch: how long the log is after this layer, and the names of the values that it returns."""
+
+
+class Outline(msgspec.Struct, frozen=True):
+    layers: tuple[Layer, ...]
+    blocks: tuple[str, ...]
+    units: tuple[str, ...]
+    """The modules whose calls count as one step of `forward`, without a look inside."""
+    left: dict[str, tuple[str, ...]]
+    """By unit: the attributes that it sets and that the model then reads, such as an auxiliary loss."""
+    tied: tuple[tuple[tuple[int, str], ...], ...] = ()
+    usual_log: tuple[str, ...] = ()
+    """The log of the first micro-batch. A layer sends no log that is the same."""
+
+    def layer_of(self, current: int, block: str | None, weights: Set[str]) -> int:
+        """The layer that makes a call, given the one that made the call before."""
+        layers = self.layers
+        if block is not None:
+            return next((index for index in range(current, len(layers)) if layers[index].block == block), current)
+        return len(layers) - 1 if not weights <= layers[current].tensors and weights <= layers[-1].tensors else current

@@ -1,0 +1,189 @@
+"""One layer's pass: runs the model's `forward` from its start, and stops at the first call of a later layer.
+
+The layers before have logged the form of each call's result. Those calls are not made again, but answered from the log,
+with the real tensor if it was passed on and otherwise with a stand-in. So `forward` takes the same branches, and
+arrives at this layer's first call with all its variables in place. No stand-in may reach a call of this layer.
+"""
+
+import json
+import random
+from collections import Counter
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
+from typing import Any, NamedTuple
+
+import numpy
+import torch
+from torch import Tensor, nn
+
+from unbroken.cutting.outline import Outline
+from unbroken.cutting.shell import Anatomy, Call, Shell, cannot_cut, line_in, names_for, place, whole_of
+from unbroken.cutting.values import CannotMimic, tensors_in
+from unbroken.errors import Refused
+
+INPUT = "input"
+OWN_RANDOMNESS = "it draws from the generator of Python or NumPy between its modules, where only PyTorch's can be used"
+_UNSEEN = "it uses a tensor that an earlier layer has computed outside PyTorch's operations, or left in another object"
+
+
+class Passed(NamedTuple):
+    """What a layer gives the next."""
+
+    log: tuple[str, ...]
+    """An entry for the model's input, and one for each call so far."""
+    values: dict[str, Tensor]
+
+
+def key_of(layer: int, name: str, counts: Counter[tuple[int, str]]) -> str:
+    """Names a call so that most other branches of `forward` leave the name as it is."""
+    counts[layer, name] += 1
+    return f"{layer}:{name}:{counts[layer, name]}"
+
+
+def other_generators() -> object:
+    state: Any = numpy.random.get_state(legacy=False)["state"]  # type: ignore[call-overload]
+    return random.getstate(), state.get("pos"), numpy.asarray(state.get("key", state.get("state"))).tobytes()
+
+
+class _Reached(BaseException):
+    """Ends the model's `forward`."""
+
+
+class Replay(Shell):
+    def __init__(
+        self,
+        anatomy: Anatomy,
+        units: Mapping[str, nn.Module],
+        weights: Mapping[str, frozenset[str]],
+        outline: Outline,
+        index: int,
+        make: Callable[[Call, str], Any],
+    ) -> None:
+        """`weights` has each unit's parameters. `make` makes a call of this layer, and is given its key."""
+        super().__init__(anatomy, units, outline.left)
+        self._weights, self._outline, self._index, self._make = weights, outline, index, make
+        self._is_last, self._held = index == len(outline.layers) - 1, outline.layers[index].tensors
+        self._layer, self._counts = 0, Counter[tuple[int, str]]()
+        self._log: list[str] = []
+        self._answered = 1
+        """How many entries of the log have been used."""
+        self._received: Mapping[str, Tensor] = {}
+        self._needed: Sequence[Tensor] = ()
+        """By the call at which this layer has ended."""
+        self._has_gradients = torch.is_grad_enabled()
+        self._generators = other_generators() if index else None
+        self.own_calls: list[tuple[Call, str]] = []
+        """With their keys."""
+
+    def begin(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
+        """The first layer's pass. Returns a `Passed`, or the model's output if this layer is the last."""
+        self._log = [json.dumps(self.values.describe((args, kwargs), names_for(INPUT), ()))]
+        return self._finish(args, kwargs)
+
+    def go_on(self, passed: Passed) -> Any:
+        """A later layer's."""
+        self._log, self._received = list(passed.log), passed.values
+        return self._finish(*self._mimic(json.loads(self._log[0]), names_for(INPUT), (), "its input has"))
+
+    def _finish(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
+        with suppress(_Reached):
+            output = self._run_forward(args, kwargs)
+            if self._answered < len(self._log):
+                raise self._takes_another_way()
+            self._require(needed := tensors_in(output))
+            if self._is_last:
+                return output
+            self._needed = needed
+        layer, values = self._outline.layers[self._index], self.values
+        wanted = layer.passes_on if self.anatomy.model.training else layer.passes_on_in_eval
+        names = wanted.union(map(values.name_of, self._needed)) - values.absent
+        return Passed(tuple(self._log), {name: tensor for name, tensor in values.by_name.items() if name in names})
+
+    def on_call(self, call: Call) -> Any:
+        weights = self.paths_of(call.operands) & self.anatomy.parameters
+        weights |= self._weights[call.name] if call.is_unit else set()
+        self._layer = self._outline.layer_of(self._layer, self.block_of(call), weights)
+        key = key_of(self._layer, call.name, self._counts)
+        if self._answered < len(self._log):
+            return self._answer(call, key)
+        if self._layer < self._index:
+            raise self._takes_another_way()
+        if self._layer > self._index:
+            if any(self.values.name_of(one) is None and one.grad_fn for one in call.operands):
+                raise self._refusal(_UNSEEN)
+            self._needed = call.operands
+            raise _Reached
+        if self._generators and not self.own_calls and self._generators != other_generators():
+            raise self._refusal(OWN_RANDOMNESS)
+        self._require(call.operands, weights)
+        self.own_calls.append((call, key))
+        if self._is_last:
+            return self._make(call, key)
+        call.begin()
+        result = self._make(call, key)
+        self._log.append(call.entry(result, key, self.values, self.anatomy.model))
+        self._answered += 1
+        return result
+
+    def on_constant(self, operands: Sequence[Tensor]) -> None:
+        self._require(operands)
+
+    def keeps_checkpoints(self) -> bool:
+        return (self._is_last and bool(self.own_calls)) or super().keeps_checkpoints()
+
+    def _answer(self, call: Call, key: str) -> Any:
+        name, changed, form, containers, left = json.loads(self._log[self._answered])
+        self._answered += 1
+        if name != call.name or self._layer >= self._index:
+            raise self._takes_another_way()
+        names, source = names_for(key), f"{name} gives"
+        for number, changed_name in zip(changed, names, strict=False):
+            self._take_change(whole_of(call.operands[number]), changed_name)
+        result = self._mimic(form, names, call.operands, source)
+        for number, contents in containers:
+            container, new = call.mutable_arguments()[number], self._mimic(contents, names, call.operands, source)
+            container.clear()
+            container.update(new) if isinstance(container, dict) else container.extend(new)
+        for path, value in zip(call.left, left, strict=True):
+            mimicked = self._mimic(value, names_for(f"{key}/{path}"), call.operands, source)
+            setattr(*place(self.anatomy.model, path), mimicked)
+        return result
+
+    def _take_change(self, tensor: Tensor, name: str) -> None:
+        """For a constant to which an earlier layer has added a value in place."""
+        self.values.add(name, tensor)
+        if (real := self._take(name)) is None:
+            self.values.absent.add(name)
+        else:
+            tensor.copy_(real)
+
+    def _take(self, name: str) -> Tensor | None:
+        tensor = self._received.get(name)
+        if tensor is not None and tensor.requires_grad and self._has_gradients and not torch.is_grad_enabled():
+            raise self._refusal("a later layer needs the result of an autograd.Function. Apply it within a module")
+        return tensor
+
+    def _mimic(self, form: Any, names: Any, operands: Sequence[Tensor], source: str) -> Any:
+        try:
+            return self.values.mimic(form, names, operands, self._take)
+        except CannotMimic as error:
+            raise self._refusal(
+                f"{source} an object of type {error}. Only tensors, numbers, texts, and tuples, lists, dictionaries or "
+                "dataclasses of those can go from layer to layer"
+            ) from None
+
+    def _require(self, operands: Sequence[Tensor], weights: frozenset[str] | set[str] = frozenset()) -> None:
+        other_way = "on a branch that the first micro-batch did not take, it uses"
+        if any(self.values.name_of(one) in self.values.absent for one in operands):
+            raise self._refusal(f"{other_way} a tensor that no layer has passed on")
+        if missing := (weights | self.paths_of(operands)) - self._held:
+            raise self._refusal(f"{other_way} {min(missing)}, which another layer holds")
+
+    def _takes_another_way(self) -> Refused:
+        return self._refusal(
+            "its `forward` takes another branch than in the layer before. It must decide by its input or by "
+            "`current_step()`, and not by what a module or an earlier pass has left behind"
+        )
+
+    def _refusal(self, reason: str) -> Refused:
+        return cannot_cut(self.anatomy.model, reason, line_in())

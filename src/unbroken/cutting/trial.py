@@ -1,0 +1,257 @@
+"""Runs a model's whole `forward` on a real micro-batch, holding one block at a time, to learn where it can be cut."""
+
+import inspect
+from collections import Counter
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
+import torch
+from torch import Tensor, nn
+
+from unbroken.cutting.hollow import Hollow
+from unbroken.cutting.outline import Layer, Outline
+from unbroken.cutting.piece import model_arguments
+from unbroken.cutting.replay import INPUT, OWN_RANDOMNESS, key_of, other_generators
+from unbroken.cutting.shell import Anatomy, Call, Shell, ancestors, cannot_cut, line_in, names_for
+from unbroken.cutting.values import tensors_in
+from unbroken.device.host import tensor_digest
+from unbroken.torch_private import without_modes
+
+
+@dataclass
+class Seen:
+    """One call. Its key is its number."""
+
+    name: str
+    line: str
+    is_unit: bool
+    block: str | None
+    tensors: set[str]
+    """The paths of the model's tensors that it has used."""
+    constants: set[str]
+    """Those that `forward` has computed constants from since the call before."""
+    has_drawn: bool
+    """Whether `forward` has used the generator of Python or NumPy since then."""
+    values: set[str] = field(default_factory=set)
+    has_hidden_operands: bool = False
+    """Whether the unit has used a value that is not among its arguments."""
+    results: list[str] = field(default_factory=list)
+    """Hashes."""
+
+
+def hashes_of(result: Any) -> list[str]:
+    with without_modes():
+        dense = (one.detach().to_dense() for one in tensors_in(result) if not one.is_nested)
+        return [f"{tensor_digest(one.contiguous())} {list(one.shape)}" for one in dense]
+
+
+class Trial(Shell):
+    sees_into_units = True
+
+    def __init__(self, hollow: Hollow, anatomy: Anatomy, blocks: Sequence[str], seed: Callable[[int], None]) -> None:
+        """`seed` is called before each call, with its number."""
+        model = hollow.model
+        outer = {module for block in blocks for module in ancestors(model, block).values()}
+        units = {path: one for path, one in model.named_modules() if one not in outer and list(one.parameters())}
+        super().__init__(anatomy, units, {})
+        self.calls: list[Seen] = []
+        self._hollow, self._blocks, self._seed = hollow, blocks, seed
+        self._current: Seen | None = None
+        self._block: str | None = None
+        self._constants: set[str] = set()
+        self._filled: set[str] = set()
+        self._saved: list[list[Tensor]] = []
+        """What autograd has saved since the last change of block."""
+        self._left_values: dict[str, tuple[str, str]] = {}
+        """By the name of each value that a unit has left in an attribute: the paths of the two."""
+        self._generators: object = None
+
+    def run(self, inputs: Sequence[Any]) -> None:
+        """Ends `calls` with one that stands for the model's output."""
+        args, kwargs = model_arguments(self.anatomy.model, inputs)
+        self.values.describe((args, kwargs), names_for(INPUT), ())
+        self._generators = other_generators()
+        with torch.autograd.graph.saved_tensors_hooks(self._save, self._load):
+            output = self._run_forward(args, kwargs)
+        code = inspect.unwrap(type(self.anatomy.model).forward).__code__
+        end = self._begin("", f"{code.co_filename}, line {code.co_firstlineno}:\n    def forward", False, None)
+        self._use(end, tensors_in(output))
+        end.results = hashes_of(output)
+        self._release()
+
+    def on_call(self, call: Call) -> Any:
+        block = self.block_of(call)
+        if block not in (None, self._block):
+            self._release()
+            self._block = block
+        seen = self._begin(call.name, line_in(), call.is_unit, block)
+        self._use(seen, call.operands)
+        modules = dict(call.function.named_modules(prefix=call.name)) if isinstance(call.function, nn.Module) else {}
+        if modules:
+            self._fill(own := self.anatomy.tensors_of(modules[call.name]))
+            seen.tensors |= own
+        before = {path: dict(vars(module)) for path, module in modules.items()}
+        call.begin()
+        self._seed(number := len(self.calls) - 1)
+        self._current = seen
+        result = call.function(*call.args, **call.kwargs)
+        self._current, self._generators = None, other_generators()
+        with without_modes():
+            call.entry(result, str(number), self.values, self.anatomy.model)
+            self._note_attributes(call, str(number), modules, before)
+        seen.results = hashes_of(result)
+        return result
+
+    def on_constant(self, operands: Sequence[Tensor]) -> None:
+        if self._current:
+            known = len(self._current.values)
+            self._use(self._current, operands)
+            self._current.has_hidden_operands |= len(self._current.values) > known
+        else:
+            self._fill(paths := self.paths_of(operands))
+            self._constants |= paths
+
+    def _begin(self, name: str, line: str, is_unit: bool, block: str | None) -> Seen:
+        seen = Seen(name, line, is_unit, block, set(), self._constants, self._generators != other_generators())
+        self._constants = set()
+        self.calls.append(seen)
+        return seen
+
+    def _use(self, seen: Seen, operands: Sequence[Tensor]) -> None:
+        with without_modes():
+            seen.values.update(filter(None, map(self.values.name_of, operands)))
+        self._fill(paths := self.paths_of(operands))
+        seen.tensors |= paths
+
+    def _note_attributes(
+        self, call: Call, key: str, modules: Mapping[str, nn.Module], before: Mapping[str, Mapping[str, Any]]
+    ) -> None:
+        for prefix, module in modules.items():
+            for name, value in vars(module).items():
+                if value is not before[prefix].get(name) and (tensors := tensors_in(value)):
+                    self.values.describe(value, names_for(f"{key}/{prefix}.{name}"), call.operands)
+                    names = filter(None, map(self.values.name_of, tensors))
+                    self._left_values |= dict.fromkeys(names, (call.name, f"{prefix}.{name}"))
+
+    def _fill(self, paths: frozenset[str] | set[str]) -> None:
+        if missing := (paths & self._hollow.tensors.keys()) - self._filled:
+            with without_modes():
+                self._hollow.fill(missing)
+            self._filled |= missing
+
+    def _release(self) -> None:
+        with without_modes():
+            self._hollow.empty(self._filled)
+        torch.clear_autocast_cache()
+        for box in self._saved:
+            box.clear()
+        self._filled, self._saved = set(), []
+
+    def _save(self, tensor: Tensor) -> list[Tensor]:
+        with without_modes():
+            self._saved.append([tensor.detach()])
+        return self._saved[-1]
+
+    def _load(self, box: list[Tensor]) -> Tensor:
+        if not box:
+            raise cannot_cut(self.anatomy.model, "it takes a gradient through several blocks", line_in())
+        return box[0]
+
+    # What follows from the calls.
+
+    def outline(self) -> Outline:
+        """Without what the layers pass on."""
+        layers, members = self._layers()
+        last = len(layers) - 1
+        for seen in (seen for calls in members[:last] for seen in calls):
+            self._refuse_drawing(seen)
+        if last and members[last]:
+            self._refuse_drawing(members[last][0])
+        unused = self.anatomy.tensors.keys() - set[str]().union(*(seen.tensors for seen in self.calls))
+        unused -= set[str]().union(*(self._tensors_at(block) for block in layers if block))
+        found, constants = [], set[str]()
+        for index, (block, calls) in enumerate(zip(layers, members, strict=True)):
+            # `forward` runs on to the next layer's first call.
+            following = next((later[:1] for later in members[index + 1 :] if later), [])
+            constants = constants.union(*(seen.constants for seen in (*calls, *following)))
+            modules = [*filter(None, [block]), *(seen.name for seen in calls if seen.is_unit)]
+            tensors = constants.union(*(seen.tensors for seen in calls))
+            if index in (0, last):  # A later batch may take the branch that uses them.
+                tensors |= unused
+                modules += [path for path in self._units if self._tensors_at(path) <= unused]
+            modules = [
+                path for path in dict.fromkeys(modules) if set(modules).isdisjoint(ancestors(self.anatomy.model, path))
+            ]
+            tensors = tensors.union(*map(self._tensors_at, modules))
+            is_plain = not any(seen.has_hidden_operands for seen in calls)
+            found.append(Layer(block, tuple(modules), frozenset(tensors), may_skip_replay=is_plain))
+        units = dict.fromkeys(
+            [*(seen.name for seen in self.calls if seen.is_unit), *(path for layer in found for path in layer.modules)]
+        )
+        return Outline(tuple(found), tuple(self._blocks), tuple(units), {})
+
+    def _tensors_at(self, path: str) -> frozenset[str]:
+        return self.anatomy.tensors_of(self.anatomy.model.get_submodule(path))
+
+    def _refuse_drawing(self, seen: Seen) -> None:
+        if seen.has_drawn:
+            raise cannot_cut(self.anatomy.model, OWN_RANDOMNESS, f"or before {seen.line}")
+
+    def _layers(self) -> tuple[list[str | None], list[list[Seen]]]:
+        """Each layer's block and calls. No layer is without parameters."""
+        blocks: list[str | None] = [None]
+        members: list[list[Seen]] = [[]]
+        for seen in self.calls:
+            if seen.block not in (None, blocks[-1]):
+                blocks.append(seen.block)
+                members.append([])
+            members[-1].append(seen)
+        if len(blocks) == 1:
+            raise cannot_cut(
+                self.anatomy.model, f"it calls none of its blocks, such as {self._blocks[0]}", self.calls[-1].line
+            )
+        calls = members[-1]
+        end = max(number for number, seen in enumerate(calls) if seen.block) + 1
+        held = self._tensors_at(str(blocks[-1])).union(*(seen.tensors for seen in calls[:end]))
+        head = [number for number in range(end, len(calls)) if calls[number].tensors & self.anatomy.parameters - held]
+        visited = [block for block in blocks if block]
+        if visited == [block for block in self._blocks if block in visited]:  # Another batch may use those between.
+            by_block = dict(zip(blocks, members, strict=True))
+            blocks, members = [None, *self._blocks], [members[0], *(by_block.get(block, []) for block in self._blocks)]
+        if head:
+            blocks.append(None)
+            members.append(calls[head[0] :])
+            del calls[head[0] :]
+        if not any(seen.tensors & self.anatomy.parameters for seen in members[0]):
+            blocks, members = blocks[1:], [members[0] + members[1], *members[2:]]
+        return blocks, members
+
+    def keys(self, outline: Outline) -> list[tuple[int, str]]:
+        """The layer of each call, and its key there."""
+        found, layer, counts = [], 0, Counter[tuple[int, str]]()
+        for seen in self.calls[:-1]:
+            layer = outline.layer_of(layer, seen.block, seen.tensors & self.anatomy.parameters)
+            found.append((layer, key_of(layer, seen.name, counts)))
+        return [*found, (len(outline.layers) - 1, "")]
+
+    def with_values(self, outline: Outline, field: str) -> Outline:
+        """Sets a field of each layer to the names of the values that cross the cut after it."""
+        keys, crossing = self.keys(outline), [set[str]() for _ in outline.layers]
+        left = {unit: set(paths) for unit, paths in outline.left.items()}
+        for (user, _), seen in zip(keys, self.calls, strict=True):
+            for name in seen.values:
+                number, _, rest = name.partition("/")
+                maker, key = (0, INPUT) if number == INPUT else keys[int(number)]
+                for layer in range(maker, user):
+                    crossing[layer].add(f"{key}/{rest}")
+                if name in self._left_values:
+                    left.setdefault(self._left_values[name][0], set()).add(self._left_values[name][1])
+        layers = (
+            msgspec.structs.replace(one, **{field: frozenset(names)})
+            for one, names in zip(outline.layers, crossing, strict=True)
+        )
+        return msgspec.structs.replace(
+            outline, layers=tuple(layers), left={unit: tuple(sorted(paths)) for unit, paths in left.items()}
+        )

@@ -1,0 +1,144 @@
+"""Names the tensors that a model's `forward` computes, and describes each result so that another process can mimic it.
+
+A form is a result as JSON, with only the shape and the type of each tensor.
+"""
+
+import dataclasses
+import sys
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import reduce
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.utils.hooks import RemovableHandle
+
+from unbroken.cutting.hollow import stand_in
+from unbroken.device.interface import default_device
+from unbroken.torch_private import base_of
+
+PLAIN = (type(None), bool, int, float, str)
+_CONTAINERS: dict[str, Any] = {"tuple": tuple, "list": list, "Size": torch.Size}
+
+
+class CannotMimic(Exception):
+    """Has the name of a result's class."""
+
+
+def tensors_in(value: Any) -> list[Tensor]:
+    if isinstance(value, Tensor):
+        return [value]
+    return [] if type(value) in PLAIN else [tensor for item in _items_of(value) for tensor in tensors_in(item)]
+
+
+def _items_of(value: Any) -> Sequence[Any]:
+    if isinstance(value, tuple | list):
+        return value
+    if isinstance(value, slice):
+        return value.start, value.stop, value.step
+    return list((_fields_of(value) or {}).values())
+
+
+def _fields_of(value: Any) -> Mapping[Any, Any] | None:
+    if dataclasses.is_dataclass(value) and not isinstance(value, type):
+        return {field.name: getattr(value, field.name, None) for field in dataclasses.fields(value)}
+    return value if isinstance(value, Mapping) else None
+
+
+class Values:
+    """The tensors of one pass that depend on the batch, on a parameter or on chance. All others are constants."""
+
+    def __init__(self, weights: Mapping[str, Tensor], paths: Mapping[int, str]) -> None:
+        """The model's own tensors by their paths, and their paths by their `id`."""
+        self.by_name: dict[str, Tensor] = {}
+        self.absent: set[str] = set()
+        """The names of the stand-ins."""
+        self._names: dict[int, str] = {}
+        self._weights, self._paths = weights, paths
+
+    def name_of(self, tensor: Tensor) -> str | None:
+        """A view that was taken unseen goes by its base."""
+        return self._names.get(id(tensor)) or self._names.get(id(base_of(tensor)))
+
+    def is_named(self, tensor: Tensor) -> bool:
+        return id(tensor) in self._names
+
+    def add(self, name: str, tensor: Tensor) -> None:
+        self.by_name[name], self._names[id(tensor)] = tensor, name
+
+    def describe(self, value: Any, names: Iterator[str], operands: Sequence[Tensor]) -> Any:
+        """The form of a call's result. Each new tensor in it gets the next of the `names`."""
+        if isinstance(value, Tensor):
+            return self._describe_tensor(value, names, operands)
+        kind = type(value)
+        if kind in PLAIN:
+            return value
+        if isinstance(value, RemovableHandle):
+            return None
+        if isinstance(value, torch.dtype):
+            return ["dtype", str(value).removeprefix("torch.")]
+        path = f"{kind.__module__}:{kind.__qualname__}"
+        if isinstance(value, tuple | list):
+            items = [self.describe(item, names, operands) for item in value]
+            return [kind.__name__, items] if kind in _CONTAINERS.values() else ["sequence", items, path]
+        if (fields := _fields_of(value)) is not None and all(type(key) in PLAIN for key in fields):
+            pairs = [[key, self.describe(item, names, operands)] for key, item in fields.items()]
+            return ["dict", pairs] if fields is value else ["dataclass", pairs, path]
+        return ["opaque", kind.__name__]
+
+    def _describe_tensor(self, tensor: Tensor, names: Iterator[str], operands: Sequence[Tensor]) -> list[Any]:
+        if name := self._names.get(id(tensor)):
+            return ["known", name]
+        if isinstance(tensor, nn.Parameter) and id(tensor) in self._paths:
+            return ["weight", self._paths[id(tensor)]]
+        for place, operand in enumerate(operands):
+            if operand is tensor:
+                return ["operand", place]
+        if tensor.is_nested:
+            return ["opaque", "nested tensor"]
+        self.add(next(names), tensor)
+        return ["new", tensor.shape, str(tensor.dtype).removeprefix("torch."), tensor.is_cpu]
+
+    def mimic(
+        self, form: Any, names: Iterator[str], operands: Sequence[Tensor], received: Callable[[str], Tensor | None]
+    ) -> Any:
+        """The inverse of `describe`. A new tensor is a stand-in, unless this layer has `received` the real one."""
+        if type(form) is not list:
+            return form
+
+        def mimic(item: Any) -> Any:
+            return self.mimic(item, names, operands, received)
+
+        match form:
+            case ["new", shape, dtype, is_cpu]:
+                if (tensor := received(name := next(names))) is None:
+                    tensor = stand_in(shape, getattr(torch, dtype), "cpu" if is_cpu else default_device().torch_device)
+                    self.absent.add(name)
+                self.add(name, tensor)
+                return tensor
+            case ["known", name]:
+                return self.by_name[name]
+            case ["weight", path]:
+                return self._weights[path]
+            case ["operand", place]:
+                return operands[place]
+            case ["dtype", name]:
+                return getattr(torch, name)
+            case ["dict", pairs]:
+                return {key: mimic(item) for key, item in pairs}
+            case ["dataclass", pairs, path]:
+                return _class_at(path)(**{key: mimic(item) for key, item in pairs})
+            case ["sequence", items, path]:
+                kind = _class_at(path)
+                return getattr(kind, "_make", kind)(list(map(mimic, items)))
+            case [kind, items] if kind in _CONTAINERS:
+                return _CONTAINERS[kind](map(mimic, items))
+        raise CannotMimic(form[1])
+
+
+def _class_at(path: str) -> Any:
+    module, _, name = path.partition(":")
+    kind = reduce(lambda owner, part: getattr(owner, part, None), name.split("."), sys.modules.get(module))
+    if not (isinstance(kind, type) and (dataclasses.is_dataclass(kind) or issubclass(kind, tuple | list))):
+        raise CannotMimic(f"{name}, a class that is not at the top of its file")
+    return kind

@@ -1,0 +1,70 @@
+"""Modules in many styles train as their own plain loops do."""
+
+import pytest
+import torch
+from torch import nn
+from torch.utils.data import default_collate
+
+import unbroken
+from tests.jobs import modules
+from tests.support import inprocess
+from unbroken.cutting.finding import find_outline, with_layers
+from unbroken.job import Job
+from unbroken.numerics.model import empty_model
+from unbroken.numerics.own_names import OWN_NAMES
+
+
+def cut(job: Job) -> Job:
+    return with_layers(job, find_outline(empty_model(job)))
+
+
+def initial_state(job: Job) -> dict[str, torch.Tensor]:
+    """Of a job that has been cut, by the model's own names."""
+    state = {}
+    for build in job.layers:
+        own = vars(piece := build())[OWN_NAMES]
+        for name, tensor in (*piece.named_parameters(remove_duplicate=False), *piece.named_buffers()):
+            for use in own.exported[own.path_of(name)]:
+                assert torch.equal(state.setdefault(use, tensor), tensor), f"Two layers begin {use} differently."
+    return state
+
+
+def whole_model(job: Job, state: dict[str, torch.Tensor]) -> nn.Module:
+    model = job.model()
+    model.load_state_dict({name: state[name] for name in model.state_dict()})
+    for name, module in model.named_modules():
+        if isinstance(module, modules.PairsViT):  # A constant that was drawn at random.
+            module.positions = cut(job).layers[0]()._anatomy.tensors["positions"]
+    return model
+
+
+def plain_loop(job: Job, model: nn.Module) -> list[tuple[float, float]]:
+    optimizer, curve = job.optimizer(list(model.named_parameters())), []
+    for step in range(job.steps):
+        examples = [job.dataset[(step * job.global_batch + i) % len(job.dataset)] for i in range(job.global_batch)]
+        total = count = 0
+        for start in range(0, len(examples), job.micro_batch):
+            batch = (job.collate or default_collate)(examples[start : start + job.micro_batch])
+            with unbroken.at_step(step + 1):
+                if isinstance(batch, dict):
+                    target, output = batch.pop("labels"), model(**batch)
+                else:
+                    target, output = batch[1], model(*batch[0]) if isinstance(batch[0], list) else model(batch[0])
+                loss, items = job.loss(output, target)
+                loss.backward()
+            total, count = total + loss.item(), count + items
+        gradients = [p.grad.div_(count) for p in model.parameters() if p.grad is not None]
+        curve.append((total / count, nn.utils.get_total_norm(gradients).item()))
+        optimizer.step()
+        optimizer.zero_grad()
+    return curve
+
+
+@pytest.mark.parametrize("name", [name for name in modules.MODELS if name not in ("nanogpt with dropout", "noisy")])
+def test_a_module_follows_its_own_plain_loop(name):
+    job = modules.job(name)
+    layered = cut(job)
+    assert len(layered.layers) >= modules.DEPTH + 1
+    expected = plain_loop(job, whole_model(job, initial_state(layered)))
+    curve, _ = inprocess.train(layered)
+    torch.testing.assert_close([point[:2] for point in curve], expected, rtol=1e-5, atol=1e-5)
