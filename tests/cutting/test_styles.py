@@ -1,5 +1,7 @@
 """Modules in many styles train as their own plain loops do."""
 
+import gc
+
 import pytest
 import torch
 from torch import nn
@@ -15,6 +17,7 @@ from unbroken.numerics.own_names import OWN_NAMES
 
 
 def cut(job: Job) -> Job:
+    gc.freeze()  # As in the preflight's process.
     return with_layers(job, find_outline(empty_model(job)))
 
 

@@ -9,7 +9,7 @@ import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
 import torch
@@ -21,8 +21,6 @@ from unbroken.numerics.digests import digest
 from unbroken.torch_private import (
     TorchDispatchMode,
     operator_name,
-    tree_leaves,
-    tree_map_only,
     version_of,
     without_modes,
     wrapping_truncated_normal,
@@ -98,7 +96,7 @@ class Tape(TorchDispatchMode):
     def compute(self, sources: Any) -> Any:
         """`sources` with a new tensor in the place of each `Deferred`."""
         storages = self._replay(_memories_in(sources))
-        return tree_map_only(Deferred, lambda one: one.within(storages[one.memory]), sources)
+        return _mapped(Deferred, lambda one: one.within(storages[one.memory]), sources)
 
     def fill_the_rest(self) -> set[Memory]:
         """Gives their values to the empty storages that are still in use, and returns those."""
@@ -111,11 +109,11 @@ class Tape(TorchDispatchMode):
         tensors = _tensors_in((args, kwargs))
         given = [args[place] if place < len(args) else kwargs.get(name) for place, name in written_arguments(func)]
         if operator_name(func) in _CHANGE_MEMORY or "out" in kwargs:
-            self._fill(tensors)
-        if func.is_view or torch.Tag.inplace_view in func.tags:
+            self._fill_now(tensors)
+        if func.is_view or _has_tag(func, torch.Tag.inplace_view):
             with self._with_addresses(tensors):
                 return func(*args, **kwargs)
-        is_random = torch.Tag.nondeterministic_seeded in func.tags
+        is_random = _has_tag(func, torch.Tag.nondeterministic_seeded)
         if written := _tensors_in(given):
             self._on_write()
             return self._write(func, args, kwargs, written, is_random)
@@ -126,7 +124,7 @@ class Tape(TorchDispatchMode):
         if is_usual and self._memory_of(args[0]):
             self._record(func, args, kwargs, written, (), is_random)
             return args[0]
-        self._fill(written)
+        self._fill_now(written)
         return self._at_once(func, args, kwargs)
 
     def _make(self, func: Any, args: Any, kwargs: Any, is_random: bool) -> Any:
@@ -136,9 +134,9 @@ class Tape(TorchDispatchMode):
             if not operator_name(func).startswith(("new_", "repeat")):  # A shortcut, since meta kernels are slow.
                 return func(*args, **kwargs)
         shapes = _on_meta(func, args, kwargs)
-        if shapes is None or (has_values and sum(one.nbytes for one in tree_leaves(shapes)) < _SMALL_BYTES):
+        if shapes is None or (has_values and sum(one.nbytes for one in _leaves(shapes)) < _SMALL_BYTES):
             return self._at_once(func, args, kwargs)
-        results = tree_map_only(Tensor, self._new_empty, shapes)
+        results = _mapped(Tensor, self._new_empty, shapes)
         self._record(func, args, kwargs, (), _tensors_in(results), is_random)
         return results
 
@@ -149,7 +147,8 @@ class Tape(TorchDispatchMode):
             return self._write(function, (tensor, *settings), {"generator": generator}, [tensor], is_random=True)
 
     def _at_once(self, func: Any, args: Any, kwargs: Any) -> Any:
-        args, kwargs = self.compute(tree_map_only(Tensor, self.source_of, (args, kwargs)))
+        if any(map(self._memory_of, _tensors_in((args, kwargs)))):
+            args, kwargs = self.compute(_mapped(Tensor, self.source_of, (args, kwargs)))
         return func(*args, **kwargs)
 
     def _record(
@@ -161,7 +160,7 @@ class Tape(TorchDispatchMode):
                 return source.detach().clone()
             return source
 
-        arguments = tree_map_only(Tensor, kept, (args, kwargs))
+        arguments = _mapped(Tensor, kept, (args, kwargs))
         versions = [(tensor, version_of(tensor)) for tensor in _tensors_in(arguments)]
         made: list[Any] = [self.source_of(tensor) for tensor in results]
         writes = _memories_in([*made, *map(self.source_of, written)])
@@ -174,8 +173,8 @@ class Tape(TorchDispatchMode):
         if generator.initial_seed() == self._seed and generator is torch.default_generator:
             return int(torch.randint(1 << 62, ()))
         state = generator.get_state()
-        shapes = [one.shape for one in tree_leaves(arguments) if isinstance(one, Tensor)]
-        settings = [one for one in tree_leaves(arguments) if not isinstance(one, Tensor | torch.Generator)]
+        shapes = [one.shape for one in _leaves(arguments) if isinstance(one, Tensor)]
+        settings = [one for one in _leaves(arguments) if not isinstance(one, Tensor | torch.Generator)]
         key = digest(state.numpy().tobytes() + repr((func, shapes, settings)).encode())
         if key not in self._advances:
             args, kwargs = self.compute(arguments)
@@ -221,7 +220,11 @@ class Tape(TorchDispatchMode):
 
     def _fill(self, tensors: Iterable[Tensor]) -> None:
         with without_modes():
-            self._fill_storages({t.untyped_storage(): memory for t in tensors if (memory := self._memory_of(t))})
+            self._fill_now(tensors)
+
+    def _fill_now(self, tensors: Iterable[Tensor]) -> None:
+        if empty := {tensor.untyped_storage(): memory for tensor in tensors if (memory := self._memory_of(tensor))}:
+            self._fill_storages(empty)
 
     def _fill_storages(self, empty: dict[UntypedStorage, Memory]) -> None:
         computed = self._replay(set(empty.values()))
@@ -242,10 +245,15 @@ class _DirectReads(TorchFunctionMode):
         return func(*args, **kwargs or {})
 
 
+@cache
+def _has_tag(operator: Any, tag: torch.Tag) -> bool:
+    return tag in operator.tags
+
+
 def _run(operation: _Operation, storages: dict[Memory, UntypedStorage]) -> None:
     if any(version_of(tensor) != version for tensor, version in operation.versions):
         raise Refused("The builder of `model` changes a tensor after it has computed a weight from it. Change a clone.")
-    args, kwargs = tree_map_only(Deferred, lambda one: one.within(storages[one.memory]), operation.arguments)
+    args, kwargs = _mapped(Deferred, lambda one: one.within(storages[one.memory]), operation.arguments)
     call = partial(operation.function, *args, **{name: kwargs[name] for name in kwargs.keys() - {"generator"}})
     if operation.seed is None:
         results = call()
@@ -274,20 +282,35 @@ def _on_meta(func: Any, args: Any, kwargs: dict[str, Any]) -> Any:
     def on_meta(tensor: Tensor) -> Tensor:
         return torch.empty_strided(tensor.shape, tensor.stride(), dtype=tensor.dtype, device="meta")
 
-    args, kwargs = tree_map_only(Tensor, on_meta, (args, kwargs))
+    args, kwargs = _mapped(Tensor, on_meta, (args, kwargs))
     kwargs |= {name: value for name, value in (("device", "meta"), ("generator", None)) if name in kwargs}
     try:
         results = func(*args, **kwargs) if tensors or "device" in kwargs else None
     except Exception:
         return None
-    leaves = tree_leaves(results)
+    leaves = _leaves(results)
     are_plain = all(type(one) is Tensor and one.is_meta and one.layout == torch.strided for one in leaves)
     return results if are_plain and not any(one.is_conj() or one.is_neg() for one in leaves) else None
 
 
+def _leaves(value: Any) -> list[Any]:
+    """Of an operation's arguments or results. Each build of a layer records the whole model, and a pytree is slow."""
+    if type(value) not in (tuple, list, dict):
+        return [value]
+    return [leaf for item in (value.values() if type(value) is dict else value) for leaf in _leaves(item)]
+
+
+def _mapped(kind: type, function: Callable[[Any], Any], value: Any) -> Any:
+    if type(value) is dict:
+        return {key: _mapped(kind, function, item) for key, item in value.items()}
+    if type(value) in (tuple, list):
+        return type(value)([_mapped(kind, function, item) for item in value])
+    return function(value) if isinstance(value, kind) else value
+
+
 def _tensors_in(value: Any) -> list[Tensor]:
-    return [leaf for leaf in tree_leaves(value) if isinstance(leaf, Tensor)]
+    return [leaf for leaf in _leaves(value) if isinstance(leaf, Tensor)]
 
 
 def _memories_in(value: Any) -> set[Memory]:
-    return {leaf.memory for leaf in tree_leaves(value) if isinstance(leaf, Deferred)}
+    return {leaf.memory for leaf in _leaves(value) if isinstance(leaf, Deferred)}

@@ -2,8 +2,8 @@
 
 import inspect
 import math
-import traceback
 from collections.abc import Callable, Collection, Iterator
+from contextlib import AbstractContextManager, nullcontext
 from types import CodeType
 from typing import Any
 
@@ -42,21 +42,21 @@ class Hollow:
 
     def __init__(self, builder: Callable[[], nn.Module], seed: int, advances: Advances) -> None:
         default_device().seed(keyed(seed, "model"))
-        self._writers: set[CodeType] = set()
+        self._writers: dict[int, CodeType] = {}
         """The functions within which the builder has changed a tensor in place."""
         self._has_own_writes = False
         """Whether it has done so outside any constructor."""
         self._tape = Tape(advances, self._note_write)
-        with torch.device("cpu"), self._tape.recording():
+        with _on_the_cpu(), self._tape.recording():
             self.model = self._build(builder)
         self.tensors: dict[str, Tensor] = {}
         """Each by its first path."""
         self._sources: dict[str, Deferred | Tensor] = {}
-        with torch.device("cpu"):
+        with _on_the_cpu():
             self._take_values_out()
 
     def fill(self, paths: Collection[str]) -> None:
-        with torch.device("cpu"):
+        with _on_the_cpu():
             values = self._tape.compute({path: self._sources[path] for path in paths})
         for path, value in values.items():
             self._set(path, value)
@@ -95,7 +95,7 @@ class Hollow:
         if not inspect.ismethod(method) or self._has_own_writes:
             return None
         own = inspect.unwrap(method.__func__).__code__
-        if any(code is own or code.co_name in _LOADING for code in self._writers):
+        if any(code is own or code.co_name in _LOADING for code in self._writers.values()):
             return None
         try:
             inspect.signature(method).bind()
@@ -104,10 +104,12 @@ class Hollow:
         return method
 
     def _note_write(self) -> None:
-        stack = [frame.f_code for frame, _ in traceback.walk_stack(inspect.currentframe())]
-        within = stack[: stack.index(Hollow._build.__code__)]
-        self._writers.update(within)
-        self._has_own_writes |= not any(code.co_name in ("__init__", "__deepcopy__") for code in within)
+        frame, is_in_a_constructor = inspect.currentframe(), False
+        while frame and frame.f_code is not Hollow._build.__code__:
+            self._writers[id(frame.f_code)] = frame.f_code
+            is_in_a_constructor |= frame.f_code.co_name in ("__init__", "__deepcopy__")
+            frame = frame.f_back
+        self._has_own_writes |= not is_in_a_constructor
 
     def _take_values_out(self) -> None:
         """Leaves each object in its place, so that ties, hooks and a parameter's attributes stay as they were built."""
@@ -144,6 +146,11 @@ class Hollow:
             for one, other in sorted(overlapping_within(dict(enumerate(values)))):
                 if self._is_trained(paths[one]):
                     raise _shares_memory(paths[one], paths[other])
+
+
+def _on_the_cpu() -> AbstractContextManager[object]:
+    """So the initial weights are the same on every device. The mode is slow, and seldom needed."""
+    return nullcontext() if torch.get_default_device().type == "cpu" else torch.device("cpu")
 
 
 def _shares_memory(path: str, other: str) -> Refused:

@@ -1,7 +1,8 @@
 """A layer of a model that was cut. It holds some of the model's modules and weights, and the rest without values."""
 
 import inspect
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from functools import partial
 from operator import attrgetter
@@ -12,7 +13,7 @@ from torch import Tensor, nn
 from torch.utils.checkpoint import checkpoint
 
 from unbroken.cutting.outline import Outline
-from unbroken.cutting.replay import Passed, Replay
+from unbroken.cutting.replay import MODES, Passed, Replay
 from unbroken.cutting.shell import Anatomy, Call, ancestors
 from unbroken.cutting.values import PLAIN, Values, tensors_in
 from unbroken.numerics.execution import CompiledCall
@@ -144,6 +145,8 @@ class Piece(nn.Module):
         return function(*call.args, **call.kwargs)
 
     def _go_on(self, passed: Passed) -> Any:
+        if passed.log[0] != MODES[self.training]:
+            return self._across_modes(passed)
         state, known = self._state(), self._shortcut
         if known and (known.log, known.state) == (passed.log, state):
             if all(version_of(tensor) == version for tensor, version in known.constants):
@@ -162,6 +165,26 @@ class Piece(nn.Module):
         is_plain &= self._outline.layers[self._index].may_skip_replay
         self._shortcut = self._shortcut_after(replay, passed, result, state) if is_plain else None
         return result
+
+    def _across_modes(self, passed: Passed) -> Any:
+        """A check may try this layer in one mode on inputs from the other. Only its own calls can be in its mode."""
+        mode, has_gradients = self.training, torch.is_grad_enabled()
+
+        def make(call: Call, key: str) -> Any:
+            with self._in_mode(mode, has_gradients):
+                return self._make(call, key)
+
+        with self._in_mode(not mode, not mode):
+            return self._replay(make).go_on(passed)
+
+    @contextmanager
+    def _in_mode(self, mode: bool, has_gradients: bool) -> Iterator[None]:
+        self.train(mode)
+        try:
+            with torch.set_grad_enabled(has_gradients):
+                yield
+        finally:
+            self.train(not mode)
 
     def _state(self) -> object:
         autocast = torch.is_autocast_enabled("cpu"), torch.is_autocast_enabled("cuda")

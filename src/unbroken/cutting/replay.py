@@ -22,6 +22,7 @@ from unbroken.cutting.values import CannotMimic, tensors_in
 from unbroken.errors import Refused
 
 INPUT = "input"
+MODES = "eval", "train"
 OWN_RANDOMNESS = "it draws from the generator of Python or NumPy between its modules, where only PyTorch's can be used"
 _UNSEEN = "it uses a tensor that an earlier layer has computed outside PyTorch's operations, or left in another object"
 
@@ -30,7 +31,7 @@ class Passed(NamedTuple):
     """What a layer gives the next."""
 
     log: tuple[str, ...]
-    """An entry for the model's input, and one for each call so far."""
+    """One of the `MODES`, an entry for the model's input, and one for each call so far."""
     values: dict[str, Tensor]
 
 
@@ -65,7 +66,7 @@ class Replay(Shell):
         self._is_last, self._held = index == len(outline.layers) - 1, outline.layers[index].tensors
         self._layer, self._counts = 0, Counter[tuple[int, str]]()
         self._log: list[str] = []
-        self._answered = 1
+        self._answered = 2
         """How many entries of the log have been used."""
         self._received: Mapping[str, Tensor] = {}
         self._needed: Sequence[Tensor] = ()
@@ -77,13 +78,14 @@ class Replay(Shell):
 
     def begin(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
         """The first layer's pass. Returns a `Passed`, or the model's output if this layer is the last."""
-        self._log = [json.dumps(self.values.describe((args, kwargs), names_for(INPUT), ()))]
+        form = self.values.describe((args, kwargs), names_for(INPUT), ())
+        self._log = [MODES[self.anatomy.model.training], json.dumps(form)]
         return self._finish(args, kwargs)
 
     def go_on(self, passed: Passed) -> Any:
         """A later layer's."""
         self._log, self._received = list(passed.log), passed.values
-        return self._finish(*self._mimic(json.loads(self._log[0]), names_for(INPUT), (), "its input has"))
+        return self._finish(*self._mimic(json.loads(self._log[1]), names_for(INPUT), (), "its input has"))
 
     def _finish(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
         with suppress(_Reached):
