@@ -248,7 +248,7 @@ class Job:
         paths = self.blocks if isinstance(self.blocks, list | tuple) and self.blocks else [self.blocks]
         if self.blocks is not None and (self.model is None or not all(isinstance(path, str) for path in paths)):
             raise _invalid('blocks must be the path of a list within `model`, such as "transformer.h"')
-        builders = {f"layer {index}": builder for index, builder in enumerate(self.layers or ())}
+        builders: dict[str, Any] = {f"layer {index}": builder for index, builder in enumerate(self.layers or ())}
         for name, builder in (builders or {"model": self.model}).items():
             if not callable(builder) or (hasattr(builder, "state_dict") and not isinstance(builder, type)):
                 expected = "a function that builds a module, such as partial(Block, width)"

@@ -194,7 +194,7 @@ def without_modes() -> Iterator[None]:
 
 def without_top_mode(mode: object) -> AbstractContextManager[object]:
     """Takes this `TorchFunctionMode` off for a while, unless another has been put on top of it."""
-    is_on_top = torch.overrides._get_current_function_mode() is mode  # type: ignore[no-untyped-call]
+    is_on_top = torch.overrides._get_current_function_mode() is mode
     return torch.overrides._pop_mode_temporarily() if is_on_top else nullcontext()
 
 

@@ -35,9 +35,8 @@ def initial_state(job: Job) -> dict[str, torch.Tensor]:
 def whole_model(job: Job, state: dict[str, torch.Tensor]) -> nn.Module:
     model = job.model()
     model.load_state_dict({name: state[name] for name in model.state_dict()})
-    for name, module in model.named_modules():
-        if isinstance(module, modules.PairsViT):  # A constant that was drawn at random.
-            module.positions = cut(job).layers[0]()._anatomy.tensors["positions"]
+    if isinstance(model, modules.PairsViT):  # It has drawn a constant at random.
+        model.positions = cut(job).layers[0]()._anatomy.tensors["positions"]
     return model
 
 
@@ -64,7 +63,7 @@ def plain_loop(job: Job, model: nn.Module) -> list[tuple[float, float]]:
 
 
 @pytest.mark.parametrize("name", [name for name in modules.MODELS if name not in ("nanogpt with dropout", "noisy")])
-def test_a_module_follows_its_own_plain_loop(name):
+def test_a_module_follows_its_own_plain_loop(name: str) -> None:
     job = modules.job(name)
     layered = cut(job)
     assert len(layered.layers) >= modules.DEPTH + 1

@@ -29,6 +29,8 @@ from unbroken.torch_private import (
 
 _SMALL_BYTES = 16 << 10
 """A smaller tensor is computed at once, unless it depends on one that is not."""
+_FEW_ELEMENTS = 256
+"""So is the result of such small operands, since it would take longer to ask for its size."""
 _READ_MEMORY = {"numpy", "tolist", "data_ptr", "untyped_storage", "storage", "apply_", "map_", "share_memory_"}
 _READ_MEMORY |= {f"__{name}__" for name in ("array", "deepcopy", "dlpack", "format", "reduce_ex", "repr")}
 """The methods of a tensor that reach its memory without an operation."""
@@ -73,10 +75,10 @@ class _Operation:
 
 
 class Tape(TorchDispatchMode):
-    def __init__(self, advances: Advances, on_write: Callable[[], None]) -> None:
-        """`advances` may be shared among tapes. `on_write` is called for each operation that works in place."""
-        super().__init__()
-        self._advances, self._on_write = advances, on_write
+    def __init__(self, advances: Advances, on_operation: Callable[[], None]) -> None:
+        """`advances` may be shared among tapes. `on_operation` is called for each that is not on `meta`."""
+        super().__init__()  # type: ignore[no-untyped-call]
+        self._advances, self._on_operation = advances, on_operation
         self._seed = torch.initial_seed()
         self._operations: list[_Operation] = []
         self._empty = weakref.WeakKeyDictionary[UntypedStorage, Memory]()
@@ -84,7 +86,7 @@ class Tape(TorchDispatchMode):
     @contextmanager
     def recording(self) -> Iterator[None]:
         """Afterwards, no tensor with an empty storage may be used. Replace its `data`, or call `fill_the_rest`."""
-        with wrapping_truncated_normal(self._truncated_normal), _DirectReads(self._fill), self:
+        with wrapping_truncated_normal(self._truncated_normal), _DirectUses(self._fill, self._on_operation), self:
             yield
 
     def source_of(self, tensor: Tensor) -> Deferred | Tensor:
@@ -107,6 +109,8 @@ class Tape(TorchDispatchMode):
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs = kwargs or {}
         tensors = _tensors_in((args, kwargs))
+        if not any(tensor.is_meta for tensor in tensors) and str(kwargs.get("device")) != "meta":
+            self._on_operation()
         given = [args[place] if place < len(args) else kwargs.get(name) for place, name in written_arguments(func)]
         if operator_name(func) in _CHANGE_MEMORY or "out" in kwargs:
             self._fill_now(tensors)
@@ -115,7 +119,6 @@ class Tape(TorchDispatchMode):
                 return func(*args, **kwargs)
         is_random = _has_tag(func, torch.Tag.nondeterministic_seeded)
         if written := _tensors_in(given):
-            self._on_write()
             return self._write(func, args, kwargs, written, is_random)
         return self._make(func, args, kwargs, is_random)
 
@@ -130,9 +133,9 @@ class Tape(TorchDispatchMode):
     def _make(self, func: Any, args: Any, kwargs: Any, is_random: bool) -> Any:
         tensors = _tensors_in((args, kwargs))
         has_values = not any(map(self._memory_of, tensors))
-        if has_values and tensors and all(tensor.numel() <= _SMALL_BYTES // 64 for tensor in tensors):
-            if not operator_name(func).startswith(("new_", "repeat")):  # A shortcut, since meta kernels are slow.
-                return func(*args, **kwargs)
+        is_small = bool(tensors) and all(tensor.numel() <= _FEW_ELEMENTS for tensor in tensors)
+        if has_values and is_small and not operator_name(func).startswith(("new_", "repeat")):
+            return func(*args, **kwargs)
         shapes = _on_meta(func, args, kwargs)
         if shapes is None or (has_values and sum(one.nbytes for one in _leaves(shapes)) < _SMALL_BYTES):
             return self._at_once(func, args, kwargs)
@@ -143,7 +146,8 @@ class Tape(TorchDispatchMode):
     def _truncated_normal(self, function: Any, tensor: Tensor, *settings: Any, generator: Any = None) -> Any:
         """It draws until all values are within bounds, so it goes on the tape as a whole."""
         with without_modes():
-            self._on_write()
+            if not tensor.is_meta:
+                self._on_operation()
             return self._write(function, (tensor, *settings), {"generator": generator}, [tensor], is_random=True)
 
     def _at_once(self, func: Any, args: Any, kwargs: Any) -> Any:
@@ -234,14 +238,18 @@ class Tape(TorchDispatchMode):
             del self._empty[storage]
 
 
-class _DirectReads(TorchFunctionMode):
-    def __init__(self, fill: Callable[[Iterable[Tensor]], None]) -> None:
+class _DirectUses(TorchFunctionMode):
+    """Sees what is done to a tensor without an operation."""
+
+    def __init__(self, before_reading: Callable[[Iterable[Tensor]], None], on_new_data: Callable[[], None]) -> None:
         super().__init__()
-        self._fill = fill
+        self._before_reading, self._on_new_data = before_reading, on_new_data
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if getattr(func, "__name__", "") in _READ_MEMORY:
-            self._fill(_tensors_in(args))
+        if (name := getattr(func, "__name__", "")) in _READ_MEMORY:
+            self._before_reading(_tensors_in(args))
+        elif name == "__set__" and func.__self__.__name__ == "data":
+            self._on_new_data()
         return func(*args, **kwargs or {})
 
 

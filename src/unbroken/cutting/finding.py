@@ -6,6 +6,7 @@ import traceback
 from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import partial
+from itertools import pairwise
 from typing import Any
 
 from msgspec.structs import replace
@@ -17,7 +18,7 @@ from unbroken.cutting.outline import Outline
 from unbroken.cutting.piece import Piece, attributes_of
 from unbroken.cutting.shell import Anatomy, ancestors, cannot_cut, line_in
 from unbroken.cutting.trial import Trial, hashes_of
-from unbroken.errors import Refused, UnbrokenError
+from unbroken.errors import JobFailed, Refused, UnbrokenError
 from unbroken.job import Job
 from unbroken.numerics.batches import load_batch
 from unbroken.numerics.evaluation import eval_mode
@@ -58,7 +59,7 @@ def named_piece(anatomy: Anatomy, outline: Outline, index: int) -> Piece:
 
 
 def with_layers(job: Job, outline: Outline | None) -> Job:
-    """The job with `layers` and `tied` in the place of `model`. The outline is the preflight's, if the job needs one."""
+    """The job with `layers` and `tied` in the place of `model`. The outline is the preflight's."""
     if outline is None:
         return job
     cut, pieces = copy.copy(job), Pieces(job)  # `dataclasses.replace` would check the job again.
@@ -136,7 +137,7 @@ def _length(blocks: nn.Module) -> tuple[int, int, int]:
 def _is_within_a_block(model: nn.Module, path: str) -> bool:
     """As a list of experts is."""
     outer = [*ancestors(model, path).values(), model.get_submodule(path)] if path else []
-    for parent, child in zip(outer, outer[1:], strict=False):
+    for parent, child in pairwise(outer):
         is_repeated = isinstance(parent, _LISTS) and sum(type(one) is type(child) for one in parent.children()) > 1
         if is_repeated and not (isinstance(parent, nn.ModuleDict) and isinstance(child, _LISTS)):
             return True
@@ -156,7 +157,7 @@ def _ties(anatomy: Anatomy, outline: Outline) -> tuple[tuple[tuple[int, str], ..
 
 
 class _Comparison:
-    """Runs the layers one by one, each in a model of its own. Every call must give the bits that it gave in the trial."""
+    """Runs the layers one by one, each in a model of its own. Every call must give its bits of the trial."""
 
     def __init__(self, model: Model, pieces: Pieces, trial: Trial, outline: Outline) -> None:
         self._model, self._pieces, self._outline = model, pieces, outline
@@ -199,6 +200,8 @@ class _Comparison:
     def _forward(self, piece: Callable[..., Any], inputs: Sequence[Any]) -> Any:
         try:
             return piece(*inputs)
+        except JobFailed as error:
+            raise Refused(str(error)) from None
         except (UnbrokenError, MemoryError):
             raise
         except Exception as error:

@@ -19,6 +19,8 @@ from unbroken.numerics.overlap import overlapping_within
 Place = tuple[nn.Module, str]
 """A module and the name of one of its attributes."""
 _LOADING = ("load_state_dict", "from_pretrained")
+_SET_NO_VALUES = ("__init__", "__deepcopy__", "_apply")
+"""Constructors, copies and conversions."""
 
 
 def stand_in(shape: Any, dtype: torch.dtype, device: torch.device | str) -> Tensor:
@@ -42,11 +44,11 @@ class Hollow:
 
     def __init__(self, builder: Callable[[], nn.Module], seed: int, advances: Advances) -> None:
         default_device().seed(keyed(seed, "model"))
-        self._writers: dict[int, CodeType] = {}
-        """The functions within which the builder has changed a tensor in place."""
-        self._has_own_writes = False
-        """Whether it has done so outside any constructor."""
-        self._tape = Tape(advances, self._note_write)
+        self._callers: dict[int, CodeType] = {}
+        """The functions within which the builder has worked on tensors."""
+        self._has_constructed = self._has_own_values = False
+        """Whether it has done so in a constructor, and whether it has set values afterwards."""
+        self._tape = Tape(advances, self._note_operation)
         with _on_the_cpu(), self._tape.recording():
             self.model = self._build(builder)
         self.tensors: dict[str, Tensor] = {}
@@ -79,12 +81,16 @@ class Hollow:
             raise Refused(f"The builder of `model` returned {type(model).__name__}, not an nn.Module.")
         if any(map(nn.parameter.is_lazy, (*model.parameters(), *model.buffers()))):
             raise Refused(f"{type(model).__name__} has weights with no value yet. Give a lazy module its sizes.")
-        if any(parameter.is_meta for parameter in model.parameters()):
+        is_on_meta = any(parameter.is_meta for parameter in model.parameters())
+        initialize = self._pending_initializer(model)
+        if is_on_meta and not initialize:
             raise Refused(
-                f"The builder of `model` leaves {type(model).__name__} on the meta device. Build it as for one "
-                "process: its weights take no memory until a worker needs them."
+                f"The builder of `model` leaves {type(model).__name__} on the meta device, without `init_weights`. "
+                "Build it as for one process: its weights take no memory until a worker needs them."
             )
-        if initialize := self._pending_initializer(model):
+        if is_on_meta:
+            _leave_meta(model)
+        if initialize:
             with torch.no_grad():
                 initialize()
         return model
@@ -92,10 +98,10 @@ class Hollow:
     def _pending_initializer(self, model: nn.Module) -> Callable[[], object] | None:
         """torchtitan's models leave it to the trainer to call `init_weights`. A builder's own values must stay."""
         method = getattr(model, "init_weights", None)
-        if not inspect.ismethod(method) or self._has_own_writes:
+        if not inspect.ismethod(method) or self._has_own_values:
             return None
         own = inspect.unwrap(method.__func__).__code__
-        if any(code is own or code.co_name in _LOADING for code in self._writers.values()):
+        if any(code is own or code.co_name in _LOADING for code in self._callers.values()):
             return None
         try:
             inspect.signature(method).bind()
@@ -103,13 +109,14 @@ class Hollow:
             return None
         return method
 
-    def _note_write(self) -> None:
-        frame, is_in_a_constructor = inspect.currentframe(), False
+    def _note_operation(self) -> None:
+        frame, names = inspect.currentframe(), set[str]()
         while frame and frame.f_code is not Hollow._build.__code__:
-            self._writers[id(frame.f_code)] = frame.f_code
-            is_in_a_constructor |= frame.f_code.co_name in ("__init__", "__deepcopy__")
+            self._callers[id(frame.f_code)] = frame.f_code
+            names.add(frame.f_code.co_name)
             frame = frame.f_back
-        self._has_own_writes |= not is_in_a_constructor
+        self._has_own_values |= self._has_constructed and names.isdisjoint(_SET_NO_VALUES)
+        self._has_constructed |= "__init__" in names
 
     def _take_values_out(self) -> None:
         """Leaves each object in its place, so that ties, hooks and a parameter's attributes stay as they were built."""
@@ -146,6 +153,16 @@ class Hollow:
             for one, other in sorted(overlapping_within(dict(enumerate(values)))):
                 if self._is_trained(paths[one]):
                     raise _shares_memory(paths[one], paths[other])
+
+
+def _leave_meta(model: nn.Module) -> None:
+    """As `to_empty`, but ties stay, and what `init_weights` forgets is NaN."""
+    made: dict[Tensor, Tensor] = {}
+    for _, (module, name), tensor in list(places_of_tensors(model)):
+        if tensor.is_meta and tensor not in made:
+            value = torch.empty(tensor.shape, dtype=tensor.dtype).copy_(stand_in((), tensor.dtype, "cpu"))
+            made[tensor] = nn.Parameter(value, tensor.requires_grad) if isinstance(tensor, nn.Parameter) else value
+        setattr(module, name, made.get(tensor, tensor))
 
 
 def _on_the_cpu() -> AbstractContextManager[object]:

@@ -27,8 +27,9 @@ def model_arguments(model: nn.Module, inputs: Sequence[Any]) -> tuple[Sequence[A
     """A mapping's entries go by name, unless `forward` takes only one argument and the mapping lacks its name."""
     if len(inputs) != 1 or not isinstance(inputs[0], Mapping):
         return tuple(inputs), {}
-    first, *others = list(inspect.signature(model.forward).parameters.values()) or [None]
-    if first and not others and first.kind is not first.VAR_KEYWORD and first.name not in inputs[0]:
+    parameters = list(inspect.signature(model.forward).parameters.values())
+    names = [one.name for one in parameters if one.kind is not one.VAR_KEYWORD]
+    if len(parameters) == len(names) == 1 and names[0] not in inputs[0]:
         return (dict(inputs[0]),), {}
     return (), dict(inputs[0])
 
@@ -75,6 +76,10 @@ class _Shortcut:
     """With their versions."""
     result: tuple[tuple[str, ...], tuple[str, ...]]
     """The log after the call, and the names of the values to pass on."""
+
+    def applies(self, log: tuple[str, ...], state: object) -> bool:
+        is_unchanged = all(version_of(tensor) == version for tensor, version in self.constants)
+        return is_unchanged and (self.log, self.state) == (log, state)
 
 
 class Piece(nn.Module):
@@ -135,7 +140,7 @@ class Piece(nn.Module):
         return Replay(self._anatomy, self._units, self._weights, self._outline, self._index, make)
 
     def _make(self, call: Call, key: str) -> Any:
-        function = call.function
+        function: Any = call.function
         if call.is_unit and self.compiled_call:
             function = partial(self.compiled_call, function)
         if call.is_checkpointed:
@@ -148,9 +153,8 @@ class Piece(nn.Module):
         if passed.log[0] != MODES[self.training]:
             return self._across_modes(passed)
         state, known = self._state(), self._shortcut
-        if known and (known.log, known.state) == (passed.log, state):
-            if all(version_of(tensor) == version for tensor, version in known.constants):
-                return self._take_shortcut(known, passed)
+        if known and known.applies(passed.log, state):
+            return self._take_shortcut(known, passed)
         states, asked = list[object](), times_asked()
 
         def make(call: Call, key: str) -> Any:
@@ -230,9 +234,9 @@ class Piece(nn.Module):
     def _pack(self, passed: Passed) -> Any:
         """The values alone if the log is the usual one. Otherwise None and the log follow them."""
         usual, tensors = self._outline.layers[self._index].usual, tuple(passed.values.values())
-        if tensors and usual == (len(passed.log), tuple(passed.values)):
-            if passed.log == self._outline.usual_log[: len(passed.log)]:
-                return tensors if len(tensors) > 1 else tensors[0]
+        has_usual_log = passed.log == self._outline.usual_log[: len(passed.log)]
+        if tensors and has_usual_log and usual == (len(passed.log), tuple(passed.values)):
+            return tensors if len(tensors) > 1 else tensors[0]
         return (*tensors, None, write_json([passed.log, list(passed.values)]))
 
     def _unpack(self, inputs: Sequence[Any]) -> Passed:

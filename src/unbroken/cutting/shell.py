@@ -250,7 +250,7 @@ def _with_values(name: str, args: Sequence[Any], kwargs: Mapping[str, Any]) -> A
 
 @cache
 def _is_random(name: str) -> bool:
-    packet = getattr(torch.ops.aten, name, None) if name and not name.startswith("__") else None
+    packet: Any = getattr(torch.ops.aten, name, None) if name and not name.startswith("__") else None
     overloads = [getattr(packet, overload) for overload in packet.overloads()] if hasattr(packet, "overloads") else []
     is_tagged = any(torch.Tag.nondeterministic_seeded in overload.tags for overload in overloads)
     return is_tagged or "dropout" in name or name == "gumbel_softmax"

@@ -1,0 +1,191 @@
+"""A model whose layers would compute something else is refused, with the line and the reason."""
+
+import dataclasses
+import random
+from collections.abc import Callable
+from typing import Any
+
+import numpy
+import pytest
+import torch
+from torch import Tensor, nn
+
+from tests.cutting.test_styles import cut
+from tests.jobs import modules
+from tests.jobs.modules import Base, Block
+from tests.support import inprocess
+from unbroken import current_step
+from unbroken.errors import Refused
+from unbroken.job import Job
+
+
+def job_with(builder: Callable[[], nn.Module], **fields: Any) -> Job:
+    return dataclasses.replace(modules.job("looped"), model=builder, **fields)
+
+
+class LayerDrop(Base):
+    def body(self, x: Tensor) -> Tensor:
+        for block in self.blocks:
+            if random.random() < 0.99:
+                x = block(x)  # LayerDrop
+        return x
+
+
+class ThroughNumPy(Base):
+    def body(self, x: Tensor) -> Tensor:
+        scale = numpy.abs(x.detach().numpy()).mean()  # ThroughNumPy
+        return super().body(x) / float(scale)
+
+
+class LeavesANumber(Base):
+    class Inner(Block):
+        scale = 1.0
+
+        def forward(self, x: Tensor) -> Any:
+            self.scale = x.std().item()
+            return super().forward(x)
+
+    def __init__(self) -> None:
+        super().__init__(self.Inner)
+
+    def body(self, x: Tensor) -> Tensor:
+        x = self.blocks[2](self.blocks[1](self.blocks[0](x)))
+        return x / self.blocks[0].scale  # LeavesANumber
+
+
+class SharesACache(Base):
+    class Cache:
+        def __init__(self) -> None:
+            self.states = []
+
+    class Inner(Block):
+        def forward(self, x: Tensor, cache: Any) -> Any:
+            cache.states.append(x)
+            return super().forward(sum(cache.states))
+
+    def __init__(self) -> None:
+        super().__init__(self.Inner)
+
+    def body(self, x: Tensor) -> Tensor:
+        cache = self.Cache()
+        for block in self.blocks:
+            x = block(x, cache)  # SharesACache
+        return x
+
+
+class Halve(torch.autograd.Function):
+    forward = staticmethod(lambda context, x: x / 2)
+    backward = staticmethod(lambda context, gradient: gradient)
+
+
+class OwnFunction(Base):
+    def body(self, x: Tensor) -> Tensor:
+        return super().body(Halve.apply(x))
+
+
+class Differentiates(Base):
+    def body(self, x: Tensor) -> Tensor:
+        y = super().body(x)
+        return y + torch.autograd.grad(y.sum(), x, create_graph=True)[0]  # Differentiates
+
+
+class OtherObject(Base):
+    class Inner(Block):
+        def forward(self, x: Tensor) -> Any:
+            return torch.distributions.Normal(super().forward(x), 1.0)
+
+    def __init__(self) -> None:
+        super().__init__(self.Inner)
+
+    def body(self, x: Tensor) -> Tensor:
+        for block in self.blocks:
+            x = block(x).mean  # OtherObject
+        return x
+
+
+@pytest.mark.parametrize(
+    ("model", "reason"),
+    [
+        (LayerDrop, "generator of Python"),
+        (ThroughNumPy, "type ndarray"),
+        (LeavesANumber, "computes something else"),
+        (SharesACache, "computes something else"),
+        (Differentiates, "gradient through several blocks"),
+        (OtherObject, "left in another object"),
+    ],
+)
+def test_a_forward_that_cannot_be_cut(model: type[nn.Module], reason: str) -> None:
+    with pytest.raises(Refused, match=rf"(?s){model.__name__} cannot be cut.*{reason}.*line \d+.*# {model.__name__}"):
+        cut(job_with(model))
+
+
+def test_the_gradient_of_an_own_function_is_not_lost() -> None:
+    with pytest.raises(Refused, match=r"autograd\.Function"):
+        cut(job_with(OwnFunction))
+
+
+def test_a_later_branch_that_needs_more_stops_the_run() -> None:
+    class Late(Base):
+        def body(self, x: Tensor) -> Tensor:
+            y = super().body(x)
+            return y + x if current_step() > 2 else y
+
+    with pytest.raises(Refused, match=r"(?s)no layer has passed on.*return y \+ x"):
+        inprocess.train(cut(job_with(Late)))
+
+
+def tied_by_memory() -> nn.Module:
+    model = Base()
+    model.head.weight.data = model.embed.weight.data
+    return model
+
+
+def with_a_view() -> nn.Module:
+    model = Base()
+    model.views = [model.embed.weight.detach().T]
+    return model
+
+
+def on_meta() -> nn.Module:
+    with torch.device("meta"):
+        return Base()
+
+
+@pytest.mark.parametrize(
+    ("builder", "reason"),
+    [
+        (tied_by_memory, "embed.weight shares memory with head.weight"),
+        (with_a_view, "embed.weight shares memory with a tensor"),
+        (on_meta, "on the meta device"),
+        (lambda: nn.Embedding(modules.VOCABULARY, 4), "keeps no blocks"),
+        (lambda: 3, "returned int"),
+    ],
+)
+def test_a_builder_that_is_refused(builder: Callable[[], nn.Module], reason: str) -> None:
+    with pytest.raises(Refused, match=reason):
+        cut(job_with(builder))
+
+
+def test_a_model_that_exists_already() -> None:
+    model = Base()
+    with pytest.raises(Refused, match="must be a function that builds a module"):
+        job_with(model)
+    with pytest.raises(Refused, match="must make a new model"):
+        cut(job_with(lambda: model))
+
+
+def test_the_choice_of_blocks() -> None:
+    def kinds(job: Job) -> list[str]:
+        return [type(build()).__name__ for build in cut(job).layers]
+
+    decoder, encoder = (
+        [f"transformer.{part}.layers.{i}" for i in range(n)] for part, n in (("decoder", 3), ("encoder", 2))
+    )
+    assert kinds(modules.job("translator")) == ["the start of Translator", *decoder, "the end of Translator"]
+    both = ["transformer.encoder.layers", "transformer.decoder.layers"]
+    assert kinds(modules.job("translator", blocks=both))[1:-1] == encoder + decoder
+    assert kinds(modules.job("mixture by sum"))[1:-1] == ["blocks.0", "blocks.1", "blocks.2"]
+    with pytest.raises(Refused, match=r"no list of blocks named 'h'. Its lists are: 'transformer', 'transformer.h'"):
+        cut(modules.job("nanogpt", blocks="h"))
+    with pytest.raises(Refused, match="takes the place of layers and tied"):
+        modules.job(layers=[Base])
