@@ -12,7 +12,8 @@ import torch
 from tests.cutting.test_styles import cut, initial_state, plain_loop, whole_model
 from tests.jobs import modules
 from tests.support.fault_trial import Trial, dp_groups, settled
-from tests.support.harness import JOBS, Command, eventually, unbroken
+from tests.support.harness import JOBS, Command, unbroken
+from tests.support.servers import eventually
 from tests.worker.test_memory import MIB, peak
 from unbroken.exports import load_export
 

@@ -16,9 +16,10 @@ from unbroken.cutting.deferred import Advances
 from unbroken.cutting.hollow import Hollow
 from unbroken.cutting.outline import Outline
 from unbroken.cutting.piece import Piece, attributes_of
+from unbroken.cutting.replay import AnotherBranch
 from unbroken.cutting.shell import Anatomy, ancestors, cannot_cut, line_in
 from unbroken.cutting.trial import Trial, hashes_of
-from unbroken.errors import JobFailed, Refused, UnbrokenError
+from unbroken.errors import Refused, UnbrokenError
 from unbroken.job import Job
 from unbroken.numerics.batches import load_batch
 from unbroken.numerics.evaluation import eval_mode
@@ -200,7 +201,7 @@ class _Comparison:
     def _forward(self, piece: Callable[..., Any], inputs: Sequence[Any]) -> Any:
         try:
             return piece(*inputs)
-        except JobFailed as error:
+        except AnotherBranch as error:
             raise Refused(str(error)) from None
         except (UnbrokenError, MemoryError):
             raise

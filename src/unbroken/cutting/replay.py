@@ -19,7 +19,7 @@ from torch import Tensor, nn
 from unbroken.cutting.outline import Outline
 from unbroken.cutting.shell import Anatomy, Call, Shell, cannot_cut, line_in, names_for, place, whole_of
 from unbroken.cutting.values import CannotMimic, tensors_in
-from unbroken.errors import JobFailed, Refused
+from unbroken.errors import Refused
 
 INPUT = "input"
 MODES = "eval", "train"
@@ -44,6 +44,10 @@ def key_of(layer: int, name: str, counts: Counter[tuple[int, str]]) -> str:
 def other_generators() -> object:
     state: Any = numpy.random.get_state(legacy=False)["state"]
     return random.getstate(), state.get("pos"), numpy.asarray(state.get("key", state.get("state"))).tobytes()
+
+
+class AnotherBranch(Exception):
+    """An ordinary error of a pass, since a check may try a layer at another step than that of its inputs."""
 
 
 class _Reached(BaseException):
@@ -181,13 +185,12 @@ class Replay(Shell):
         if missing := (weights | self.paths_of(operands)) - self._held:
             raise self._refusal(f"{other_way} {min(missing)}, which another layer holds")
 
-    def _takes_another_way(self) -> JobFailed:
-        """No refusal, since a check may try a layer at another step than that of its inputs."""
+    def _takes_another_way(self) -> AnotherBranch:
         refusal = self._refusal(
             "its `forward` takes another branch than in the layer before. It must decide by its input or by "
             "`current_step()`, and not by what a module or an earlier pass has left behind"
         )
-        return JobFailed(str(refusal))
+        return AnotherBranch(str(refusal))
 
     def _refusal(self, reason: str) -> Refused:
         return cannot_cut(self.anatomy.model, reason, line_in())
