@@ -80,6 +80,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [checkpoints-under-churn.md](checkpoints-under-churn.md) | A checkpoint outlives its writers and its coordinator. |
 | [no-guesses.md](no-guesses.md) | A lost ledger, a changed buffer and an unknown source are left to the user, and a grown source goes on. |
 | [forks.md](forks.md) | A new run begins from another's checkpoint, with a changed recipe. |
+| [distributed-checkpoints.md](distributed-checkpoints.md) | A run begins from a torch.distributed.checkpoint, and exports one, a layer at a time. |
 | [edited-resumes.md](edited-resumes.md) | Refusing a resume whose data or code has changed where the preflight does not look. |
 | [store-trouble.md](store-trouble.md) | Two bugs: checkpoints stopped when two hosts lost the store, and a full store was reported late. |
 
@@ -132,6 +133,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [scale.md](scale.md) | A thousand workers under one coordinator. |
 | [relays.md](relays.md) | Relays batch the hosts' messages, so that few connections end at the coordinator. |
 | [large-runs.md](large-runs.md) | Planning for large runs: stragglers, returning hosts, needless layouts and too many peers. |
+| [where-the-time-goes.md](where-the-time-goes.md) | The main job on 497 hosts beside its limit: each phase of the start and of a step, and why the last hosts were last. |
 | [bounded-load.md](bounded-load.md) | However many hosts arrive or return, and however slow it is, the coordinator gets no more than it can read. |
 | [control-plane.md](control-plane.md) | The coordinator's cost for each worker, and a start of 1,000 hosts at once. |
 | [large-model.md](large-model.md) | Training, moving and checkpointing a model that no host can hold. |
