@@ -53,6 +53,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [evidence.md](evidence.md) | An update counts only with both replicas' hashes, and a run that finds a faulty machine goes back by itself. |
 | [bad-machines.md](bad-machines.md) | Telling a bad machine from a bad job, in recomputed steps and in ties. |
 | [repair.md](repair.md) | After a fault, only the lost micro-batches are recomputed, and new workers catch up in the background. |
+| [earlier-state.md](earlier-state.md) | Workers copy their state only where a stage has fewer than three parties, and undo an update that has lost its witness. |
 | [cost-of-a-fault.md](cost-of-a-fault.md) | A fault's aftermath cost more than its repair. Newcomers now join within a step, and nobody waits for another's load. |
 | [failure-detection.md](failure-detection.md) | Telling dead, stuck and cut-off workers from slow ones. |
 | [call-timeout.md](call-timeout.md) | A call into the user's code may outlast the deadline, and a hang is still noticed. |

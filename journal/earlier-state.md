@@ -1,0 +1,41 @@
+# Who needs the state from before an update
+
+**Problem.** Two problems pulled against each other. Every worker wrote its whole state to a file before every update, for the sake of a stop in a long update:
+110 ms or more of llama-12's step, and 3.5 s of 4.9 on a GPU. And with two replicas, 18 of 78 single losses cost a restore, since an update that two machines began needs both hashes.
+The cure that was suggested for the second needed that very copy.
+
+**Result.** A run copies only if some stage could be left without a confirmed state. It then uses the copies to *undo* an update that has lost its witness.
+
+## When to copy
+
+Each vote says whether its worker needs a copy, and the decision then has all workers make one, since one stage's copies are no whole step.
+
+| case | why |
+|---|---|
+| A stage has two parties. | Either may be lost in the update. |
+| A stage has one party, on a CPU. | Its update may hang. A GPU that hangs takes a copy on it along. |
+| The job's own code runs in the update. | It may hang on all replicas alike. |
+| The last update took a twentieth of `--stop-timeout`. | The next may outlast a stop. |
+| One rack has all of a stage's machines but one. | The rack may be lost in the update. |
+
+Otherwise two of three parties finish the update and confirm it. What a stop has lost: PyTorch's own optimizer hanging for the first time on all but one of three or more parties, or on a lone GPU.
+No test had that. The brief's model has dozens of replicas, so it copies nothing.
+
+A copy now overwrites the last one's file, for 20 s, after which Linux would write it to disk. For 180 MiB that took 36 ms, against 100 to 690 ms for new pages, on a busy machine.
+On a CPU the copy's share of a step does not grow with the stage, since both grow with the parameters.
+
+## One loss in a group of two
+
+| option | verdict |
+|---|---|
+| One holder updates after the other. | The first has destroyed its state when the second dies. It needs a copy or a dry run anyway. |
+| A dry run of the update before the decision, whose hashes the coordinator compares. | It needs no copy, and a loss would cost only a repair. But every step pays a second update and a round trip, and an optimizer of the job's own cannot be put back without building its layer again. |
+| Layer by layer, with each hash exchanged before the next layer. | It needs one layer's copy. But the survivor holds a mix of two steps, which every rule about states would have to learn. |
+| The copy lives in the gradient sums, which are dead after the decision. | They have 8 or 12 bytes a parameter, and the next step would have to wait for the agreement. |
+| Another machine repeats the update from the copy and the summed gradient. | The gradient must be kept too, and sent with the state. With only two machines there is nobody to ask. |
+| **All workers go back one step, from their own copies.** | Chosen. It is a restore from a checkpoint that is one step old and local, so no rule about evidence changes. |
+
+We reasoned about the first five, and built none of them. The step is computed again in a new layout, with a witness where memory allows, exactly as after a restore.
+One accidental guard is gone: a restore made the survivor reproduce the steps since the checkpoint, which would have exposed a machine that had turned bad in just that step.
+
+The order has no state on the coordinator. A successor that finds a half-undone step completes the undo. A tie still costs a restore.
