@@ -46,7 +46,7 @@ class Sweep:
     def run(self) -> None:
         """Replaces the tensors' entries in `LayerState.hashes`."""
         beta1, beta2 = self.group["betas"]
-        settings = {key: self.group[key] for key in _SETTINGS} | {"amsgrad": False, "foreach": False}
+        settings: dict[str, Any] = {key: self.group[key] for key in _SETTINGS} | {"amsgrad": False, "foreach": False}
         hashes = [(memoryview(memory_of(tensor)), running_digest(), running_digest()) for tensor in self.tensors]
         blocks = [tensor.view(-1).split(BLOCK) for tensor in self.tensors]
         gradient, counts = torch.empty_like(blocks[0][0]), self.updates.repeat(len(blocks[0])).unbind()
