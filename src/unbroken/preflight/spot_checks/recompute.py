@@ -249,7 +249,8 @@ class Recomputer:
     def _build(self, index: int, beside: Collection[int] = ()) -> None:
         """Builds a layer anew. If the cache is full, it drops all other layers except those listed in `beside`."""
         others = self._model.layers.keys() - {index}
-        fits = sum(self._profile.layers[i].cost.gradient for i in (*others, index)) <= self._memory
+        held = sum(weight.nbytes for i in others for weight in self._model.layers[i].parameters())  # Frozen ones too.
+        fits = held + self._profile.layers[index].cost.gradient <= self._memory
         fits &= len(others) < _MOST_CACHED
         self._model.keep([str(i) for i in others if fits or i in beside])
         with ties_as_built(self._model.layer_states.values()):
