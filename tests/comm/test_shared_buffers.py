@@ -124,3 +124,17 @@ def test_idle_peers_come_to_be_pinged_together_and_none_waits_longer_for_that(ne
         sender.receive(now)
         sender.ping(next_burst_in=0.5 - now % 0.5)
     assert pings == [0, 0, 0.5, 0.5, 1, 1]
+
+
+@pytest.mark.parametrize(("peers", "times"), [(8, [0, 0.5, 1, 1.5, 2]), (9, [0, 1, 2])])
+def test_many_peers_are_pinged_half_as_often_until_one_is_silent(network: Network, peers: int, times: list) -> None:
+    sender, names, pings = Transport(network, "a", 5), [f"far{number}" for number in range(peers)], []
+    sender._ping = lambda peer, *_, **__: (pings.append((peer, now)), sender._last_sent.update({peer: now}))
+    sender.connect(0, dict.fromkeys(names, ""), names)
+    for now in (quarter / 4 for quarter in range(9)):
+        sender.receive(now)
+        for name in names[bool(now) :]:
+            sender._hear(name, "")
+        sender.ping(next_burst_in=sender.burst_seconds - now % sender.burst_seconds)
+    assert [when for peer, when in pings if peer == "far1"] == times
+    assert [when for peer, when in pings if peer == "far0"][-3:] == [1.5, 1.75, 2]

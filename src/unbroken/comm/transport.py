@@ -47,10 +47,12 @@ _MISSED = 0.3
 """From this long on, reports say for how long, so that neither a new layout nor a failover delays the eviction."""
 _PINGS = 0.05
 """The time between two rounds of pings. A large run has them at least twice as far apart."""
-PING_BURSTS = 0.1
+_BURSTS = 0.1
 """Healthy peers are all pinged in the same rounds, this far apart. A ping in a burst costs a sixth of a lone one."""
-_LONGEST_GAP = 0.11
-"""A watched peer is sent something at least this often. A call that holds the GIL may take the rest of `_UNHEARD`."""
+_FEW_PEERS = 8
+"""With more peers on other hosts, bursts are twice as far apart. Pings to twenty took 2% of a core."""
+_LONGEST_GAP = 1.1
+"""A watched peer is sent something within so many bursts. A call that holds the GIL may take the rest of `_UNHEARD`."""
 _IDLE = 4
 """A connection that has been unused for this long is closed."""
 _FIRST_CONTACT = 0.1
@@ -300,6 +302,10 @@ class Transport:
     def ping_seconds(self) -> float:
         return _PINGS * self._deadline * (max(self.timeout_scale, 2) if self.timeout_scale > 1 else 1)
 
+    @property
+    def burst_seconds(self) -> float:
+        return _BURSTS * self._deadline * (2 if sum(map(self.is_remote, self._watched)) > _FEW_PEERS else 1)
+
     def begin(self, generation: int) -> None:
         """Drops the messages of earlier generations, and makes the training thread abandon its wait."""
         if generation != self.generation:
@@ -328,8 +334,9 @@ class Transport:
         self._heartbeat_began = time.monotonic()
         with self._lock:
             targets = {peer: self.addresses[peer] for peer in self._watched} | dict(self._probed)
+            sent_lately = self._now + max(self.ping_seconds, next_burst_in) - _LONGEST_GAP * self.burst_seconds
             for peer, address in targets.items():
-                if self._needs_ping(peer, max(self.ping_seconds, next_burst_in)):
+                if self._needs_ping(peer, sent_lately):
                     self._ping(peer, address, answer_to=self.address)
             self._heard = {
                 peer: heard for peer, heard in self._heard.items() if peer in targets or peer in self._connections
@@ -356,11 +363,11 @@ class Transport:
     def reached(self) -> tuple[str, ...]:
         return tuple(peer for peer in self._probed if self._heard_within(peer, _UNHEARD / 2))
 
-    def _needs_ping(self, peer: str, next_round_in: float) -> bool:
+    def _needs_ping(self, peer: str, sent_lately: float) -> bool:
         """A peer that does not watch this worker only ever answers pings, so a silent peer is always pinged."""
         if peer in self._probed or peer in self._presumed or not self._heard_within(peer, _UNHEARD / 2):
             return True
-        return self._now + next_round_in - self._last_sent.get(peer, -math.inf) > _LONGEST_GAP * self._deadline
+        return self._last_sent.get(peer, -math.inf) < sent_lately
 
     def _grace(self, peer: str) -> float:
         return _FIRST_CONTACT * self._deadline if self.timeout_scale > 1 and peer not in self._connections else 0

@@ -35,7 +35,7 @@ from unbroken.comm.settings import Credentials, Settings
 from unbroken.comm.sockets import Connection, Keys, Network
 from unbroken.comm.spot_checks import SpotCheckResult
 from unbroken.comm.system import REAL_SYSTEM, Inbox, do_nothing, hurry_sockets
-from unbroken.comm.transport import PING_BURSTS, Transport
+from unbroken.comm.transport import Transport
 from unbroken.data.example_pins import example_hashes
 from unbroken.data.watch import DataWatch
 from unbroken.device.interface import default_device
@@ -297,7 +297,7 @@ class _NetworkThread:
         if now >= self._ping_due:
             self._update_timeout_scale()
             self._ping_due = clock.next_beat(transport.ping_seconds)
-            transport.ping(clock.next_beat(PING_BURSTS * self._deadline) - now)
+            transport.ping(clock.next_beat(transport.burst_seconds) - now)
 
     def _handle_local_events(self, ready: dict[object, int]) -> bool:
         """Handles other threads' posts, SIGTERM and the agent's messages. Returns whether a report is due."""
