@@ -29,10 +29,12 @@ from unbroken.device.shared_memory import Loan
 from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.layer_state import LayerState, Trainable
+from unbroken.plan.butterfly import Places
 from unbroken.plan.layout import LayoutConfig
 
 CPU, ELEMENTS = torch.device("cpu"), 100_003
 HOSTS = [0, 0, 1, 2, 0, 3, 3, 4, 5, 1, 6, 7, 0]
+CROWDED = [0, 1, 2, 0, 0, 1, 0, 0, 3, 2, 0, 1]
 
 
 @pytest.fixture
@@ -121,13 +123,22 @@ def test_the_workers_of_one_host_sum_many_segments_at_once(
     assert sum(all_reduce.checksum() for all_reduce in all_reduces) % 2**64 == 0
 
 
-def summed(transports: list[Transport], buckets: list[Bucket]) -> int:
+def summed(transports: list[Transport], buckets: list[Bucket], places: Places = ()) -> int:
     """Runs the all-reduce, and returns the sum of its checksums."""
     members = [transport.me for transport in transports]
-    all_reduces = [AllReduce(t, 0, "0", members, bucket) for t, bucket in zip(transports, buckets, strict=True)]
+    all_reduces = [AllReduce(t, 0, "0", members, b, places) for t, b in zip(transports, buckets, strict=True)]
     with ThreadPoolExecutor(len(transports)) as threads:
         list(threads.map(lambda all_reduce: list(all_reduce.run(0)), all_reduces))
     return sum(all_reduce.checksum() for all_reduce in all_reduces) % 2**64
+
+
+@pytest.mark.parametrize("transports", [CROWDED], indirect=True)
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float64])
+def test_hosts_add_up_their_own_sums_first(transports: list[Transport], dtype: torch.dtype) -> None:
+    buckets = [filled(place, dtype, place % 2 == 0, shared=True) for place in range(len(transports))]
+    expected = sum(bucket.elements for bucket in buckets).to(buckets[0].total_type)
+    assert summed(transports, buckets, [{f"w{place}": str(host) for place, host in enumerate(CROWDED)}, {}]) == 0
+    assert all(bucket.totals.to(bucket.total_type).equal(expected) for bucket in buckets)
 
 
 @pytest.mark.parametrize("transports", [[0] * 3, HOSTS], indirect=True, ids=["one host", "many"])

@@ -1,18 +1,28 @@
 """The butterfly's hops, simulated on numbers: every member ends with every sum."""
 
+import random
+
 import numpy
 import pytest
 
 from unbroken.plan.butterfly import hops, segments, slice_weights, traffic
 
 
+def scattered(members: list[str], hosts: int, sites: int) -> list[dict[str, str]]:
+    draw = random.Random(len(members))
+    host_of = {member: draw.randrange(hosts) for member in members}
+    return [{member: str(host % count) for member, host in host_of.items()} for count in (hosts, sites)]
+
+
+@pytest.mark.parametrize("places", [None, (2, 1), (5, 2), (12, 3), (1000, 2)], ids=str)
 @pytest.mark.parametrize("weighted", [False, True])
 @pytest.mark.parametrize("elements", [range(0), range(3), range(5, 216)], ids=len)
-def test_every_member_gets_each_contribution_once(elements: range, weighted: bool) -> None:
+def test_every_member_gets_each_contribution_once(elements: range, weighted: bool, places: tuple | None) -> None:
     for count in [*range(1, 41), 63, 64, 65, 143, 145, 157, 170, 333]:
         members = [f"w{i}" for i in range(count)]
         weights = slice_weights(members, [i * i % 7 for i in range(count)]) if weighted else None
-        ways = {me: hops(members, me, elements, weights) for me in members}
+        where = scattered(members, *places) if places else ()
+        ways = {me: hops(members, me, elements, weights, where) for me in members}
         held = {me: numpy.random.default_rng(i).integers(2**40, size=elements.stop) for i, me in enumerate(members)}
         heard = {me: {me} for me in members}  # The amax exponents travel along, even with an empty slice.
         total = sum(held.values())[elements.start :]
@@ -27,6 +37,35 @@ def test_every_member_gets_each_contribution_once(elements: range, weighted: boo
                 held[sink][start:stop] = before[source][start:stop] + inward * held[sink][start:stop]
                 heard[sink] = heard[sink] | knew[source]
         assert all((held[me][elements.start :] == total).all() and len(heard[me]) == count for me in members), count
+
+
+@pytest.mark.parametrize(
+    ("sizes", "crossings"),
+    [
+        ((4, 4), 1),
+        ((8,) * 4, 3),
+        ((4, 4, 3), 2),
+        ((6, 10), 1),
+        ((5, 20), 1),
+        ((60, 64), 1),
+        ((8, 8, 1), 2),
+        ((2,) * 40, 39),
+    ],
+    ids=str,
+)
+def test_the_sums_of_a_host_or_a_site_leave_it_once(sizes: tuple[int, ...], crossings: int) -> None:
+    place_of = {f"w{place}-{rank}": str(place) for place, size in enumerate(sizes) for rank in range(size)}
+    for places in ([place_of, {}], [{member: member for member in place_of}, place_of]):
+        gives = [
+            (me, p) for me in place_of for hop in hops([*place_of], me, range(999), None, places) for p in hop.gives
+        ]
+        assert sum(p.stop - p.start for me, p in gives if place_of[me] != place_of[p.peer]) == 999 * crossings
+
+
+def test_a_few_members_on_one_host_do_not_add_up_the_sums_of_all() -> None:
+    members = [f"w{i}" for i in range(64)]
+    places = [{member: member for member in members[4:]}, {}]
+    assert all(hops(members, me, range(640), None, places) == hops(members, me, range(640)) for me in members)
 
 
 def test_a_dp_group_of_64_takes_two_hops_each_way_and_14_peers() -> None:

@@ -11,6 +11,7 @@ Replicas on one host send each other no data. Their buckets are in shared memory
 """
 
 from collections.abc import Generator, Iterator, Sequence
+from functools import partial
 from itertools import groupby
 from typing import NamedTuple
 
@@ -26,7 +27,7 @@ from unbroken.device.host import memory_hash
 from unbroken.device.interface import default_device
 from unbroken.device.shared_memory import Loan
 from unbroken.numerics.accumulator import Bucket
-from unbroken.plan.butterfly import Hop, Piece, hops, segments, slice_weights
+from unbroken.plan.butterfly import Hop, Piece, Places, hops, segments, slice_weights
 
 _HOST = torch.device("cpu")
 _CACHED_ELEMENTS = 1 << 14
@@ -58,7 +59,13 @@ class AllReduce:
     """Sums a bucket over its `members`. Each message also carries the amax exponents, of which all get the maximum."""
 
     def __init__(
-        self, transport: Transport, generation: int, name: str, members: Sequence[str], bucket: Bucket
+        self,
+        transport: Transport,
+        generation: int,
+        name: str,
+        members: Sequence[str],
+        bucket: Bucket,
+        places: Places = (),
     ) -> None:
         self.bucket, self.name = bucket, name
         self.members = members if bucket.views else [transport.me]  # With nothing to train, there is nothing to send.
@@ -68,14 +75,15 @@ class AllReduce:
         self._is_nearby = len(set(map(host_of, self.members))) == 1
         is_lent = not default_device().runs_ahead  # All members must agree, even if one could not share its bucket.
         ranges = segments(bucket.elements.numel(), len(self.members) * self._is_nearby, is_lent)
-        self._segments = [(elements, hops(self.members, transport.me, elements)) for elements in ranges]
+        self._hops = partial(hops, self.members, transport.me, places=places)
+        self._segments = [(elements, self._hops(elements)) for elements in ranges]
         """A large bucket is reduced in segments, each a range of its elements with this worker's hops for them."""
 
     def balance(self, quotas: Sequence[int]) -> None:
         """Gives slower members smaller slices to sum. All must call it with the same quotas, between the same steps."""
         if len(self.members) > 1:
-            me, weights = self._transport.me, slice_weights(self.members, quotas)
-            self._segments = [(seg, hops(self.members, me, seg, weights)) for seg, _ in self._segments]
+            weights = slice_weights(self.members, quotas)
+            self._segments = [(elements, self._hops(elements, weights)) for elements, _ in self._segments]
 
     def peers(self) -> set[str]:
         """The members that this worker exchanges messages with."""

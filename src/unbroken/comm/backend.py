@@ -14,13 +14,14 @@ from unbroken.comm.transport import Abandoned, Key, Transport
 from unbroken.device.interface import default_device
 from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.tensors import Tensors
+from unbroken.plan.butterfly import Places
 
 
 class Backend:
     """In each layout a worker creates its all-reduces, connects its transport, calls `open`, and at the end `close`."""
 
     def all_reduce(
-        self, generation: int, name: str, members: Sequence[str], bucket: Bucket, stage_wide: bool
+        self, generation: int, name: str, members: Sequence[str], bucket: Bucket, stage_wide: bool, places: Places = ()
     ) -> AllReduce:
         """Creates one bucket's all-reduce. `stage_wide` says that `members` is the worker's data-parallel group.
 
@@ -56,9 +57,9 @@ class ZeroMQBackend(Backend):
         self._transport = transport
 
     def all_reduce(
-        self, generation: int, name: str, members: Sequence[str], bucket: Bucket, stage_wide: bool
+        self, generation: int, name: str, members: Sequence[str], bucket: Bucket, stage_wide: bool, places: Places = ()
     ) -> AllReduce:
-        return AllReduce(self._transport, generation, name, members, bucket)
+        return AllReduce(self._transport, generation, name, members, bucket, places)
 
     def send(self, generation: int, peer: str, key: Key, tensors: Tensors = ()) -> None:
         device, transport = default_device(), self._transport

@@ -3,9 +3,12 @@
 The members are arranged in rows and columns. Each row does a reduce-scatter of the buffer, each column does the same
 with its slice, and an all-gather returns the totals the same way. A group of 64 takes four hops and 14 peers, where
 a ring takes 126 hops. journal/all-reduce-shape.md compares other shapes.
+
+Members that share a host, or else a site, form the rows. So their sums leave that place once, and not once for each.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from itertools import accumulate
 from typing import NamedTuple
@@ -26,8 +29,13 @@ _MAX_SINGLE_ROW = 20
 _MAX_ROW_WIDTH = 12
 _ROW_MULTIPLE = 4
 """The number of rows is a multiple of this, so that it seldom changes: a change gives every member new peers."""
+_SMALL_PLACE = 4
+"""A host or site with under a quarter of the largest one's members gets no row, unless such have a quarter of all."""
 _STEADY_ROWS = 16
 """This many rows grow wider before more are added, so a group of 250 keeps its peers when it loses an eighth."""
+
+Places = Sequence[Mapping[str, str]]
+"""The host of each worker, and then the site of each."""
 
 
 class Piece(NamedTuple):
@@ -54,27 +62,51 @@ class Traffic(NamedTuple):
     messages: float
 
 
-def hops(members: Sequence[str], me: str, elements: range, weights: Mapping[str, int] | None = None) -> list[Hop]:
+def hops(
+    members: Sequence[str], me: str, elements: range, weights: Mapping[str, int] | None = None, places: Places = ()
+) -> list[Hop]:
     """The reduce-scatter of member `me`. After the last hop, its `kept` elements hold the sum over all members.
 
     `weights` set the sizes of the slices. They do not change who sends to whom.
     """
     if len(members) == 1:
         return []
-    count = _rows(len(members))
-    rows = [members[row::count] for row in range(count)]
-    width = len(rows[-1])
+    rows, width = _arrange(members, places)
     sizes = [sum(weights[row[column]] for row in rows) if weights else 1 for column in range(width)]
     edges = [elements.start + len(elements) * edge // sum(sizes) for edge in accumulate(sizes, initial=0)]
     row = next(row for row in rows if me in row)
     column = row.index(me)
     others = [*range(column + 1, len(row)), *range(column)]  # So that not all send to the same peer first.
     gives = tuple(Piece(row[other], edges[other], edges[other + 1]) for other in others if other < width)
-    if column == width:  # An extra member in a long row is responsible for no elements.
+    if column >= width:  # An extra member in a long row is responsible for no elements.
         return [Hop(gives, (), range(0))]
     kept = range(edges[column], edges[column + 1])
     takes = tuple(Piece(row[other], kept.start, kept.stop) for other in others)
-    return [Hop(gives, takes, kept), *hops([other[column] for other in rows], me, kept, weights)]
+    return [Hop(gives, takes, kept), *hops([other[column] for other in rows], me, kept, weights, places)]
+
+
+def _arrange(members: Sequence[str], places: Places) -> tuple[list[list[str]], int]:
+    """The rows, and how many of the first members in each are responsible for a slice."""
+    for place_of in places:
+        by_place = defaultdict[str, list[str]](list)
+        for member in members:
+            by_place[place_of.get(member, "")].append(member)
+        least = max(max(map(len, by_place.values())) / _SMALL_PLACE, 2)
+        large = [together for together in by_place.values() if len(together) >= least]
+        strays = [member for together in by_place.values() if len(together) < least for member in together]
+        if len(by_place) > 1 and len(strays) * _SMALL_PLACE <= len(members):
+            width = (smallest := min(map(len, large))) // _rows(smallest)
+            rows = [row for together in large for row in _dealt(together, len(together) // width)]
+            for stray in strays:
+                near = [row for row in rows if places[-1].get(row[0], "") == places[-1].get(stray, "")]
+                min(near or rows, key=len).append(stray)
+            return rows, width
+    rows = _dealt(members, _rows(len(members)))
+    return rows, len(rows[-1])
+
+
+def _dealt(members: Sequence[str], rows: int) -> list[list[str]]:
+    return [list(members[row::rows]) for row in range(rows)]
 
 
 def slice_weights(members: Sequence[str], quotas: Sequence[int]) -> dict[str, int] | None:

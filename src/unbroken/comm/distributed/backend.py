@@ -20,7 +20,7 @@ from unbroken.comm.distributed.p2p import PointToPoint
 from unbroken.comm.transport import Abandoned, Key, Transport
 from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.tensors import Tensors
-from unbroken.plan.butterfly import Hop, hops
+from unbroken.plan.butterfly import Hop, Places, hops
 
 _TIMEOUT = 12
 """Deadlines after which torch.distributed gives up by itself. The coordinator notices a dead peer long before."""
@@ -35,11 +35,11 @@ class TorchBackend(Backend):
         self._all_reduces: list[GroupAllReduce] = []
 
     def all_reduce(
-        self, generation: int, name: str, members: Sequence[str], bucket: Bucket, stage_wide: bool
+        self, generation: int, name: str, members: Sequence[str], bucket: Bucket, stage_wide: bool, places: Places = ()
     ) -> AllReduce:
         # Process groups cost threads and file descriptors, so a weight tied across stages goes over the transport.
         if not (stage_wide and len(members) > 1 and bucket.views):
-            return AllReduce(self._transport, generation, name, members, bucket)
+            return AllReduce(self._transport, generation, name, members, bucket, places)
         all_reduce = GroupAllReduce(self._transport, generation, name, members, bucket, self._groups)
         if self._all_reduces:
             all_reduce.follow(self._all_reduces[-1])
