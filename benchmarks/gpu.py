@@ -1,6 +1,12 @@
-"""Times jobs/large_llama.py on this host's GPU, and checks that every run has the bits of `reference`.
+"""Times jobs/large_llama.py on this host's GPU, and checks that every eager run has the bits of `reference`.
 
-It runs `reference`, one worker, and four workers in two stages, of which one is killed and one frozen for a while.
+| run | what it is |
+|---|---|
+| reference, plain | `unbroken reference`, and a plain loop whose losses it must follow |
+| one | one worker, with a checkpoint every 6 steps |
+| four | four workers in two stages, through a kill, the join of its successor, a freeze that ends, a stop and a resume |
+| compiled, fastest | one compiled worker with 32 micro-batches a step, and the fastest plain loop |
+
 Each run is ended after its last step, since the time of a final checkpoint would say more of the disk than of the GPU.
 """
 
@@ -14,42 +20,75 @@ import sys
 import tempfile
 import threading
 import time
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
-JOB = Path(__file__).parent / "jobs" / "large_llama.py"
-FOUR = "--workers=4", "--stages=2", "--max-stages=2"
+HERE = Path(__file__).parent
+JOB = HERE / "jobs" / "large_llama.py"
+RUNS = "reference", "plain", "one", "four", "compiled", "fastest"
 FROZEN_SECONDS = 7.0
-Steps = dict[int, dict[str, Any]]
+LOSS_TOLERANCE = 2**-7
+"""The relative distance between two bfloat16 numbers."""
+Event = dict[str, Any]
 
 
-def train(words: list[str], last: int, seconds: float, faults: dict[int, signal.Signals]) -> Steps:
-    """Runs up to step `last`, for `seconds` at most. After each step in `faults`, a worker gets that signal."""
-    steps, workers, began = Steps(), [], time.time()
-    with tempfile.TemporaryDirectory() as directory:
-        command = [sys.executable, "-m", "unbroken", *words, str(JOB), "--device=cuda", f"--dir={directory}", "--json"]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, start_new_session=True) as process:
-            limit = threading.Timer(seconds, send, (-process.pid, signal.SIGKILL))
+class Ended(Exception):
+    """A process ended, or used up its time, before the event that was awaited."""
+
+
+class Run:
+    """The processes of one run, one after another. Their events and errors go to files named after the run."""
+
+    def __init__(self, log: Path, directory: str, settings: list[str], seconds: float) -> None:
+        self.workers: list[int] = []
+        self._log, self._directory, self._settings = log, directory, settings
+        self._deadline = time.time() + seconds
+        log.write_text("")
+
+    def unbroken(self, *words: str) -> AbstractContextManager[None]:
+        return self._process("-m", "unbroken", *words, "--device=cuda", f"--dir={self._directory}", "--json")
+
+    def plain_loop(self, *words: str) -> AbstractContextManager[None]:
+        return self._process(str(HERE / "gpu_plain_loop.py"), *words)
+
+    @contextmanager
+    def _process(self, *words: str) -> Iterator[None]:
+        command = [sys.executable, *words, str(JOB), *self._settings]
+        self._began = time.time()
+        with self._log.with_suffix(".err").open("a") as errors:
+            self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors, start_new_session=True)
+        limit = threading.Timer(self._deadline - time.time(), send, (-self.process.pid, signal.SIGKILL))
+        with self.process:
             limit.start()
-            for event in map(json.loads, process.stdout):
-                event["time"] -= began
-                if event["event"] == "layout":
-                    workers = [worker["pid"] for worker in event["workers"]]
-                    print(f"  {event['time']:.1f} s: a layout of {len(workers)}")
-                elif event["event"] != "step":
-                    print(
-                        f"  {event['time']:.1f} s: {event['event']} {event.get('message') or event.get('reason', '')}"
-                    )
-                elif steps.setdefault(event["step"], event)["step"] == last:
-                    break
-                elif fault := faults.pop(event["step"], None):
-                    send(pid := workers[-1 if fault == signal.SIGKILL else 0], fault)
-                    threading.Timer(FROZEN_SECONDS, send, (pid, signal.SIGCONT)).start()
-            limit.cancel()
-            send(-process.pid, signal.SIGKILL)
-    return steps
+            try:
+                yield
+            finally:
+                limit.cancel()
+                send(-self.process.pid, signal.SIGKILL)
+
+    def until(self, kind: str, where: Callable[[Event], bool] = lambda _: True) -> Event:
+        for event in map(json.loads, self.process.stdout):
+            event["after"] = event["time"] - self._began
+            with self._log.open("a") as log:
+                print(json.dumps(event), file=log)
+            if event["event"] == "layout":
+                self.workers = [worker["pid"] for worker in event["workers"]]
+            if event["event"] != "step":
+                details = event.get("message") or event.get("reason") or event.get("step") or len(self.workers)
+                print(f"  {event['after']:.1f} s: {event['event']} {details}", flush=True)
+            if event["event"] == kind and where(event):
+                return event
+        raise Ended(f"it ended without a `{kind}` event")
+
+    def steps(self, count: int) -> None:
+        for _ in range(count):
+            self.until("step")
+
+    def until_workers(self, count: int) -> None:
+        self.until("layout", lambda layout: len(layout["workers"]) == count)
 
 
 def send(pid: int, number: signal.Signals) -> None:
@@ -57,30 +96,91 @@ def send(pid: int, number: signal.Signals) -> None:
         os.kill(pid, number)
 
 
+def through_faults(run: Run) -> None:
+    words = "run", "--workers=4", "--stages=2", "--max-stages=2", "--save-every=1000"
+    with run.unbroken(*words):
+        run.steps(6)
+        send(run.workers[-1], signal.SIGKILL)
+        run.until_workers(3)
+        run.until_workers(4)
+        run.steps(1)
+        send(frozen := run.workers[0], signal.SIGSTOP)
+        threading.Timer(FROZEN_SECONDS, send, (frozen, signal.SIGCONT)).start()
+        run.until_workers(3)
+        run.until_workers(4)
+        run.steps(1)
+        run.process.terminate()
+        saved = run.until("saved")["step"]
+        run.process.wait()
+    with run.unbroken(*words):
+        run.until("restored", lambda restored: restored["step"] == saved)
+        run.steps(2)
+
+
+def perform(name: str, run: Run, steps: int, batch: int) -> None:
+    large = "--set=compile=True", f"--set=batch={4 * batch}"
+    if name == "four":
+        through_faults(run)
+        return
+    process, count = {
+        "reference": lambda: (run.unbroken("reference"), steps),
+        "plain": lambda: (run.plain_loop(), 14),
+        "one": lambda: (run.unbroken("run", "--workers=1", "--save-every=6"), 14),
+        "compiled": lambda: (run.unbroken("run", "--workers=1", "--save-every=1000", *large), 8),
+        "fastest": lambda: (run.plain_loop(*large, "--set=micro_batch=8"), 6),
+    }[name]()
+    with process:
+        run.steps(count)
+
+
+def report(logs: Path) -> bool:
+    """Prints what all the runs in `logs` have shown, and returns whether their results agree."""
+    events = {name: list(map(json.loads, log.open())) for name in RUNS if (log := logs / f"{name}.jsonl").exists()}
+    steps = {name: [event for event in own if event["event"] == "step"] for name, own in events.items()}
+    expected, medians, has_passed = {step["step"]: step for step in steps.get("reference", [])}, {}, True
+    for name, own in steps.items():
+        print(name)
+        if times := [later["time"] - earlier["time"] for earlier, later in pairwise(own)]:
+            medians[name] = statistics.median(times[:5] if name == "four" else times)  # Before its first fault.
+            print(f"  step 1 ended after {own[0]['after']:.1f} s. Later ones took, in seconds:")
+            print(f"  {' '.join(f'{one:.2f}' for one in times)} (median {medians[name]:.3f})")
+        pairs = [(step, expected[step["step"]]) for step in own if step["step"] in expected]
+        if name in ("one", "four"):
+            same = sum(all(one[key] == other[key] for key in ("hash", "loss", "grad_norm")) for one, other in pairs)
+            print(f"  {same} of {len(own)} steps have the reference's bits, and {len(pairs) - same} have others")
+            has_passed &= same == len(own)
+        if name == "plain" and pairs:
+            distance = max(abs(one["loss"] / other["loss"] - 1) for one, other in pairs)
+            print(f"  over {len(pairs)} steps, the reference's losses differ from these by {distance:.2%} at most")
+            has_passed &= distance < LOSS_TOLERANCE
+    for slower, faster in ("one", "plain"), ("four", "one"), ("compiled", "fastest"):
+        if slower in medians and faster in medians:
+            print(f"{slower} has {medians[faster] / medians[slower]:.0%} of the speed of {faster}")
+    return has_passed
+
+
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("runs", nargs="*", default=RUNS, help="default: all")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="an argument of job()")
-    parser.add_argument("--steps", type=int, default=8)
-    parser.add_argument("--seconds", type=float, default=100, help="the limit of each run")
+    parser.add_argument("--batch", type=int, default=32, help="of the eager runs")
+    parser.add_argument("--steps", type=int, default=40, help="of `reference`, which no other run may exceed")
+    parser.add_argument("--seconds", type=float, default=180, help="the limit of each run")
+    parser.add_argument("--logs", type=Path, default=Path("build/gpu"), help="earlier runs there are reported too")
     args = parser.parse_args()
-    runs = {
-        "reference": (["reference"], {}),
-        "one worker": (["run", "--workers=1", "--save-every=6"], {}),
-        "four workers": (["run", *FOUR, "--save-every=1000"], {3: signal.SIGKILL, 6: signal.SIGSTOP}),
-    }
-    expected, has_passed = Steps(), True
-    for name, (words, faults) in runs.items():
+    args.logs.mkdir(parents=True, exist_ok=True)
+    has_ended_well = True
+    for name in args.runs:
         print(name, flush=True)
-        steps = train([*words, *(f"--set={one}" for one in args.set)], args.steps, args.seconds, faults)
-        expected = expected or steps
-        fields = "hash", "loss", "grad_norm"
-        same = sum(all(step[key] == expected.get(n, {}).get(key) for key in fields) for n, step in steps.items())
-        has_passed &= same == args.steps
-        print(f"  {same} of {args.steps} steps have the reference's bits, and {len(steps) - same} have others")
-        if times := [later["time"] - earlier["time"] for earlier, later in pairwise(steps.values())]:
-            print(f"  step 1 ended after {steps[1]['time']:.1f} s. Later ones took, in seconds:")
-            print(f"  {' '.join(f'{one:.2f}' for one in times)} (median {statistics.median(times):.2f})", flush=True)
-    return 0 if has_passed else 1
+        settings = [f"--set={one}" for one in args.set]
+        settings += [] if name in ("compiled", "fastest") else [f"--set=batch={args.batch}"]
+        with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
+            try:
+                perform(name, Run(args.logs / f"{name}.jsonl", directory, settings, args.seconds), args.steps, args.batch)
+            except Ended as error:
+                print(f"  FAILED: {error}. See {args.logs / name}.err")
+                has_ended_well = False
+    return 0 if report(args.logs) and has_ended_well else 1
 
 
 if __name__ == "__main__":
