@@ -5,13 +5,11 @@ messages and heartbeats go through the `Transport`, and a received tensor is tak
 """
 
 from collections.abc import Sequence
-from contextlib import suppress
 
 import torch
 
 from unbroken.comm.all_reduce import AllReduce
-from unbroken.comm.transport import Abandoned, Key, Transport
-from unbroken.device.interface import default_device
+from unbroken.comm.transport import Key, Transport
 from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.tensors import Tensors
 
@@ -61,12 +59,4 @@ class ZeroMQBackend(Backend):
         return AllReduce(self._transport, generation, name, members, bucket)
 
     def send(self, generation: int, peer: str, key: Key, tensors: Tensors = ()) -> None:
-        device, transport = default_device(), self._transport
-        if not device.runs_ahead or peer == transport.me:
-            return transport.send(generation, peer, key, tensors)
-
-        def send() -> None:
-            with suppress(Abandoned):  # The training thread learns that from its next wait.
-                transport.send(generation, peer, key, tensors)
-
-        return device.when_done(send)
+        self._transport.send(generation, peer, key, tensors)

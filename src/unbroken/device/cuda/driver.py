@@ -7,21 +7,21 @@ import ctypes
 import json
 from contextlib import suppress
 
-_LIBRARY = "libcuda.so.1"
+LIBRARY = "libcuda.so.1"
 _NOT_INITIALIZED = 3
 
 
 def has_started() -> bool:
     """Whether anything in this process has started the driver. The question does not."""
     with suppress(OSError):
-        return bool(ctypes.CDLL(_LIBRARY).cuDeviceGetCount(ctypes.byref(ctypes.c_int())) != _NOT_INITIALIZED)
+        return bool(ctypes.CDLL(LIBRARY).cuDeviceGetCount(ctypes.byref(ctypes.c_int())) != _NOT_INITIALIZED)
     return False
 
 
 def _list_gpus() -> list[tuple[str, int]] | str:
     """Each GPU's name and its bytes of memory, or else why there is none."""
     try:
-        driver = ctypes.CDLL(_LIBRARY)
+        driver = ctypes.CDLL(LIBRARY)
     except OSError:
         return "this host has no NVIDIA driver"
     count, found = ctypes.c_int(), []
