@@ -12,13 +12,15 @@ from torch import Tensor
 
 from unbroken.comm import frames
 from unbroken.comm.transport import Message
-from unbroken.device.host import bytes_of, memory_of, overwrite
-from unbroken.device.interface import get_device
+from unbroken.device.host import bytes_of, overwrite
+from unbroken.device.interface import default_device
 from unbroken.numerics.layer_state import LayerState
 from unbroken.numerics.state import State
 from unbroken.numerics.tensors import dense
 
 PIECE_BYTES = 512 << 10
+_GPU_PIECE_BYTES = 16 << 20
+"""Each piece from a GPU waits for that to reach it."""
 _CONTENTS = msgspec.msgpack.Decoder(dict[str, frames.Form])
 """The note of a snapshot's first piece."""
 _CPU = torch.device("cpu")
@@ -28,15 +30,15 @@ def cut(state: State) -> Iterator[Message]:
     """The pieces of a snapshot. They share the memory of the state."""
     tensors = tuple(map(dense, state.values()))
     note = msgspec.msgpack.encode(dict(zip(state, frames.describe(tensors), strict=True)))
-    memories = [memory_of(tensor) for tensor in tensors]
+    memories = [bytes_of(tensor) for tensor in tensors]
     for piece in _pieces([tensor.nbytes for tensor in tensors]):
-        yield Message(tuple([torch.from_numpy(memories[index][part]) for index, part in piece]), note)
+        yield Message(tuple([memories[index][part] for index, part in piece]), note)
         note = b""
 
 
 def load(layer_state: LayerState, take: Callable[[int], Message]) -> int:
     """Loads a snapshot, whose pieces `take` returns by number. Returns how many there were."""
-    message, live, device = take(0), layer_state.constants(), get_device(_CPU)
+    message, live, device = take(0), layer_state.constants(), default_device()
     with device.lasting_memory():
         state = {name: _target(form, live.get(name)) for name, form in _CONTENTS.decode(message.note).items()}
     targets = [bytes_of(tensor) for tensor in state.values()]
@@ -52,7 +54,8 @@ def load(layer_state: LayerState, take: Callable[[int], Message]) -> int:
 
 def _target(form: frames.Form, live: Tensor | None) -> Tensor:
     """Where a tensor's bytes go: into the layer's own tensor if that is laid out alike, and else into a new one."""
-    tensor = live if frames.describe((live,)) == (form,) else frames.allocate((form,), _CPU)[0]
+    where = _CPU if form.stays_on_host else default_device().torch_device
+    tensor = live if frames.describe((live,)) == (form,) else frames.allocate((form,), where)[0]
     assert tensor is not None
     return tensor
 
@@ -60,13 +63,13 @@ def _target(form: frames.Form, live: Tensor | None) -> Tensor:
 def _pieces(sizes: Sequence[int]) -> Iterator[list[tuple[int, slice]]]:
     """For each piece, the tensors that it has bytes of, by index, and which bytes. There is at least one piece."""
     piece: list[tuple[int, slice]] = []
-    room = PIECE_BYTES
+    room = whole = _GPU_PIECE_BYTES if default_device().runs_ahead else PIECE_BYTES
     for index, size in enumerate(sizes):
         start = 0
         while start < size:
             if not room:
                 yield piece
-                piece, room = [], PIECE_BYTES
+                piece, room = [], whole
             stop = min(size, start + room)
             piece.append((index, slice(start, stop)))
             room, start = room - (stop - start), stop
