@@ -20,6 +20,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, TypeVar
 
 import msgspec
@@ -27,10 +28,12 @@ import torch
 
 from unbroken.comm import frames
 from unbroken.comm.connections import PeerConnections
+from unbroken.comm.gpu_messages import RECEIPT, GpuMessages
 from unbroken.comm.links import Record
 from unbroken.comm.shared_buffers import Receiver
 from unbroken.comm.sockets import Codec, Network, encode
 from unbroken.comm.system import REAL_SYSTEM
+from unbroken.device.interface import OutboxCopy, default_device
 from unbroken.numerics.tensors import Tensors
 
 T = TypeVar("T")
@@ -153,6 +156,9 @@ class Transport:
         self._used: dict[str, float] = {}
         self._last_sent: dict[str, float] = {}
         """When each peer was last sent a message of any kind, on its present connection."""
+        self._gpu = GpuMessages(me, self._send_unless_ended) if default_device().runs_ahead else None
+        if gpu := self._gpu:
+            self.subscribe(RECEIPT, lambda _, sender, key, message: gpu.take_receipt(key, message.note))
         network.on_close.callback(self._close)
         self.chores_thread = REAL_SYSTEM.start("links", self._do_chores)
 
@@ -180,6 +186,8 @@ class Transport:
                 self._heard[peer] = heard if peer in self._watched else max(heard, self._now + grace)
             self.addresses, self._watched, self._probed = addresses, watched, {}
             self._presumed, self._connected_at = set(watched), self._now
+            if self._gpu:
+                self._gpu.forget(generation)
 
     def watch(self, generation: int, peers: Iterable[str]) -> None:
         """Changes the watched peers between two steps of one generation."""
@@ -233,8 +241,20 @@ class Transport:
         """
         if peer == self.me:
             return self._deliver(generation, key, lambda _: Message(tensors, note))
+        if self._gpu and not all(tensor is None or tensor.is_cpu for tensor in tensors):
+            self.check(generation)
+            return self._gpu.send(generation, peer, key, tensors, note)
+        return self._send(generation, peer, key, tensors, note, None, brief)
+
+    def _send_unless_ended(self, *arguments: Any) -> None:
+        with suppress(Abandoned):  # The training thread learns that from its next wait.
+            self._send(*arguments)
+
+    def _send(
+        self, generation: int, peer: str, key: Key, tensors: Tensors, note: bytes, lent: OutboxCopy | None, brief: bool = False
+    ) -> None:
         # Only a step's messages, whose keys start with a number, are bit-packed. A copy of a snapshot may not fit.
-        forms, data = frames.pack(tensors, compress=isinstance(next(iter(key), ""), int) and self.is_remote(peer))
+        forms, data = frames.pack(tensors, isinstance(next(iter(key), ""), int) and self.is_remote(peer), lent)
         # One frame per piece, so that a slow transfer does not look like silence.
         *earlier, last = data or [b""]
         with self._lock:
@@ -247,7 +267,6 @@ class Transport:
             self._last_sent[peer] = self._now
             if brief and self._shared:
                 self._shared.release()
-        return None
 
     def __contains__(self, key: object) -> bool:
         return key in self._messages
@@ -271,7 +290,10 @@ class Transport:
         with self._lock:
             self.check(generation)
             arrived = self._messages.pop(key, None)
-        return (arrived or self.wait(generation, lambda: self._messages.pop(key, None)))(device)
+        try:
+            return (arrived or self.wait(generation, lambda: self._messages.pop(key, None)))(device)
+        except frames.NotBorrowed:  # The sender sends it again, or its death ends the generation.
+            return self.take(generation, key, device)
 
     # For any thread.
 
@@ -428,7 +450,8 @@ class Transport:
                     with suppress(frames.Malformed):
                         take(head.generation, sender, head.key, Message(frames.unpack(forms, whole, _CPU), note))
                 else:
-                    self._deliver(head.generation, head.key, lambda on: Message(frames.unpack(forms, whole, on), note))
+                    unpack = partial(self._gpu.unpack, head.generation, sender) if self._gpu else frames.unpack
+                    self._deliver(head.generation, head.key, lambda on: Message(unpack(forms, whole, on), note))
 
     def _deliver(self, generation: int, key: Key, message: Callable[[torch.device], Message]) -> None:
         with self._lock:
@@ -463,3 +486,5 @@ class Transport:
         self._connections.hang_up(peer)
         del self._used[peer]
         self._last_sent.pop(peer, None)
+        if self._gpu:
+            self._gpu.forget(0, peer)
