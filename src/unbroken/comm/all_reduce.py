@@ -37,6 +37,9 @@ class AllReduce:
         self._checksum = 0
         self._is_nearby = len(set(map(host_of, self.members))) == 1
         ranges = segments(bucket.elements.numel(), len(self.members) * self._is_nearby)
+        if self._is_nearby and not bucket.elements.is_cpu:
+            size = bucket.elements.numel()
+            ranges = [range(start, min(start + (1 << 25), size)) for start in range(0, size or 1, 1 << 25)]
         self._segments = [(elements, hops(self.members, transport.me, elements)) for elements in ranges]
         """A large bucket is reduced in segments, each a range of its elements with this worker's hops for them."""
 

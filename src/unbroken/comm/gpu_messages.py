@@ -18,6 +18,7 @@ from unbroken.numerics.tensors import Tensors
 
 RECEIPT = "receipt"
 """Begins the key of a receipt, whose note is the message's first ticket."""
+_COPIED, _FAILED = "copied", "failed"
 Key = tuple[int | str, ...]
 Post = Callable[[int, str, Key, Tensors, bytes, OutboxCopy | None], None]
 """Sends a message at once, unless its generation has ended."""
@@ -52,14 +53,14 @@ class GpuMessages:
         try:
             tensors = frames.unpack(forms, data, device)
         except frames.NotBorrowed:
-            self._post(generation, sender, (RECEIPT, False), (), ticket, None)
+            self._post(generation, sender, (RECEIPT, _FAILED), (), ticket, None)
             raise
         if ticket:
-            default_device().when_done(partial(self._post, generation, sender, (RECEIPT, True), (), ticket, None))
+            default_device().when_done(partial(self._post, generation, sender, (RECEIPT, _COPIED), (), ticket, None))
         return tensors
 
     def take_receipt(self, key: Key, ticket: bytes) -> None:
-        if (lent := self._lent.pop(ticket, None)) and not key[1]:
+        if (lent := self._lent.pop(ticket, None)) and key[1] == _FAILED:
             self._cannot_borrow.add(lent.peer)
             default_device().when_done(lent.send_through_host)
 

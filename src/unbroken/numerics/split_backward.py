@@ -163,8 +163,8 @@ def is_as_good_as_a_copy(tensor: Tensor) -> bool:
 
 
 def _is_ordinary(roots: Sequence[Tensor]) -> bool:
-    """Whether the engine may be called directly. An accelerator's autograd threads need the public function."""
-    return torch_private.SHORTCUTS and not has_torch_function(roots) and roots[0].is_cpu
+    """Whether the engine may be called directly. On a GPU too, it then runs on this thread: see `CudaDevice`."""
+    return torch_private.SHORTCUTS and not has_torch_function(roots)
 
 
 class _Graph:
@@ -274,7 +274,8 @@ def _embedding(node: Any, graph: _Graph) -> Postponed | None:
     if not path or path[1] or not (saved := torch_private.saved_by_embedding(node)):
         return None
     indices, length = saved[:2]
-    if type(indices) is not Tensor or not 0 < 2 * indices.numel() < length:
+    # Finding the rows would wait for a GPU, which adds a dense gradient in less time.
+    if type(indices) is not Tensor or not indices.is_cpu or not 0 < 2 * indices.numel() < length:
         return None
     return Postponed(_table_gradient, indices, version_of(indices), saved[1:], [path])
 
