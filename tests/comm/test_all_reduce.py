@@ -107,7 +107,7 @@ def test_the_workers_of_one_host_sum_many_segments_at_once(
     transports: list[Transport], dtype: torch.dtype, sharing: range, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr("unbroken.comm.all_reduce.host_of", lambda _: "host")
-    monkeypatch.setattr("unbroken.plan.butterfly._NEARBY_PIECE_ELEMENTS", 700)
+    monkeypatch.setattr("unbroken.plan.butterfly._NEARBY_PIECE_ELEMENTS", 2800)
     monkeypatch.setattr("unbroken.comm.all_reduce._CACHED_ELEMENTS", 1000)
     buckets = [filled(place, dtype, place % 2 == 0, shared=place in sharing) for place in range(len(transports))]
     own, members = [bucket.elements.clone() for bucket in buckets], [transport.me for transport in transports]
