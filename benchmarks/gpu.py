@@ -176,7 +176,9 @@ def main() -> int:
         settings += [] if name in ("compiled", "fastest") else [f"--set=batch={args.batch}"]
         with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
             try:
-                perform(name, Run(args.logs / f"{name}.jsonl", directory, settings, args.seconds), args.steps, args.batch)
+                perform(
+                    name, Run(args.logs / f"{name}.jsonl", directory, settings, args.seconds), args.steps, args.batch
+                )
             except Ended as error:
                 print(f"  FAILED: {error}. See {args.logs / name}.err")
                 has_ended_well = False

@@ -5,13 +5,15 @@ import os
 import signal
 import subprocess
 import sys
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 from safetensors.torch import load_file
 
 from tests.device import gpu
-from tests.support.harness import JOBS, ROOT, Command, sets, unbroken
+from tests.support.harness import JOBS, ROOT, Command, bits_of, sets, unbroken
+from tests.support.servers import EtcdCluster
 from unbroken.device.arithmetic import Arithmetic, environment
 
 CUDA = ("--device", "cuda", "--json")
@@ -76,6 +78,76 @@ def test_an_example_keeps_its_bits_under_chaos_on_two_hosts_with_two_gpus_each(t
     assert again.all("finished")[0]["hash"] == chaos.all("finished")[0]["hash"]
 
 
+HELD = """
+import dataclasses, os, pathlib, sys, time
+sys.path.insert(0, {folder!r})
+import {example}
+from unbroken import current_step
+
+class Held(list):
+    def __getitem__(self, index):
+        is_worker = pathlib.Path("/proc/self/comm").read_text() == "ub-worker\\n"
+        while is_worker and current_step() > 6 and os.environ.get("HOLD"):
+            time.sleep(0.1)
+        return super().__getitem__(index)
+
+def job():
+    plain = {example}.job(steps=9, batch=8, micro_batch=2, {arguments})
+    return dataclasses.replace(plain, dataset=Held(plain.dataset[index] for index in range(100)))
+"""
+
+
+@pytest.mark.parametrize("example", EXAMPLES)
+def test_a_power_cut_after_a_checkpoint_goes_back_to_that_checkpoint(tmp_path: Path, example: str) -> None:
+    """The run is held in step 7, so the checkpoint of step 4 is the only one, however slow the machine is."""
+    text = HELD.format(example=example, arguments=EXAMPLES[example], folder=str(ROOT / "examples"))
+    (job := tmp_path / "held.py").write_text(text)
+    flags = "--dir", tmp_path / "run", "--workers=2", "--stages=2", "--save-every=4", "--call-timeout=600"
+
+    def two_hosts(**variables: str) -> list[Command]:
+        words, env = ("join", job, *CUDA, "--etcd", etcd.endpoints, *flags), gpu.environment(2) | variables
+        return [running.enter_context(Command(*words, env=env)) for _ in range(2)]
+
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as running:
+        before = two_hosts(HOLD="1")
+        assert before[0].wait_for("saved")["step"] == 4
+        for host in before:
+            host.signal_all(signal.SIGKILL)
+        etcd.restart_empty()
+        after = [host.wait() for host in two_hosts()]
+    reference = unbroken("reference", job, *CUDA, "--dir", tmp_path / "reference", env=gpu.environment())
+    assert {event["step"] for host in after for event in host.all("restored")} == {4}
+    assert {event["step"] for host in after for event in host.all("step")} == {5, 6, 7, 8, 9}
+    assert bits_of([event for host in before + after for event in host.events]) == reference.bits()
+
+
+WIDE = JOBS / "gpu_faults.py", *sets(width=20_000, steps=400), *CUDA
+"""Each of its last two layers has 400 kB of weights or more."""
+
+
+@pytest.mark.parametrize("has_peer_access", [True, False])
+def test_tensors_stay_on_a_host_s_gpus_if_those_can_read_each_other(tmp_path: Path, has_peer_access: bool) -> None:
+    """Activations, sums and spot checks, and a new worker's snapshot and updates."""
+    variables = gpu.environment(2) | ({} if has_peer_access else {"STANDIN_NO_PEER_ACCESS": "1"})
+    flags = "--dir", tmp_path / "run", "--workers=4", "--stages=2", "--max-stages=2", "--save-every=1000"
+    with Command("run", *WIDE, *flags, env=variables | {"TRAPS": str(tmp_path)}) as run:
+        layout = run.wait_for("layout", lambda layout: len(layout["workers"]) == 4)
+        run.wait_for("step", lambda event: event["step"] >= 2, since=run.events.index(layout))
+        os.kill(layout["workers"][-1]["pid"], signal.SIGKILL)
+        evicted = run.events.index(run.wait_for("evicted"))
+        whole = run.wait_for("layout", lambda layout: len(layout["workers"]) == 4, since=evicted)
+        last = run.wait_for("step", since=run.events.index(whole))["step"] + 1
+        run.wait_for("step", lambda event: event["step"] == last)
+        run.signal_all(signal.SIGKILL)
+    with Command("reference", *WIDE, "--dir", tmp_path / "reference", env=gpu.environment()) as reference:
+        reference.wait_for("step", lambda event: event["step"] == last)
+    assert all(run.bits()[step] == reference.bits()[step] for step in range(1, last + 1))
+    assert SKIPPED not in run.output + run.errors and not run.all("restored")
+    if not gpu.IS_REAL:
+        most = max(int(file.read_text() or 0) for file in tmp_path.glob("copied *"))
+        assert (most < 200_000 + 100_000 * last) == has_peer_access, (most, last)
+
+
 @pytest.mark.parametrize("fault", ["spoil", "hang", "memory"])
 def test_a_fault_of_a_gpu_costs_only_its_worker(tmp_path: Path, fault: str) -> None:
     (traps := tmp_path / "traps").mkdir()
@@ -100,11 +172,12 @@ def test_the_only_worker_is_started_again_after_its_kernel_has_hung(tmp_path: Pa
     assert "a kernel on its GPU" in run.all("evicted")[0]["reason"] and run.all("finished")
 
 
-def test_a_spot_check_finds_a_worker_that_miscalculates(tmp_path: Path) -> None:
+@pytest.mark.parametrize("width, layer", [(0, "Trapped"), (20_000, "WideTrapped")], ids=["copied", "lent"])
+def test_a_spot_check_finds_a_worker_that_miscalculates(tmp_path: Path, width: int, layer: str) -> None:
     (tmp_path / "wrong").touch()
     flags, variables = ("--workers=1", "--dir", tmp_path / "run"), gpu.environment() | {"TRAPS": str(tmp_path)}
-    run = unbroken("run", JOBS / "gpu_faults.py", *CUDA, *flags, status=1, env=variables)
-    assert "the loss in layer 2 (Trapped)" in run.all("failed")[0]["message"] and not run.all("finished")
+    run = unbroken("run", JOBS / "gpu_faults.py", *sets(width=width), *CUDA, *flags, status=1, env=variables)
+    assert f"the loss in layer 2 ({layer})" in run.all("failed")[0]["message"] and not run.all("finished")
 
 
 def test_a_compiled_job_in_bfloat16_has_the_reference_s_bits_through_a_stop(tmp_path: Path) -> None:

@@ -1,7 +1,7 @@
 """forkable.py, whose worker has a fault of its GPU at each step for which the folder in TRAPS has a file.
 
 The file `4 hang` makes one worker's kernel hang in step 4. With a file `wrong`, all workers miscalculate.
-Each worker also leaves a file that names its GPU.
+Each worker also leaves a file that names its GPU, and on the stand-in one with the bytes that it has sent to the host.
 """
 
 import os
@@ -40,6 +40,8 @@ class Trapped(nn.Linear):
         if role == "ub-worker" and (traps := os.environ.get("TRAPS")):
             gpu = torch.cuda.get_device_properties(0).uuid if x.is_cuda else torch.ops.standin.gpu()
             Path(traps, f"gpu {gpu} {os.getpid()}").touch()
+            if not x.is_cuda:
+                Path(traps, f"copied {os.getpid()}").write_text(str(torch.ops.standin.bytes_to_host()))
             for name, fault in FAULTS.items():
                 with suppress(FileNotFoundError):
                     os.rename(f"{traps}/{current_step()} {name}", f"{traps}/fired {name} {os.getpid()}")
@@ -47,6 +49,11 @@ class Trapped(nn.Linear):
             if os.path.exists(f"{traps}/wrong"):
                 x = x * 1.001
         return super().forward(x)
+
+
+class WideTrapped(Trapped):
+    def forward(self, x: Tensor) -> Tensor:
+        return super().forward(x).view(len(x), 4, -1).mean(2)
 
 
 class FailsInOneGraph(nn.Linear):
@@ -58,9 +65,13 @@ class FailsInOneGraph(nn.Linear):
         return super().forward(x)
 
 
-def job(steps: int = 12, uses_gpu_on: str = "", fails_in_a_check: bool = False) -> Job:
+def job(steps: int = 12, uses_gpu_on: str = "", fails_in_a_check: bool = False, width: int = 0) -> Job:
+    """With a `width`, the last two layers are large enough for their samples to be lent."""
     if uses_gpu_on:
         torch.ones(1, device=uses_gpu_on)
     usual = forkable.job(steps)
+    if width:
+        layers = [usual.layers[0], partial(forkable.block, width, (), 0.5), partial(WideTrapped, 4, width)]
+        return replace(usual, layers=layers, tied=[], global_batch=8)
     last = partial(FailsInOneGraph if fails_in_a_check else Trapped, 4, 4)
     return replace(usual, layers=[*usual.layers[:2], last], global_batch=8)

@@ -254,7 +254,14 @@ class Transport:
             self._send(*arguments)
 
     def _send(
-        self, generation: int, peer: str, key: Key, tensors: Tensors, note: bytes, lent: OutboxCopy | None, brief: bool = False
+        self,
+        generation: int,
+        peer: str,
+        key: Key,
+        tensors: Tensors,
+        note: bytes,
+        lent: OutboxCopy | None,
+        brief: bool = False,
     ) -> None:
         # Only a step's messages, whose keys start with a number, are bit-packed. A copy of a snapshot may not fit.
         forms, data = frames.pack(tensors, isinstance(next(iter(key), ""), int) and self.is_remote(peer), lent)

@@ -16,7 +16,7 @@ from unbroken.agent.preflight_runner.layer_probes import LayerProbes, Probed, un
 from unbroken.agent.preflight_runner.passed_checks import CheckedLayers
 from unbroken.agent.preflight_runner.plain_loop_check import PlainLoopCheck
 from unbroken.agent.preflight_runner.side_by_side import Piece, SideBySide
-from unbroken.agent.preflight_runner.subprocesses import CallLog, Limits, NoAnswer, Subprocess, in_child, report_skipped
+from unbroken.agent.preflight_runner.subprocesses import CallLog, Limits, NoAnswer, Subprocess, in_child, skipped
 from unbroken.errors import JobFailed, Refused
 from unbroken.job import Job
 from unbroken.numerics.batches import held_out
@@ -60,8 +60,8 @@ def check_layers(
         largest = max(sum(layers.surveys[index].training_bytes for index in group) for group in groups)
         compared = {index for group in groups for index in group}
         if held := held_out(job):
-            held_out_check = _supervise(pool, partial(_try_held_out, job, held, compared, limits), Any, largest)
-        plain_loop = _supervise(pool, partial(loop_check.compare, groups), list[GroupResult], 2 * largest)
+            held_out_check = _supervise(pool, partial(_try_held_out, job, held, compared, limits), str, largest)
+        plain_loop = _supervise(pool, partial(loop_check.compare, groups), list[GroupResult] | str, 2 * largest)
     try:
         found.extend(layers.results())  # They are kept up to any error.
     except JobFailed as error:
@@ -82,17 +82,16 @@ def check_layers(
         job = with_plan(job, plan) if has_other_optimizers else job
         return check_layers(job, limits, saved_step, pool, () if has_other_optimizers else probes)
     (plain,) = pool.results(plain_loop)
+    plain, warnings = ([], [plain]) if isinstance(plain, str) else (plain, [])
     compare_with_probes(job, probes, plain)
-    for index, probed in enumerate(found):
-        if probed.probe.counts:
-            _try_counters(job, index, probed, limits)
+    warnings += [_try_counters(job, index, probed, limits) for index, probed in enumerate(found) if probed.probe.counts]
     if held:
-        list(pool.results(held_out_check))
+        warnings += pool.results(held_out_check)
     compare_with_surveys(probes, layers.surveys)
     found = [msgspec.structs.replace(probed, inputs=[]) for probed in found]
     survey, seconds = survey_digest(layers.surveys), typical_seconds(layers.surveys)
     uses, late = allowed_uses(probes, plain), late_texts(layers.surveys)
-    return CheckedLayers(found, survey, plan, uses, log.close(), seconds, late)
+    return CheckedLayers(found, survey, plan, uses, log.close(), seconds, late, tuple(filter(None, warnings)))
 
 
 def confirmed(job: Job, limits: Limits, pool: SideBySide, checked: CheckedLayers) -> CheckedLayers | None:
@@ -140,8 +139,8 @@ def _plan_optimizers(job: Job, probes: list[LayerProbe], saved_step: int, limits
     return cast(OptimizerPlan, plan)
 
 
-def _try_counters(job: Job, index: int, probed: Probed, limits: Limits) -> None:
-    """Checks a layer that counts. A hang or a crash is left for training."""
+def _try_counters(job: Job, index: int, probed: Probed, limits: Limits) -> str:
+    """Checks a layer that counts. A hang or a crash is left for training, with the warning that this returns."""
 
     def check() -> Iterator[None]:
         model = empty_model(job, log.announce)
@@ -155,11 +154,12 @@ def _try_counters(job: Job, index: int, probed: Probed, limits: Limits) -> None:
             limits = replace(limits, call_timeout=timeout, log=log)
             list(limits.subprocess(lambda _: f"layer {index}", check, Any).items())
     except JobFailed as error:
-        report_skipped(f"the trial of layer {index} with other counts", error)
+        return skipped(f"the trial of layer {index} with other counts", error)
+    return ""
 
 
-def _try_held_out(job: Job, held: HeldOut, layers: set[int], limits: Limits) -> None:
-    """An error, a hang or a crash is left for the first evaluation to report."""
+def _try_held_out(job: Job, held: HeldOut, layers: set[int], limits: Limits) -> str:
+    """An error, a hang or a crash is left for the first evaluation to report, with the warning that this returns."""
 
     def check() -> Iterator[None]:
         check_held_out(empty_model(job, log.announce), held, layers)
@@ -169,4 +169,5 @@ def _try_held_out(job: Job, held: HeldOut, layers: set[int], limits: Limits) -> 
         with closing(CallLog()) as log:
             list(replace(limits, log=log).subprocess(lambda _: "an evaluation", check, Any).items())
     except JobFailed as error:
-        report_skipped("the check of the evaluation", error)
+        return skipped("the check of the evaluation", error)
+    return ""

@@ -52,6 +52,8 @@ class CheckedLayers(msgspec.Struct, frozen=True):
     call_times: dict[str, CallTimes]
     typical_seconds: float
     late: LateTexts
+    skipped: tuple[str, ...]
+    """A warning for each check that raised an error instead of giving a verdict."""
 
 
 class _Note(msgspec.Struct, frozen=True):

@@ -7,7 +7,7 @@ from typing import TypeVar
 
 import msgspec
 
-from unbroken.agent.preflight_runner.subprocesses import Limits, NoAnswer, report_skipped
+from unbroken.agent.preflight_runner.subprocesses import Limits, NoAnswer, skipped
 from unbroken.comm import frames
 from unbroken.errors import JobFailed
 from unbroken.numerics.model import Model
@@ -32,17 +32,16 @@ class PlainLoopCheck:
     model: Model  # Has no layers: only children build them. Its calls are not timed, since they differ from a step's.
     limits: Limits
 
-    def compare(self, windows: Sequence[LayerGroup]) -> list[GroupResult]:
-        """Returns the plain loop's records. If the job raises, returns none, and leaves the error for training."""
+    def compare(self, windows: Sequence[LayerGroup]) -> list[GroupResult] | str:
+        """Returns the plain loop's records. If the job raises, returns a warning, and leaves the error for training."""
         for variant in (Variant(), Variant(copy_inputs=True)):
             try:
                 return list(self._compare(windows, variant))
             except NoAnswer:
                 raise
             except JobFailed as error:
-                if variant.copy_inputs:
-                    report_skipped("the comparison with a plain loop", error)
-        return []
+                warning = skipped("the comparison with a plain loop", error)
+        return warning
 
     def _compare(self, windows: Sequence[LayerGroup], variant: Variant) -> Iterator[GroupResult]:
         for count, plain in enumerate(self._chained(windows, variant), 1):
