@@ -4,7 +4,7 @@
 |---|---|
 | reference, plain | `unbroken reference`, and a plain loop whose losses it must follow |
 | one | one worker, with a checkpoint every 6 steps |
-| four | four workers in two stages, through a kill, the join of its successor, a freeze that ends, a stop and a resume |
+| four | four workers in two stages, through a kill, its successor's join, a freeze that ends, a stop and a resume |
 | compiled, fastest | one compiled worker with 32 micro-batches a step, and the fastest plain loop |
 
 Each run is ended after its last step, since the time of a final checkpoint would say more of the disk than of the GPU.

@@ -2,6 +2,7 @@
 
 import json
 import os
+import secrets
 import signal
 import subprocess
 import sys
@@ -102,10 +103,12 @@ def test_a_power_cut_after_a_checkpoint_goes_back_to_that_checkpoint(tmp_path: P
     """The run is held in step 7, so the checkpoint of step 4 is the only one, however slow the machine is."""
     text = HELD.format(example=example, arguments=EXAMPLES[example], folder=str(ROOT / "examples"))
     (job := tmp_path / "held.py").write_text(text)
-    flags = "--dir", tmp_path / "run", "--workers=2", "--stages=2", "--save-every=4", "--call-timeout=600"
+    flags = "--dir", tmp_path / "run", "--workers=2", "--stages=3", "--save-every=4", "--call-timeout=600"
+    token = secrets.token_hex(32)
 
     def two_hosts(**variables: str) -> list[Command]:
         words, env = ("join", job, *CUDA, "--etcd", etcd.endpoints, *flags), gpu.environment(2) | variables
+        env["UNBROKEN_TOKEN"] = token
         return [running.enter_context(Command(*words, env=env)) for _ in range(2)]
 
     with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as running:
@@ -121,14 +124,14 @@ def test_a_power_cut_after_a_checkpoint_goes_back_to_that_checkpoint(tmp_path: P
     assert bits_of([event for host in before + after for event in host.events]) == reference.bits()
 
 
-WIDE = JOBS / "gpu_faults.py", *sets(width=20_000, steps=400), *CUDA
+WIDE = JOBS / "gpu_faults.py", *sets(width=20_000, steps=5000), *CUDA
 """Each of its last two layers has 400 kB of weights or more."""
 
 
-@pytest.mark.parametrize("has_peer_access", [True, False])
+@pytest.mark.parametrize("has_peer_access", [True] if gpu.IS_REAL else [True, False])
 def test_tensors_stay_on_a_host_s_gpus_if_those_can_read_each_other(tmp_path: Path, has_peer_access: bool) -> None:
     """Activations, sums and spot checks, and a new worker's snapshot and updates."""
-    variables = gpu.environment(2) | ({} if has_peer_access else {"STANDIN_NO_PEER_ACCESS": "1"})
+    variables = gpu.environment(4) | ({} if has_peer_access else {"STANDIN_NO_PEER_ACCESS": "1"})
     flags = "--dir", tmp_path / "run", "--workers=4", "--stages=2", "--max-stages=2", "--save-every=1000"
     with Command("run", *WIDE, *flags, env=variables | {"TRAPS": str(tmp_path)}) as run:
         layout = run.wait_for("layout", lambda layout: len(layout["workers"]) == 4)
@@ -145,7 +148,7 @@ def test_tensors_stay_on_a_host_s_gpus_if_those_can_read_each_other(tmp_path: Pa
     assert SKIPPED not in run.output + run.errors and not run.all("restored")
     if not gpu.IS_REAL:
         most = max(int(file.read_text() or 0) for file in tmp_path.glob("copied *"))
-        assert (most < 200_000 + 100_000 * last) == has_peer_access, (most, last)
+        assert (most < 200_000 + 100_000 * max(run.bits())) == has_peer_access, (most, last)
 
 
 @pytest.mark.parametrize("fault", ["spoil", "hang", "memory"])

@@ -65,7 +65,7 @@ class GpuMessages:
             default_device().when_done(lent.send_through_host)
 
     def forget(self, generation: int, peer: str = "") -> None:
-        """Frees what no peer will fetch: that of generations before this one, and all that is for a `peer` that is gone.
+        """Frees the messages that nobody will fetch: those of earlier generations, and all for a `peer` that is gone.
 
         A worker waits for its GPU before it answers a quiesce. So call this only once a new layout has been made.
         """
