@@ -300,6 +300,24 @@ def test_a_shard_that_is_asked_for_at_once_is_whole() -> None:
     assert shards.decode(bytes(payload))["0.weight"].equal(weight.cpu())
 
 
+def test_a_snapshot_spans_pinned_pieces_and_spares_what_an_upload_still_reads() -> None:
+    def taken(*sources: Tensor) -> list[memoryview]:
+        snapshot = DEVICE.snapshot([[b"header", source] for source in sources])
+        snapshot.wait()
+        return snapshot.files
+
+    sources = [torch.randint(256, (size,), dtype=torch.uint8, device=GPU) for size in (5, 40_000_001, 0, 30_000_000)]
+    DEVICE.prepare_snapshots(1 << 20)
+    uploading = taken(*sources)[1][:1000]
+    files = taken(*reversed(sources))
+    expected = [b"header" + source.cpu().numpy().tobytes() for source in sources]
+    assert files == expected[::-1] and uploading == expected[1][:1000]
+    del files, uploading
+    if not IS_REAL:
+        pinned = len(DEVICE.runtime.pinned_ranges)
+        assert taken(*sources, sources[1]) and len(DEVICE.runtime.pinned_ranges) == pinned
+
+
 @pytest.mark.parametrize("on_gpu, on_host", [(1 << 30, 0), (0, 1 << 30)])
 def test_the_state_from_before_an_update_is_kept_off_the_disk(
     monkeypatch: pytest.MonkeyPatch, on_gpu: int, on_host: int

@@ -88,7 +88,7 @@ from unbroken import current_step
 class Held(list):
     def __getitem__(self, index):
         is_worker = pathlib.Path("/proc/self/comm").read_text() == "ub-worker\\n"
-        while is_worker and current_step() > 6 and os.environ.get("HOLD"):
+        while is_worker and current_step() > 6 and not os.path.exists({release!r}):
             time.sleep(0.1)
         return super().__getitem__(index)
 
@@ -101,22 +101,22 @@ def job():
 @pytest.mark.parametrize("example", EXAMPLES)
 def test_a_power_cut_after_a_checkpoint_goes_back_to_that_checkpoint(tmp_path: Path, example: str) -> None:
     """The run is held in step 7, so the checkpoint of step 4 is the only one, however slow the machine is."""
-    text = HELD.format(example=example, arguments=EXAMPLES[example], folder=str(ROOT / "examples"))
-    (job := tmp_path / "held.py").write_text(text)
+    names = {"folder": str(ROOT / "examples"), "release": str(tmp_path / "release")}
+    (job := tmp_path / "held.py").write_text(HELD.format(example=example, arguments=EXAMPLES[example], **names))
     flags = "--dir", tmp_path / "run", "--workers=2", "--stages=3", "--save-every=4", "--call-timeout=600"
-    token = secrets.token_hex(32)
+    variables = gpu.environment(2) | {"UNBROKEN_TOKEN": secrets.token_hex(32)}
 
-    def two_hosts(**variables: str) -> list[Command]:
-        words, env = ("join", job, *CUDA, "--etcd", etcd.endpoints, *flags), gpu.environment(2) | variables
-        env["UNBROKEN_TOKEN"] = token
-        return [running.enter_context(Command(*words, env=env)) for _ in range(2)]
+    def two_hosts() -> list[Command]:
+        words = "join", job, *CUDA, "--etcd", etcd.endpoints, *flags
+        return [running.enter_context(Command(*words, env=variables)) for _ in range(2)]
 
     with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as running:
-        before = two_hosts(HOLD="1")
+        before = two_hosts()
         assert before[0].wait_for("saved")["step"] == 4
         for host in before:
             host.signal_all(signal.SIGKILL)
         etcd.restart_empty()
+        (tmp_path / "release").touch()
         after = [host.wait() for host in two_hosts()]
     reference = unbroken("reference", job, *CUDA, "--dir", tmp_path / "reference", env=gpu.environment())
     assert {event["step"] for host in after for event in host.all("restored")} == {4}
@@ -227,6 +227,31 @@ def test_a_job_that_uses_the_gpu_while_it_loads_is_refused(tmp_path: Path) -> No
     job = JOBS / "gpu_faults.py", *sets(uses_gpu_on="cuda" if gpu.IS_REAL else "standin")
     refused = unbroken("reference", *job, *CUDA, "--dir", tmp_path / "run", status=2, env=gpu.environment())
     assert "uses the GPU while it is loaded" in refused.errors and "Traceback" not in refused.errors
+
+
+SMALL_HOST = """
+import psutil
+real = psutil.virtual_memory
+psutil.virtual_memory = lambda: real()._replace(total=200 << 20)
+"""
+
+
+def test_a_job_that_fits_the_gpus_but_not_the_host_is_refused(tmp_path: Path) -> None:
+    (site := tmp_path / "site").mkdir()
+    (site / "sitecustomize.py").write_text(SMALL_HOST)
+    variables = gpu.environment()
+    variables["PYTHONPATH"] = os.pathsep.join([str(site), (os.environ | variables).get("PYTHONPATH", "")])
+    refused = unbroken("run", FORKABLE, *CUDA, "--dir", tmp_path / "run", "--workers=2", status=2, env=variables)
+    assert "of the host's memory" in refused.errors and "has 85 MiB" in refused.errors
+
+
+@pytest.mark.parametrize("flags", [CUDA, ("--json",)], ids=["cuda", "cpu"])
+def test_a_check_that_raises_is_not_skipped_in_silence(tmp_path: Path, flags: tuple[str, ...]) -> None:
+    job = JOBS / "gpu_faults.py", *sets(steps=1, raises_in_checks=True)
+    run = unbroken("run", *job, *flags, "--dir", tmp_path, env=gpu.environment())
+    warnings = [line for line in run.errors.splitlines() if SKIPPED in line]
+    assert "the comparison with a plain loop is skipped" in warnings[0] and "ValueError: in one graph" in warnings[0]
+    assert "the check of the evaluation is skipped" in warnings[1] and "ValueError: held out" in warnings[1]
 
 
 def test_a_check_that_fails_on_the_gpu_is_not_skipped_in_silence(tmp_path: Path) -> None:

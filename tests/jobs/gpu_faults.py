@@ -57,19 +57,43 @@ class WideTrapped(Trapped):
 
 
 class FailsInOneGraph(nn.Linear):
-    """Spoils the context only in a plain loop, where its input is no copy of a leaf."""
+    """Fails only in a plain loop, where its input is no copy of a leaf."""
+
+    def fail(self, x: Tensor) -> None:
+        _spoil(x)
 
     def forward(self, x: Tensor) -> Tensor:
         if x.grad_fn and [type(node).__name__ for node, _ in x.grad_fn.next_functions] != ["AccumulateGrad"]:
-            _spoil(x)
+            self.fail(x)
         return super().forward(x)
 
 
-def job(steps: int = 12, uses_gpu_on: str = "", fails_in_a_check: bool = False, width: int = 0) -> Job:
+class RaisesInOneGraph(FailsInOneGraph):
+    def fail(self, x: Tensor) -> None:
+        raise ValueError("in one graph")
+
+
+class HeldOutForWorkers(list):
+    def __getitem__(self, index: int) -> object:
+        if Path("/proc/self/comm").read_text() != "ub-worker\n":
+            raise ValueError("held out")
+        return super().__getitem__(index)
+
+
+def job(
+    steps: int = 12,
+    uses_gpu_on: str = "",
+    fails_in_a_check: bool = False,
+    raises_in_checks: bool = False,
+    width: int = 0,
+) -> Job:
     """With a `width`, the last two layers are large enough for their samples to be lent."""
     if uses_gpu_on:
         torch.ones(1, device=uses_gpu_on)
     usual = forkable.job(steps)
+    if raises_in_checks:
+        layers, held_out = [*usual.layers[:2], partial(RaisesInOneGraph, 4, 4)], HeldOutForWorkers(usual.dataset[:2])
+        return replace(usual, layers=layers, eval_dataset=held_out, eval_every=1)
     if width:
         layers = [usual.layers[0], partial(forkable.block, width, (), 0.5), partial(WideTrapped, 4, width)]
         return replace(usual, layers=layers, tied=[], global_batch=8)

@@ -4,11 +4,13 @@ import os
 import sys
 import time
 from contextlib import AbstractContextManager, nullcontext
+from types import SimpleNamespace
 
 import torch
 
 torch.ops.load_library(os.environ["STANDIN_BACKEND"])
 backend = torch.ops.standin
+pinned_ranges: list[tuple[int, int]] = []
 
 
 class Event:
@@ -71,6 +73,10 @@ def device_count() -> int:
 
 def current_device() -> int:
     return 0
+
+
+def cudart() -> SimpleNamespace:
+    return SimpleNamespace(cudaHostRegister=lambda address, size, flags: pinned_ranges.append((address, size)))
 
 
 def empty_cache() -> None:

@@ -276,6 +276,9 @@ class Trainer:
             self._stage_index, self.stage.between_passes = self.stage.index, self._send_snapshots
             transport.connect(generation, command.addresses, loader.peers | self.stage.peers())
             backend.open(generation, replica.model.device.torch_device)
+            if self.settings.gpus:
+                size = replica.profile.state_bytes(replica.state_hashes.digests)
+                replica.model.device.prepare_snapshots(min(size, self.settings.host_memory // 2))
 
     def _send_snapshots(self) -> None:
         """Runs the expedited tasks. The coordinator asks for a snapshot only once every sender has that state."""

@@ -4,10 +4,14 @@ import resource
 from collections.abc import Sequence
 from typing import Any
 
+import psutil
+
 from unbroken.agent.preflight_runner.code_pages import BLOCK, Block
 from unbroken.agent.preflight_runner.layer_probes import Probed
 from unbroken.agent.preflight_runner.subprocesses import RESERVED_BYTES
 from unbroken.device.interface import default_device
+from unbroken.errors import Refused
+from unbroken.preflight.profile import JobProfile
 
 _RUNTIME_BYTES = 40 << 20  # What a worker's sockets, threads and kernels add to a process that has loaded the job.
 
@@ -20,6 +24,20 @@ def worker_footprint(loaded: Any, found: Sequence[Probed], memory: int) -> int:
     further_blocks = len(code_blocks(found)) - max(len(probed.code) for probed in found)
     resident = loaded.rss - loaded.shared + _RUNTIME_BYTES + libraries + further_blocks * BLOCK
     return int(max(resident, reserved_bytes(memory, loaded.data, loaded.vms)))
+
+
+def refuse_unless_the_host_has_room(profile: JobProfile, host_memory: int) -> None:
+    """For a worker with a GPU, whose plan covers only that. Call it in a process that has loaded the job.
+
+    Whatever else it keeps on the host gives way: checkpoints and the state from before an update get what is left.
+    """
+    loaded = psutil.Process().memory_info()
+    needed = loaded.rss - loaded.shared + _RUNTIME_BYTES + max(layer.load for layer in profile.layers)
+    if needed > host_memory:
+        raise Refused(
+            f"Beside its GPU, each worker needs {needed >> 20:,} MiB of the host's memory for the job and its data, and "
+            f"has {host_memory >> 20:,} MiB. Lower --workers, or let the data set read its examples from files."
+        )
 
 
 def code_blocks(found: Sequence[Probed]) -> frozenset[Block]:

@@ -5,6 +5,7 @@ All arithmetic is on the default stream. Sends and checkpoints each have another
 
 from collections import deque
 from collections.abc import Callable, Sequence
+from concurrent import futures
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import cache, cached_property
@@ -13,6 +14,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
+from unbroken.device.cuda.pinned import PinnedMemory
 from unbroken.device.host import bytes_of
 from unbroken.device.interface import Mark, Snapshot
 from unbroken.device.later import Later
@@ -21,9 +23,7 @@ from unbroken.torch_private import tree_map_only
 
 _MOST_MARKS = 8192
 """More than can be ahead of the GPU, whose queue is limited."""
-_SLAB_BYTES = 1 << 30
-"""PyTorch rounds each pinned allocation up to a power of two, and keeps it for the next. So files share large ones."""
-_ALIGNMENT = 64
+_WAKE_SECONDS = 0.05
 
 
 class Streams:
@@ -76,25 +76,44 @@ class Streams:
 
         self._sender.submit(vital, wait_and_work)
 
+    def prepare_snapshots(self, size: int) -> None:
+        """See `Device.prepare_snapshots`."""
+        self._saver.submit(self._pinned.pin, size)
+
     def snapshot(self, files: Sequence[Sequence[bytes | Tensor]]) -> Snapshot | None:
         """See `Device.snapshot`."""
         parts = [list(map(_as_bytes, file)) for file in files]
-        try:
-            targets = _pinned_buffers([sum(map(len, own)) for own in parts])
-        except RuntimeError:  # The host cannot pin so much.
+        if not (targets := self._pinned.take([sum(map(len, own)) for own in parts])):
             return None
-        self._saving_stream.wait_event(self.mark())
-        with self._runtime.stream(self._saving_stream):
-            for target, own in zip(targets, parts, strict=True):
-                for place, part in zip(target.split(list(map(len, own))), own, strict=True):
-                    place.copy_(part, non_blocking=True)
-            copied = self.mark()
+        copied = self._saver.submit(self._copy_to_pinned, [place for place, _ in targets], parts, self.mark())
 
         def wait() -> None:
-            copied.synchronize()
-            parts.clear()  # Until now, the allocator must not give a temporary's memory to the other stream.
+            while not futures.wait([copied], _WAKE_SECONDS).done:  # A thread that never wakes up counts as stalled.
+                pass
+            copied.result()
 
-        return Snapshot([memoryview(target.numpy()) for target in targets], wait)  # type: ignore[arg-type]
+        return Snapshot([array.data for _, array in targets], wait)
+
+    def _copy_to_pinned(self, places: list[range], files: list[list[Tensor]], ready: Mark) -> None:
+        """It holds the parts until the end, so that the allocator cannot give a temporary to the other stream."""
+        self._pinned.pin(places[-1].stop)
+        self._saving_stream.wait_event(ready)
+        with self._runtime.stream(self._saving_stream):
+            for place, parts in zip(places, files, strict=True):
+                start = place.start
+                for part in parts:
+                    for target, source in self._pinned.pieces(start, part):
+                        target.copy_(source, non_blocking=True)
+                    start += len(part)
+            self.mark().synchronize()
+
+    @cached_property
+    def _pinned(self) -> PinnedMemory:
+        return PinnedMemory(self._runtime)
+
+    @cached_property
+    def _saver(self) -> ThreadPoolExecutor:
+        return ThreadPoolExecutor(1, "snapshots")
 
     @cached_property
     def _sender(self) -> ThreadPoolExecutor:
@@ -126,14 +145,3 @@ def _pinned_like(tensor: Tensor) -> Tensor:
 
 def _as_bytes(part: bytes | Tensor) -> Tensor:
     return bytes_of(part) if isinstance(part, Tensor) else torch.frombuffer(bytearray(part), dtype=torch.uint8)
-
-
-def _pinned_buffers(sizes: Sequence[int]) -> list[Tensor]:
-    padded = [size + -size % _ALIGNMENT for size in sizes]
-    buffers, rest, needed = [], torch.empty(0, dtype=torch.uint8, device="cpu"), sum(padded)
-    for size, room in zip(sizes, padded, strict=True):
-        if room > len(rest):
-            rest = torch.empty(max(room, min(needed, _SLAB_BYTES)), dtype=torch.uint8, device="cpu", pin_memory=True)
-        buffers.append(rest[:size])
-        rest, needed = rest[room:], needed - room
-    return buffers
