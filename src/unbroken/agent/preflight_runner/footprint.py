@@ -35,8 +35,8 @@ def refuse_unless_the_host_has_room(profile: JobProfile, host_memory: int) -> No
     needed = loaded.rss - loaded.shared + _RUNTIME_BYTES + max(layer.load for layer in profile.layers)
     if needed > host_memory:
         raise Refused(
-            f"Beside its GPU, each worker needs {needed >> 20:,} MiB of the host's memory for the job and its data, and "
-            f"has {host_memory >> 20:,} MiB. Lower --workers, or let the data set read its examples from files."
+            f"Beside its GPU, each worker needs {needed >> 20:,} MiB of the host's memory for the job and its data, "
+            f"and has {host_memory >> 20:,} MiB. Lower --workers, or let the data set read its examples from files."
         )
 
 
