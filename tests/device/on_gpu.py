@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import replace
 from functools import partial
 from types import SimpleNamespace
@@ -198,6 +198,52 @@ def test_no_pass_waits_for_the_device(name: str) -> None:
     again = _run_passes(model, 4).step.sampler.recordings
     for key, recording in attempt.step.sampler.recordings.items():
         assert recording.results == again[key].results != {} and recording.roundings == again[key].roundings
+
+
+def _tokens(index: int, extra: str) -> dict[str, Tensor]:
+    """Every second micro-batch has padding, or two packed sequences."""
+    tokens, places, is_plain = (torch.arange(8) * (index + 3)) % 50, torch.arange(8), index % 4 < 2
+    extras = {"attention_mask": (places >= 3 * (not is_plain)).long(), "position_ids": places % (8 if is_plain else 5)}
+    return {"input_ids": tokens, "labels": tokens} | ({extra: extras[extra]} if extra else {})
+
+
+@pytest.mark.parametrize("extra", ["", "attention_mask", "position_ids"])
+def test_transformers_masks_make_only_the_first_layer_wait_and_only_for_a_batch_s_own(
+    monkeypatch: pytest.MonkeyPatch, extra: str
+) -> None:
+    from transformers import LlamaConfig
+
+    from unbroken.huggingface import CausalLM
+
+    def losses(around: Callable[[], Any]) -> dict[int, Any]:
+        step = Step(model, [Bucket(list(model.layer_states.values()), 2, DEVICE)], 1)
+        for micro_batch in range(2):
+            with nullcontext() if extra else around():
+                embedded = step.forward(range(1), micro_batch)
+            with around():
+                step.forward(range(1, 4), micro_batch, embedded)
+                step.backward(range(4), micro_batch)
+        return step.losses
+
+    sizes = {"hidden_size": 16, "intermediate_size": 16, "num_hidden_layers": 2, "num_attention_heads": 2}
+    causal, dataset = CausalLM(LlamaConfig(vocab_size=50, **sizes)), [_tokens(index, extra) for index in range(4)]
+    model = _built(_small(layers=causal.layers, loss=causal.loss, dataset=dataset, shuffle=False))
+    with monkeypatch.context() as patch:
+        patch.setattr("unbroken.integrations.huggingface.layers.MaskBranches", nullcontext)
+        expected = losses(nullcontext)
+    assert losses(nullcontext) == losses(_without_waits) == expected
+
+
+def test_a_split_backward_pass_has_the_same_sums_and_does_not_wait() -> None:
+    model, sums = _built(_small(precision="bf16-mixed")), []
+    for split in ((), range(3)):
+        step = Step(model, [bucket := Bucket(list(model.layer_states.values()), 1, DEVICE)], 3)
+        with _without_waits():
+            step.forward(range(3), 0)
+            step.backward(range(3), 0, split=split)
+            sums.append(bucket.elements.clone())
+            step.backward_weights(range(3), 0)
+    assert bucket.elements.equal(sums[0]) and not sums[1].equal(sums[0])
 
 
 def test_a_pass_that_waits_is_noticed() -> None:

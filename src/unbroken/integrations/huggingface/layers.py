@@ -4,6 +4,7 @@
 """
 
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import chain, islice, repeat
@@ -12,7 +13,9 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
+from unbroken.device.interface import default_device
 from unbroken.errors import Refused
+from unbroken.integrations.huggingface.mask_branches import MaskBranches
 from unbroken.integrations.huggingface.outline import Outline
 from unbroken.integrations.huggingface.shell import Arguments, Shell, cannot_split, place
 from unbroken.integrations.huggingface.transformers_private import collecting_router_logits
@@ -35,12 +38,16 @@ class _Passed:
     """See `Outline.early`. None once no block needs it."""
     shared: Mapping[str, Any] = field(default_factory=dict)
     """See `Outline.shared`."""
+    branches: Tensor | None = None
+    """On a GPU, with `inputs`: the first layer's answers for `MaskBranches`, in the host's memory."""
 
     def pack(self, outline: Outline) -> Any:
         """As a tuple with None for what is absent, but none at the end, or as one tensor."""
         hidden, *others = self.outputs
         others += [None] * (outline.passed_outputs - len(self.outputs))
         items = [hidden, *map(self.inputs.get, _INPUTS), self.router_logits, *self.early, *others]
+        if default_device().runs_ahead:
+            items.insert(1, self.branches)
         if self.shared:
             tuples = {key: value if isinstance(value, tuple) else (value,) for key, value in self.shared.items()}
             sizes = [(key, len(value) if isinstance(value, tuple) else None) for key, value in self.shared.items()]
@@ -52,13 +59,13 @@ class _Passed:
     @classmethod
     def unpack(cls, packed: Sequence[Any], outline: Outline) -> "_Passed":
         items: Iterator[Any] = chain(packed, repeat(None))
-        hidden = next(items)
+        hidden, branches = next(items), next(items) if default_device().runs_ahead else None
         inputs = {name: tensor for name in _INPUTS if (tensor := next(items)) is not None}
         router_logits, early = next(items), tuple(islice(items, len(outline.early)))
         outputs = (hidden, *islice(items, outline.passed_outputs - 1))
         sizes = [] if (header := next(items)) is None else read_json(header)
         shared = {key: next(items) if size is None else tuple(islice(items, size)) for key, size in sizes}
-        return cls(outputs, inputs, router_logits, early, shared)
+        return cls(outputs, inputs, router_logits, early, shared, branches)
 
 
 class _Layer(nn.Module):
@@ -69,6 +76,8 @@ class _Layer(nn.Module):
         """`paths` maps the name of each of this layer's attributes to the path of a part of the model."""
         super().__init__()
         self._shell, self._outline = shell, outline
+        self._branches: dict[object, list[bool]] = {}
+        """By shape, for batches of nothing but tokens."""
         self._places = {name: place(shell.model, path) for name, path in paths.items()}
         for name, (parent, attribute) in self._places.items():
             part = getattr(parent, attribute)
@@ -85,6 +94,17 @@ class _Layer(nn.Module):
         self._shell.train(self.training)
         return self._shell
 
+    def _without_waits(self, answers: list[bool]) -> AbstractContextManager[Any]:
+        return MaskBranches(answers) if default_device().runs_ahead else nullcontext()
+
+    def _answers(self, passed: _Passed) -> list[bool]:
+        hidden = passed.outputs[0]
+        assert hidden is not None
+        return self._answers_for(hidden.shape[:2]) if passed.branches is None else read_json(passed.branches)
+
+    def _answers_for(self, shape: torch.Size) -> list[bool]:
+        return self._branches.setdefault((shape, self.training), []) if default_device().runs_ahead else []
+
     def _model_inputs(self, passed: _Passed) -> dict[str, Tensor]:
         hidden = passed.outputs[0]
         assert hidden is not None
@@ -100,11 +120,20 @@ class Embed(_Layer):
 
     def forward(self, batch: Tensor | Mapping[str, Tensor]) -> Any:
         inputs, outline = model_inputs(batch), self._outline
-        last = max((max(uses) for uses in outline.early), default=0)
-        arguments = self._ready_shell().arguments_up_to(last, inputs)
-        early = [arguments[max(uses)][uses[max(uses)]] for uses in outline.early]
         needed = inputs if outline.passes_tokens or len(inputs) > 1 else {}
-        return _Passed([arguments[0].hidden], needed, early=early).pack(outline)
+        last = max((max(uses) for uses in outline.early), default=0)
+        arguments, branches = self._arguments_up_to(last, inputs, depends_on_shape=not (needed or outline.early))
+        early = [arguments[max(uses)][uses[max(uses)]] for uses in outline.early]
+        return _Passed([arguments[0].hidden], needed, early=early, branches=branches if needed else None).pack(outline)
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _arguments_up_to(
+        self, block: int, inputs: dict[str, Tensor], depends_on_shape: bool
+    ) -> tuple[list[Arguments], Tensor | None]:
+        answers = self._answers_for(inputs["input_ids"].shape) if depends_on_shape else []
+        with self._without_waits(answers):
+            arguments = self._ready_shell().arguments_up_to(block, inputs)
+        return arguments, write_json(answers) if default_device().runs_ahead else None
 
 
 class Block(_Layer):
@@ -140,11 +169,12 @@ class Block(_Layer):
         hidden = passed.outputs[0]
         assert hidden is not None
         if passed.inputs or not self._outline.depends_on_shape:
-            return self._ready_shell().arguments(self._index, self._model_inputs(passed), passed.outputs)
+            with self._without_waits(self._answers(passed)):
+                return self._ready_shell().arguments(self._index, self._model_inputs(passed), passed.outputs)
         modes = self.training, torch.is_inference_mode_enabled(), torch.is_autocast_enabled(hidden.device.type)
         kind = hidden.shape, hidden.dtype, hidden.device, modes
         if self._last_arguments is None or self._last_arguments[0] != kind:
-            with torch.no_grad():
+            with torch.no_grad(), self._without_waits(self._answers(passed)):
                 arguments = self._ready_shell().arguments(self._index, self._model_inputs(passed), passed.outputs)
             arguments[arguments.hidden_key] = None
             self._last_arguments = kind, arguments
@@ -170,12 +200,17 @@ class Head(_Layer):
 
     def forward(self, *items: Any) -> Any:
         passed = _Passed.unpack(items, self._outline)
+        outputs = self._outputs(passed)
+        return (outputs.logits, outputs.loss) if self._outline.adds_loss else outputs.logits
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _outputs(self, passed: _Passed) -> Any:
         inputs, shell = self._model_inputs(passed), self._ready_shell()
-        if not self._outline.adds_loss:
-            return shell.outputs(inputs, passed.outputs).logits
-        # The shell's `loss_function` is `no_loss`, so any labels will do.
-        outputs = shell.outputs(inputs | {"labels": inputs["input_ids"]}, passed.outputs, passed.router_logits)
-        return outputs.logits, outputs.loss
+        with self._without_waits(self._answers(passed)):
+            if not self._outline.adds_loss:
+                return shell.outputs(inputs, passed.outputs)
+            # The shell's `loss_function` is `no_loss`, so any labels will do.
+            return shell.outputs(inputs | {"labels": inputs["input_ids"]}, passed.outputs, passed.router_logits)
 
 
 def model_inputs(batch: Any) -> dict[str, Tensor]:
