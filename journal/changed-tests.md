@@ -1730,10 +1730,15 @@ These bugs were planted, each in a copy of the source, to try the new harness:
 | A kept attempt forgets its deferred passes | Missed by that test's `zb-v` case, at bbf2f81a too. The simulation plants this bug itself. |
 | A start ignores rates that it cannot compare | Caught only by the restored test. |
 
-Two tests changed after that review, and no independent reader has checked them:
+Two tests changed after that review. A second independent reader found both as strict or stricter:
 
 - `test_a_later_host_only_surveys_the_layers…` counts four passes where it counted three. A layer that reads a variable now gets one more, which shows whether the variable goes only into logs.
 - `test_a_count_that_acts_indirectly_is_refused` runs the command, since the restored trials need processes of their own. It was an expected failure.
+
+That reader found one other change **weaker**: the GPUs' chaos test demands no restore if nothing was saved before its power cut, as happens on a slow machine. Its later `--from-save` follows no fault.
+That test stays as it is, and `test_a_power_cut_after_a_checkpoint_goes_back_to_that_checkpoint` now stands beside it, for both examples on two hosts with two devices each.
+It waits for the `saved` event of step 4, holds the run so that no later checkpoint can exist, and kills both hosts and etcd. It then requires `restored` from step 4, exactly the steps 5 to 9, and the reference's bits.
+No independent reader has checked the new test yet.
 
 ## An undo in place of a restore
 
