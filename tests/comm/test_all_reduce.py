@@ -246,3 +246,10 @@ def test_hosts_with_and_without_the_kernel_train_together_and_outlive_a_worker(t
         victim = next(pid for pid in pids(settled(hosts[0], 4)) if psutil.Process(pid).ppid() == hosts[0].process.pid)
         os.kill(victim, signal.SIGKILL)
         trial.finish(*hosts)
+
+
+def test_two_hosts_with_several_replicas_each_outlive_one_of_them(tmp_path: Path) -> None:
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, Trial(tmp_path, "--max-stages", 1) as trial:
+        hosts = [trial.join(etcd.endpoints, 3), trial.join(etcd.endpoints, 2)]
+        os.kill(min(pids(settled(hosts[0], 5))), signal.SIGKILL)
+        trial.finish(*hosts)

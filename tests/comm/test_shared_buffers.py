@@ -13,6 +13,7 @@ from tests.support.servers import eventually
 from unbroken.comm.shared_buffers import Receiver, Sender
 from unbroken.comm.sockets import Keys, Network
 from unbroken.comm.transport import Transport
+from unbroken.device.shared_memory import SharedTensors
 
 
 @pytest.fixture
