@@ -8,7 +8,7 @@ from typing import cast
 
 import msgspec
 
-from unbroken.agent.preflight_runner.subprocesses import Limits, NoAnswer, Subprocess, report_skipped
+from unbroken.agent.preflight_runner.subprocesses import Limits, NoAnswer, Subprocess, skipped
 from unbroken.comm import frames
 from unbroken.errors import JobFailed
 from unbroken.numerics.model import Model
@@ -38,17 +38,16 @@ class PlainLoopCheck:
     has_room_for_both: bool = False
     """Whether a window's isolated layers may run while the plain loop finishes that window."""
 
-    def compare(self, windows: Sequence[LayerGroup]) -> list[GroupResult]:
-        """Returns the plain loop's records. If the job raises, returns none, and leaves the error for training."""
+    def compare(self, windows: Sequence[LayerGroup]) -> list[GroupResult] | str:
+        """Returns the plain loop's records. If the job raises, returns a warning, and leaves the error for training."""
         for variant in (Variant(), Variant(copy_inputs=True)):
             try:
                 return list(self._compare(windows, variant))
             except NoAnswer:
                 raise
             except JobFailed as error:
-                if variant.copy_inputs:
-                    report_skipped("the comparison with a plain loop", error)
-        return []
+                warning = skipped("the comparison with a plain loop", error)
+        return warning
 
     def _compare(self, windows: Sequence[LayerGroup], variant: Variant) -> Iterator[GroupResult]:
         with closing(self._chained(windows, variant)) as chain:
