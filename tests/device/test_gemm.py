@@ -58,6 +58,31 @@ def check(rows: int, inner: int, columns: int) -> None:
     print(tensor_digest(plain) if rows >= 32 and columns >= 16 else "left to MKL")
 
 
+def check_zeros(tokens: int, width: int, columns: int) -> None:
+    """Both gradients of a linear layer have the bits of the whole product, which an `alpha` of 2 computes."""
+
+    def check_product(a: Tensor, b: Tensor) -> Tensor:
+        out = moved(torch.full((len(a), columns), math.nan), False, 5)
+        whole = torch.addmm(out, a, b, beta=0, alpha=2) / 2
+        torch.mm(a, b, out=out)
+        assert torch.equal(out.isnan(), whole.isnan())
+        assert tensor_digest(out.nan_to_num(0.0).contiguous()) == tensor_digest(whole.nan_to_num(0.0))
+        return whole
+
+    places = torch.arange(tokens)
+    for is_idle in (places % 7 > 3, places < tokens - 1, places > 0, places // 256 % 2 == 0, torch.rand(tokens) < 0.3):
+        shapes = (tokens, width), (width, columns), (tokens, columns)
+        gradient, weight, inputs = (moved(torch.rand(shape) - 0.5, False, 3) for shape in shapes)
+        gradient[is_idle] *= 0  # Half of these are -0.
+        gradient[1, :-1] = 0
+        check_product(gradient, weight)
+        check_product(gradient.T, inputs)
+        check_product(gradient.T * 1e-30, inputs * 1e-30)  # A sum underflows to -0, which an idle token may make +0.
+        weight[-1, -1] = inputs[int(is_idle.int().argmax()), -1] = math.inf
+        assert check_product(gradient, weight).isnan().any()
+        assert check_product(gradient.T, inputs).isnan().any()
+
+
 def check_threads_with_small_stacks() -> None:
     threading.stack_size(128 << 10)
     matrices = list(torch.rand(16, 300, 300))
@@ -71,4 +96,6 @@ if __name__ == "__main__":
     gemm.install()
     for shape in itertools.product((3, 32, 37, 47), (0, 1, 15, 17, 256, 600), (2, 16, 20, 31, 33, 49, 65, 300, 1100)):
         check(*shape)
+    for shape in itertools.product((37, 300, 700), (33, 530), (256, 301, 1100)):
+        check_zeros(*shape)
     check_threads_with_small_stacks()

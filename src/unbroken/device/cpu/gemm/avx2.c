@@ -24,4 +24,4 @@ INLINE void store(float *at, long count, Vector value) {
     count < LANES ? _mm256_maskstore_ps(at, first(count), value) : _mm256_storeu_ps(at, value);
 }
 
-#include "tiles.h"
+#include "zeros.h"

@@ -20,4 +20,4 @@ INLINE __mmask16 first(long count) { return count < LANES ? (1 << count) - 1 : 0
 INLINE Vector load(const float *at, long count) { return _mm512_maskz_loadu_ps(first(count), at); }
 INLINE void store(float *at, long count, Vector value) { _mm512_mask_storeu_ps(at, first(count), value); }
 
-#include "tiles.h"
+#include "zeros.h"

@@ -1,4 +1,4 @@
-/* A tiled float32 GEMM. The file that includes this one defines its name, MULTIPLY, and the vector operations.
+/* A tiled float32 GEMM. avx2.c and avx512.c define the vector operations, and include it through zeros.h.
  *
  * Each element is summed in the order of the inner index, DEPTH terms at a time. So its bits depend neither on the
  * vectors and tiles nor on where the matrices lie in memory. */
@@ -99,17 +99,26 @@ INLINE void strips(int rows, Gemm *p) {
     }
 }
 
-void MULTIPLY(Gemm gemm) {
-    static _Thread_local _Alignas(64) float room[ROOM]; /* A job's thread may have a smaller stack than this. */
-    /* Without `volatile`, the compiler asks the loader for the thread's address inside the loops that pack. */
-    float *volatile panels = room;
-    Size wide = ROOM / least(gemm.depth, DEPTH) / PANEL * PANEL;
-    for (Size j = 0; j < gemm.columns; j += wide)
-        for (Size k = 0; k < gemm.depth; k += DEPTH) {
-            Gemm p = {from(gemm.a, 0, k), {panels}, gemm.c + j, gemm.alpha, k ? 1 : gemm.beta, gemm.down,
-                         gemm.rows, least(DEPTH, gemm.depth - k), least(wide, gemm.columns - j)};
-            pack(panels, from(gemm.b, k, j), p.depth, p.columns);
-            if (2 * least(p.columns, PANEL) <= PANEL) strips(TALLEST, &p);
-            strips(6, &p), strips(4, &p), strips(2, &p), strips(1, &p);
+static void all_strips(Gemm p) {
+    if (2 * least(p.columns, PANEL) <= PANEL) strips(TALLEST, &p);
+    strips(6, &p), strips(4, &p), strips(2, &p), strips(1, &p);
+}
+
+/* How many columns of b are packed at a time. */
+INLINE Size packed_columns(Gemm g) { return ROOM / least(g.depth, DEPTH) / PANEL * PANEL; }
+
+/* The product with the part of b that begins at row k and column j, once that has been packed. */
+INLINE Gemm part(Gemm g, float *panels, Size k, Size j) {
+    return (Gemm){from(g.a, 0, k), {panels}, g.c + j, g.alpha, k ? 1 : g.beta, g.down,
+                  g.rows, least(DEPTH, g.depth - k), least(packed_columns(g), g.columns - j)};
+}
+
+/* `panels` has room for ROOM elements. */
+static void multiply_whole(Gemm g, float *panels) {
+    for (Size j = 0; j < g.columns; j += packed_columns(g))
+        for (Size k = 0; k < g.depth; k += DEPTH) {
+            Gemm p = part(g, panels, k, j);
+            pack(panels, from(g.b, k, j), p.depth, p.columns);
+            all_strips(p);
         }
 }
