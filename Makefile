@@ -124,8 +124,10 @@ record: $(READY) network-tools
 # All that needs a real GPU. The benchmark needs one with 120 GB. BIN is the folder of a Python that has Unbroken's
 # dev extra and PyTorch's build for CUDA.
 test-cuda:
-	UNBROKEN_TEST_REAL_GPU=1 $(BIN)/python -m pytest -n 5 --timeout 170 tests/device/test_cuda.py
-	$(BIN)/python benchmarks/gpu.py
+	rm -rf build/gpu
+	$(BIN)/python benchmarks/gpu.py reference plain & beside=$$!; \
+	UNBROKEN_TEST_REAL_GPU=1 $(BIN)/python -m pytest -n 8 --timeout 170 tests/device/test_cuda.py; status=$$?; \
+	wait $$beside && $(BIN)/python benchmarks/gpu.py one four compiled fastest && exit $$status
 
 # As root, the tests that cut the network must run, and they need iproute2.
 network-tools:

@@ -3,7 +3,7 @@
 | run | what it is |
 |---|---|
 | reference, plain | `unbroken reference`, and a plain loop whose losses it must follow |
-| one | one worker, with a checkpoint every 6 steps |
+| one | one worker, with a checkpoint |
 | four | four workers in two stages, through a kill, its successor's join, a freeze that ends, a stop and a resume |
 | compiled, fastest | one compiled worker with 32 micro-batches a step, and the fastest plain loop |
 
@@ -29,6 +29,10 @@ from typing import Any
 HERE = Path(__file__).parent
 JOB = HERE / "jobs" / "large_llama.py"
 RUNS = "reference", "plain", "one", "four", "compiled", "fastest"
+UNTIMED = "reference", "plain"
+"""They may run beside other work."""
+COMPILED = "compiled", "fastest"
+SAVE_EVERY, LARGER_BATCH = 9, 4
 FROZEN_SECONDS = 7.0
 LOSS_TOLERANCE = 2**-7
 """The relative distance between two bfloat16 numbers."""
@@ -118,14 +122,14 @@ def through_faults(run: Run) -> None:
 
 
 def perform(name: str, run: Run, steps: int, batch: int) -> None:
-    large = "--set=compile=True", f"--set=batch={4 * batch}"
+    large = "--set=compile=True", f"--set=batch={LARGER_BATCH * batch}"
     if name == "four":
         through_faults(run)
         return
     process, count = {
         "reference": lambda: (run.unbroken("reference"), steps),
         "plain": lambda: (run.plain_loop(), 14),
-        "one": lambda: (run.unbroken("run", "--workers=1", "--save-every=6"), 14),
+        "one": lambda: (run.unbroken("run", "--workers=1", f"--save-every={SAVE_EVERY}"), 14),
         "compiled": lambda: (run.unbroken("run", "--workers=1", "--save-every=1000", *large), 8),
         "fastest": lambda: (run.plain_loop(*large, "--set=micro_batch=8"), 6),
     }[name]()
@@ -140,10 +144,13 @@ def report(logs: Path) -> bool:
     expected, medians, has_passed = {step["step"]: step for step in steps.get("reference", [])}, {}, True
     for name, own in steps.items():
         print(name)
-        if times := [later["time"] - earlier["time"] for earlier, later in pairwise(own)]:
+        if name not in UNTIMED and (times := [later["time"] - earlier["time"] for earlier, later in pairwise(own)]):
             medians[name] = statistics.median(times[:5] if name == "four" else times)  # Before its first fault.
             print(f"  step 1 ended after {own[0]['after']:.1f} s. Later ones took, in seconds:")
             print(f"  {' '.join(f'{one:.2f}' for one in times)} (median {medians[name]:.3f})")
+            if name == "one" and len(times) > SAVE_EVERY + 1:
+                stall = sum(times[SAVE_EVERY - 1 : SAVE_EVERY + 1]) - 2 * medians[name]
+                print(f"  the two steps after the first checkpoint took {stall:.2f} s longer than two others")
         pairs = [(step, expected[step["step"]]) for step in own if step["step"] in expected]
         if name in ("one", "four"):
             same = sum(all(one[key] == other[key] for key in ("hash", "loss", "grad_norm")) for one, other in pairs)
@@ -153,9 +160,10 @@ def report(logs: Path) -> bool:
             distance = max(abs(one["loss"] / other["loss"] - 1) for one, other in pairs)
             print(f"  over {len(pairs)} steps, the reference's losses differ from these by {distance:.2%} at most")
             has_passed &= distance < LOSS_TOLERANCE
-    for slower, faster in ("one", "plain"), ("four", "one"), ("compiled", "fastest"):
-        if slower in medians and faster in medians:
-            print(f"{slower} has {medians[faster] / medians[slower]:.0%} of the speed of {faster}")
+    speeds = {name: (LARGER_BATCH if name in COMPILED else 1) / seconds for name, seconds in medians.items()}
+    for slower, faster in ("one", "fastest"), ("four", "one"), ("compiled", "fastest"):
+        if slower in speeds and faster in speeds:
+            print(f"`{slower}` has {speeds[slower] / speeds[faster]:.0%} of the tokens a second of `{faster}`")
     return has_passed
 
 
@@ -164,7 +172,7 @@ def main() -> int:
     parser.add_argument("runs", nargs="*", default=RUNS, help="default: all")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="an argument of job()")
     parser.add_argument("--batch", type=int, default=32, help="of the eager runs")
-    parser.add_argument("--steps", type=int, default=40, help="of `reference`, which no other run may exceed")
+    parser.add_argument("--steps", type=int, default=36, help="of `reference`, which no other run may exceed")
     parser.add_argument("--seconds", type=float, default=180, help="the limit of each run")
     parser.add_argument("--logs", type=Path, default=Path("build/gpu"), help="earlier runs there are reported too")
     args = parser.parse_args()
@@ -173,7 +181,7 @@ def main() -> int:
     for name in args.runs:
         print(name, flush=True)
         settings = [f"--set={one}" for one in args.set]
-        settings += [] if name in ("compiled", "fastest") else [f"--set=batch={args.batch}"]
+        settings += [] if name in COMPILED else [f"--set=batch={args.batch}"]
         with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
             try:
                 perform(

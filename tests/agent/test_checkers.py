@@ -54,7 +54,7 @@ def test_a_host_does_not_spin_on_a_process_that_has_closed_its_link_and_not_yet_
     settings = Settings(JobFile("", (), Arithmetic()), "", 1, LayoutConfig(), 1 << 30, 5.0, Cadence(), "zeromq")
     with ours, theirs:
         child = Child(os.getpid(), ours)
-        checkers = CheckDispatcher(lambda: child, poller, settings, warnings.append)
+        checkers = CheckDispatcher(lambda _: child, poller, settings, warnings.append)
         checkers.tend(0.0, [child], ())
         theirs.send(encode(Unchecked("its last message")))
         theirs.close()

@@ -57,7 +57,7 @@ class Host:
         (self.worker, self.as_worker), (checker, self.as_checker) = self._child(stack), self._child(stack)
         settings = Settings(JobFile("", (), Arithmetic()), "", 1, LayoutConfig(), 1 << 30, 5.0, Cadence(), "zeromq")
         self.warnings: list[str] = []
-        self.checkers = CheckDispatcher(lambda: checker, zmq.Poller(), settings, self.warnings.append)
+        self.checkers = CheckDispatcher(lambda _: checker, zmq.Poller(), settings, self.warnings.append)
 
     def _child(self, stack: ExitStack) -> tuple[Child, socket.socket]:
         ours, theirs = map(stack.enter_context, socket.socketpair(type=socket.SOCK_SEQPACKET))

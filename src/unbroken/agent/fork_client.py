@@ -22,6 +22,7 @@ import psutil
 from unbroken.agent.job_processes import STARTED_BY, kill_with_descendants
 from unbroken.agent.linux import die_with_parent, read_whole
 from unbroken.agent.whereabouts import explain_wait
+from unbroken.comm.messages import slot_number
 from unbroken.comm.settings import Credentials, InitFrom, Settings
 from unbroken.comm.system import STOP_SIGNALS
 from unbroken.coordinator.election import Candidacy
@@ -95,7 +96,7 @@ class WorkerRole(msgspec.Struct, frozen=True, tag="ub-worker"):
 
     @property
     def slot(self) -> int:
-        return int(self.name.split("-")[-2])
+        return slot_number(self.name)
 
     @property
     def restarted(self) -> bool:
@@ -108,7 +109,7 @@ class CheckerRole(msgspec.Struct, frozen=True, tag="ub-checker"):
     settings: Settings
     preflight: PreflightResult
     sources: dict[str, bytes]  # See spot_checks/source_snapshot.py.
-    turn: int = 0  # How many checkers the host has started before. They take turns on its GPUs.
+    gpu: int = 0
 
 
 class CandidateRole(msgspec.Struct, frozen=True, tag="ub-candidate"):

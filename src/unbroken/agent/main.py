@@ -5,7 +5,6 @@ import random
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
-from itertools import count
 
 from msgspec.structs import replace
 
@@ -214,8 +213,9 @@ def _assemble(
     if membership.door:
         client.try_first(membership.routes, membership.door)
     checker = job_checks.with_data_plan(checker, host)
-    roles = (replace(checker, turn=turn) for turn in count())
-    checkers = CheckDispatcher(lambda: fork_client.start(next(roles)), connections.poller, settings, warn)
+    checkers = CheckDispatcher(
+        lambda gpu: fork_client.start(replace(checker, gpu=gpu)), connections.poller, settings, warn
+    )
     finish = FinishWatcher(host.store, settings, preflight.profile.steps)
     if not host.is_local:
         finish.watch(lambda: client.silence)

@@ -73,6 +73,11 @@ def host_of(worker: str) -> str:
     return worker.rsplit("-", 2)[0]
 
 
+def slot_number(worker: str) -> int:
+    """Counts a host's workers from 0. A restart keeps its number."""
+    return int(worker.split("-")[-2])
+
+
 def slot_of(worker: str) -> str:
     """Identifies a worker together with its restarts."""
     return worker.rsplit("-", 1)[0]

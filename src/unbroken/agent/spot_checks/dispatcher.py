@@ -1,6 +1,7 @@
 """Passes the workers' spot-check samples to the host's checker processes, and passes the answers back.
 
 A checker runs only on idle cores, such as in a pipeline's bubbles, unless it gets none while a worker waits for it.
+With GPUs each has one checker, for its own workers: another might not be able to read their samples.
 Checkers are replaced regularly, so that their process state never has the same history as the workers'.
 
 The agent reads every answer itself, because the worker that asked may be dead by then.
@@ -19,7 +20,7 @@ import psutil
 import zmq
 
 from unbroken.agent.fork_client import Child
-from unbroken.comm.messages import Finding, HostChecks, most_serious
+from unbroken.comm.messages import Finding, HostChecks, most_serious, slot_number
 from unbroken.comm.settings import CHECK_SECONDS, Settings
 from unbroken.comm.sockets import encode
 from unbroken.comm.spot_checks import (
@@ -74,6 +75,7 @@ class _Checker:
     started: float
     heard: float
     idle: bool  # Whether it runs only on idle cores.
+    gpu: int = 0
     retiring: bool = False
     replaced: bool = False
     """It was killed because its priority could not be raised. It may die slowly, so its requests move at once."""
@@ -91,10 +93,10 @@ class _Checker:
 
 
 class CheckDispatcher:
-    """Owns a host's checkers. `start` starts one, and `warn` tells the user that checks are being skipped."""
+    """Owns a host's checkers. `start` starts one on a GPU, and `warn` tells the user that checks are being skipped."""
 
     def __init__(
-        self, start: Callable[[], Child], poller: zmq.Poller, settings: Settings, warn: Callable[[str], None]
+        self, start: Callable[[int], Child], poller: zmq.Poller, settings: Settings, warn: Callable[[str], None]
     ) -> None:
         self.finding: Finding | None = None
         self._start, self._poller, self._warn = start, poller, warn
@@ -102,7 +104,8 @@ class CheckDispatcher:
         """Differences from other hosts' samples, and when each becomes a finding. Until then, the worker that asked can
         make a better one, since it asks a third host which of the two is wrong."""
         self._errors: Counter[str] = Counter()
-        self._max_checkers = min(settings.workers, len(os.sched_getaffinity(0)))
+        self._gpus = settings.gpus
+        self._max_checkers = 1 if settings.gpus else min(settings.workers, len(os.sched_getaffinity(0)))
         self._timeout = _HUNG_DEADLINES * settings.deadline
         self._checkers: list[_Checker] = []
         self._wanted = 1
@@ -184,7 +187,7 @@ class CheckDispatcher:
 
     def _dispatch(self, request: _Request) -> None:
         """A sample that two checkers died on may be the cause of their deaths, so it is left unchecked."""
-        checker = self._choose() if request.checkers_lost < 2 else None
+        checker = self._choose(self._gpu_of(request.message)) if request.checkers_lost < 2 else None
         # A checker that has only just died still takes the request, which then goes to its successor.
         if not (
             checker and (send_with_file(checker.child.link, request.message, request.file) or checker.child.has_hung_up)
@@ -194,28 +197,31 @@ class CheckDispatcher:
         checker.heard = checker.heard if checker.pending else self._now
         return checker.pending.append(request)
 
-    def _choose(self) -> _Checker | None:
+    def _gpu_of(self, check: SpotCheck) -> int:
+        return slot_number(check.checked_by or check.worker) % self._gpus if self._gpus else 0
+
+    def _choose(self, gpu: int) -> _Checker | None:
         """Retires old checkers, starts a new one if needed, and returns the least busy."""
         for checker in (checker for checker in self._checkers if not checker.retiring):
             paid_off = _SETUP_SHARE * (self._now - checker.started) >= checker.setup_seconds - _FREE_SETUP_SECONDS
             if paid_off and checker.setup_seconds and abs(self._step - checker.first_step) >= _LIFETIME_STEPS:
                 checker.retiring = True
                 checker.child.hang_up()
-        active = [checker for checker in self._checkers if not checker.retiring]
+        active = [checker for checker in self._checkers if not checker.retiring and checker.gpu == gpu]
         if (
             len(active) < self._wanted
             and all(checker.pending for checker in active)
-            and (child := self._try_to_start())
+            and (child := self._try_to_start(gpu))
         ):
             idle = self._may_idle and self._step >= self._priority_until and _set_policy(child, os.SCHED_IDLE)
-            active.append(_Checker(child, self._step, self._now, self._now, idle))
+            active.append(_Checker(child, self._step, self._now, self._now, idle, gpu))
             self._checkers.append(active[-1])
         return min(active, key=lambda checker: len(checker.pending), default=None)
 
-    def _try_to_start(self) -> Child | None:
+    def _try_to_start(self, gpu: int) -> Child | None:
         """Returns None on failure: a host that is short of memory or processes should keep training."""
         try:
-            return self._start() if self._now >= self._start_at else None
+            return self._start(gpu) if self._now >= self._start_at else None
         except (UnbrokenError, OSError) as error:
             self._start_at = self._now + _RESTART_SECONDS
             self._warn_skipped("the process that runs them cannot be started", str(error))
@@ -308,7 +314,7 @@ class CheckDispatcher:
         """Starts a one-off checker for each new kind of write to shared state. If True, that checker will answer."""
         if answer.difference or self._side_effects.issuperset(answer.side_effects):
             return False
-        if (child := self._try_to_start()) is None:
+        if (child := self._try_to_start(self._gpu_of(request.message))) is None:
             return False
         self._side_effects.update(answer.side_effects)
         if not send_with_file(child.link, SpotCheck(answer.id, self._step, True), request.file):

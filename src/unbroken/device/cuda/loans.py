@@ -22,7 +22,8 @@ from unbroken.device.interface import Mark, OutboxCopy
 
 _TICKET = struct.Struct("<qq72s")
 """The lender's pid, the tensor's offset in its slab, and the slab's name: its handle, and 8 random bytes."""
-_SMALLEST_SLAB = 2 << 20
+_PAGE_BYTES = 2 << 20
+"""A slab has whole pages, since the driver shares nothing smaller."""
 _ALIGNMENT = 512
 _ENABLE_PEER_ACCESS = 1
 
@@ -102,9 +103,10 @@ class Loans:
         """The present slabs, and then a new one if the outbox may grow. It doubles, so that peers map few."""
         yield from self._slabs
         total = sum(slab.size for slab in self._slabs)
-        if size > limit - total:
+        size, room = size + -size % _PAGE_BYTES, (limit - total) // _PAGE_BYTES * _PAGE_BYTES
+        if size > room:
             return
-        size = min(max(size, total, _SMALLEST_SLAB), limit - total)
+        size = min(max(size, total), room)
         address, handle = ctypes.c_uint64(), _Handle()
         if self._driver.cuMemAlloc_v2(ctypes.byref(address), ctypes.c_size_t(size)):
             return
