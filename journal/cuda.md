@@ -62,6 +62,7 @@ The CPU's step did not change beyond the noise. For a tiny GPT on two stages, wh
 | A lender that cannot be opened | The receipt says so, and the message comes again through the host. One rule covers a dead lender and two GPUs without peer access. | A trial loan when peers connect: a round trip in each new layout, and the dead lender still needs a rule. |
 | Which messages? | All that have a tensor on a GPU, decided in `Transport.send`. So a new worker's snapshot and updates are lent too. | Only a step's. A learner would get 2 GB a step through the host, and might never catch up. |
 | A lent sample dies with its worker. | A vote waits for all lent samples. One that was not confirmed goes again through the host. | Voting after 2 s, as on a CPU: a step could count whose samples nobody can check any more. |
+| Which checker? | One on each GPU, for that GPU's workers. | The least busy: it may have no peer access, and several on one GPU take memory for which no plan allows. |
 | When does a sample leave? | It is copied after its pass, and sent after the next pass has been queued. | At once: reading its hashes would leave the GPU idle. |
 
 The first try lost every receipt, since its key had a `bool`, which the decoder took for junk. The stand-in showed that as "a message was lost".
